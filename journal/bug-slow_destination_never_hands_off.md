@@ -12,7 +12,7 @@ nothing counted the rollbacks.
 **Fix:** The limit doubles with each such rollback of a move, and the third one ends the move. The owner keeps the count
 in memory.
 
-**Cost:** A client can wait 1.2 s for the second handoff to such a node, and 2.4 s for the third. A drain can choose the
-node again.
+**Cost:** A client can wait 1.2 s for the second handoff to such a node, and 2.4 s for the third. A drain then
+[prefers another node](bug-drain_repeats_slow_destination.md).
 
 **Test:** `SlowDestination.*`.

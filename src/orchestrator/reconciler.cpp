@@ -322,8 +322,26 @@ PlanInput Reconciler::make_input() {
     return volume == view_.volumes.end() || (!volume->second.move && !attempts_.contains(entry.first));
   });
   for (const auto& [id, move] : own_moves_) input.own_moves.insert(move);
+  record_rolled_back_moves();
   update_unreachable_peers(input);
   return input;
+}
+
+// Repeated rollbacks end a move to a slow disk. That node retains the data, so placement would prefer it again.
+void Reconciler::record_rolled_back_moves() {
+  std::erase_if(observed_moves_, [&](const auto& entry) { return !view_.volumes.contains(entry.first); });
+  for (const auto& [id, volume] : view_.volumes) {
+    const Configuration& configuration = volume.configuration;
+    if (const auto observed = observed_moves_.find(id); observed != observed_moves_.end()) {
+      const auto& [plan, generation] = observed->second;
+      if (volume.move && volume.move->plan.id == plan.id) continue;
+      if (configuration.generation > generation && !has_copy_on(configuration, plan.destination_name))
+        peer_failure_times_[{configuration.owner.name, plan.destination_name}] = get_time();
+      observed_moves_.erase(observed);
+    }
+    if (volume.move && is_planned_move(volume.move->plan))
+      observed_moves_[id] = {volume.move->plan, configuration.generation};
+  }
 }
 
 // A failure between two nodes shows a partition only if both were running.

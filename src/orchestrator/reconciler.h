@@ -66,6 +66,7 @@ class Reconciler {
   Task<> refresh_pending();
   PlanInput make_input();
   void update_unreachable_peers(PlanInput& input);
+  void record_rolled_back_moves();
   void mark_cut_off_volumes();
   Task<> run_action(PlannedAction action, Duration delay);
 
@@ -76,7 +77,10 @@ class Reconciler {
   Plan plan_;
   std::map<VolumeId, Attempts> attempts_;
   std::map<VolumeId, MoveId> own_moves_;  // The last seed that this reconciler sent for each volume.
-  // By the names of an owner and of a destination or new witness, when they last failed to reach each other.
+  // The planned moves of the last pass, each with the generation in which it was first seen.
+  std::map<VolumeId, std::pair<MovePlan, Generation>> observed_moves_;
+  // By the names of an owner and of a destination or new witness, when they last failed to reach each other or to
+  // complete a handoff.
   std::map<std::pair<std::string, std::string>, Instant> peer_failure_times_;
   std::set<VolumeId> outdated_volumes_;
   PassSchedule pass_schedule_;

@@ -7,19 +7,28 @@ namespace {
 
 class SlowDestination : public VolumeFixture {
  protected:
-  // Moves the owner's copy to n3 under a writer. Returns the number of handoffs, the rolled back ones included.
-  std::uint64_t move_under_load(Duration sync_latency) {
+  void restart_destination(Duration sync_latency) {
     stop_node("n3");
     cluster->get_host("n3").store_options.sync_latency = sync_latency;
     start_node("n3");
     run_for(1min);
-    const auto writer = cluster->create_caller("writer");
+  }
+
+  std::unique_ptr<SimulatedCaller> start_writer() {
+    auto writer = cluster->create_caller("writer");
     writer->spawn([](Transport& transport) -> Task<> {
       const std::unique_ptr<Client> client = create_client(transport, {30s});
       const auto volume = co_await client->open_volume("v0");
       for (const block::Command write = block::Write{.offset = kDataSize};; co_await sleep_for(20ms))
         co_await (*volume)->execute({encode(write), Bytes::copy_from("data"), true});
     }(writer->get_transport()));
+    return writer;
+  }
+
+  // Moves the owner's copy to n3 under a writer. Returns the number of handoffs, the rolled back ones included.
+  std::uint64_t move_under_load(Duration sync_latency) {
+    restart_destination(sync_latency);
+    const auto writer = start_writer();
     const Configuration first = get_configuration();
     const MovePlan plan{.id = parse_move_id("slow"),
                         .source = first.owner.id,
@@ -46,6 +55,19 @@ TEST_F(SlowDestination, MoveIsAbortedIfNoLimitSuffices) {
   EXPECT_EQ(move_under_load(6s), 3);
   EXPECT_EQ(get_configuration().owner.name, "n0");
   expect_redundant_data();
+}
+
+TEST_F(SlowDestination, DrainChoosesAnotherNodeAfterTheAbort) {
+  restart_destination(4s);
+  for (const char* name : {"n2", "n4", "n5"}) set_node_intent(name, {.is_cordoned = true});
+  const auto writer = start_writer();
+  set_node_intent("n0", make_drain_request({}, false));
+  const auto orchestrator = start_orchestrator("orchestrator");
+  while (!get_view().move) run_for(100ms);
+  set_node_intent("n4", {.is_cordoned = false});
+  run_for(3min);
+  EXPECT_EQ(get_configuration().owner.name, "n4");
+  EXPECT_EQ(get_configuration().generation, 5);  // After three rollbacks and one move.
 }
 
 }  // namespace
