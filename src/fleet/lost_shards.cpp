@@ -21,6 +21,12 @@ bool is_restartable(const FleetView& view, const VolumeView& shard) {
          are_copies_retired(configuration, witness->intent);
 }
 
+// A restarted witness notices the retirement of the copies only at its next attempt to reach them.
+bool is_receiver_catching_up(const Error& refusal) {
+  const std::optional<VolumeStatus> status = get_refusal_status(refusal);
+  return status && status->state == LocalState::catching_up;
+}
+
 }  // namespace
 
 Task<Status> restart_lost_shards(Transport& transport, std::string name, std::string initiator) {
@@ -41,7 +47,8 @@ Task<Status> restart_lost_shards(Transport& transport, std::string name, std::st
                                 .verb = Verb::accept_loss,
                                 .initiator = initiator};
       const Result<VolumeStatus> reply = co_await transport.call(configuration.witness.name, request, kVerbCall);
-      if (!reply && restarted_ids.empty()) co_return std::unexpected(reply.error());
+      if (!reply && restarted_ids.empty() && !is_receiver_catching_up(reply.error()))
+        co_return std::unexpected(reply.error());
       if (restarted_ids.insert(configuration.volume).second) deadline = get_time() + kRestartTimeout;
       is_pending = true;
     }

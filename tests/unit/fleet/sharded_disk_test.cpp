@@ -207,7 +207,9 @@ TEST_F(ShardedDisk, DropsAWriteOfAClosedConnectionThatWouldOverwriteALaterOne) {
 class LostShard : public ShardedDisk {
  protected:
   void retire_nodes(const std::vector<std::string>& names) {
-    for (const std::string& name : names) cluster->get_host(name).crash(false);
+    for (const std::string& name : names) {
+      if (cluster->get_host(name).is_running()) cluster->get_host(name).crash(false);
+    }
     const Retirement retirement =
         caller->run_task(prepare_retirement(get_transport(), names, false, {.are_nodes_powered_off = true})).value();
     ASSERT_TRUE(caller->run_task(commit_retirement(get_transport(), retirement)));
@@ -266,6 +268,18 @@ TEST_F(LostShard, StaysStoppedWhileAnUnresponsiveNodeMayHaveALaterGeneration) {
   cluster->get_host(other_name).start();
   cluster->simulator.run_for(1min);
   EXPECT_TRUE(accept_loss());
+}
+
+TEST_F(LostShard, AcceptLossAwaitsTheCatchUpOfARestartedWitness) {
+  const std::string witness_name = get_shard(1).witness.name;
+  ASSERT_TRUE(write_text(open_disk(), kShardSize, "lost"));
+  close_clients();
+  crash_nodes({"n2", "n3", witness_name});
+  cluster->get_host(witness_name).start();
+  cluster->simulator.run_for(1min);
+  retire_nodes({"n2", "n3"});
+  const Result<VolumeStatus> status = accept_loss();
+  EXPECT_TRUE(status) << status.error().message;
 }
 
 TEST_F(LostShard, AcceptLossNamesARootWhoseCopiesAreRetired) {
