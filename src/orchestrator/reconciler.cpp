@@ -5,6 +5,7 @@
 
 #include "base/log.h"
 #include "base/metrics.h"
+#include "fleet/erasure.h"
 #include "fleet/feature_level.h"
 #include "fleet/name_index_builder.h"
 #include "fleet/record_audit.h"
@@ -29,6 +30,7 @@ constexpr Duration kFullAuditInterval = 1h;
 constexpr Duration kMaxAuditBackoff = 5min;
 constexpr Duration kBlockedRefreshInterval = 1s;
 constexpr Duration kBackgroundPassInterval = 500ms;
+constexpr Duration kReturnQueryTimeout = 500ms;
 constexpr Duration kMinBackoff = 20ms;
 constexpr Duration kMaxBackoff = 10s;
 // A role change opens about five connections. All of a node's at once would occupy its event loop, and delay its
@@ -132,6 +134,7 @@ Task<bool> Reconciler::update_view() {
   } else {
     co_await refresh_pending();
   }
+  if (options_.is_background) co_await scan_returned_nodes();
   monitor_.set_unlisted_nodes(view_.nodes);
   co_return is_full_scan;
 }
@@ -200,7 +203,32 @@ bool Reconciler::is_scan_due() const {
          });
 }
 
-Task<> Reconciler::run_scan() {
+std::set<std::string> Reconciler::list_draining_names() const {
+  if (!options_.draining_nodes.empty()) return options_.draining_nodes;
+  std::set<std::string> names = list_draining_peers(view_.nodes);
+  for (const auto& [name, health] : monitor_.get_nodes()) {
+    if (const NodeStatus* status = find_last_status(name); status && status->intent.is_draining) names.insert(name);
+  }
+  return names;
+}
+
+// A new disk under the name of a drained node can gain moves and roles before its first probe, and a plan would undo
+// them. So the view is followed by a query of the unresponsive draining nodes, if a volume depends on them.
+Task<> Reconciler::scan_returned_nodes() {
+  std::set<std::string> names = list_draining_names();
+  std::vector<NodeEntry> entries;
+  for (const NodeView& node : view_.nodes) {
+    if (!node.status && names.contains(node.entry.name)) entries.push_back(node.entry);
+  }
+  names = get_node_names(entries);
+  const auto is_dependent = [&](const auto& entry) { return depends_on_nodes(view_, entry.second, names); };
+  if (names.empty() || std::ranges::none_of(view_.volumes, is_dependent)) co_return;
+  const NodeTable replies = co_await query_nodes(transport_, std::move(entries), kReturnQueryTimeout);
+  std::erase_if(names, [&](const std::string& name) { return !is_schedulable(*replies.find_node(name)); });
+  if (!names.empty()) co_await run_scan(std::move(names));
+}
+
+Task<> Reconciler::run_scan(std::set<std::string> returned_names) {
   is_scan_requested_ = false;
   outdated_volumes_.clear();
   ScanOptions scan_options{.includes_archived = options_.is_background && get_time() >= full_audit_time_,
@@ -211,7 +239,7 @@ Task<> Reconciler::run_scan() {
     if (health.last_status) running_boots.push_back(health.last_status->node);
     if (health.last_status && health.last_status->may_lack_records && !health.unresponsive_since && may_retry_audit)
       scan_options.includes_archived = true;
-    if (health.unresponsive_since) scan_options.skipped_nodes.insert(name);
+    if (health.unresponsive_since && !returned_names.contains(name)) scan_options.skipped_nodes.insert(name);
   }
   // The view must show why no node answers, which can be a refused credential.
   if (scan_options.skipped_nodes.size() == monitor_.get_nodes().size()) scan_options.skipped_nodes.clear();
@@ -289,12 +317,10 @@ Task<> Reconciler::refresh_pending() {
 }
 
 PlanInput Reconciler::make_input() {
-  PlanInput input{.view = view_, .draining_nodes = options_.draining_nodes, .grace = options_.grace};
-  if (options_.draining_nodes.empty()) input.draining_nodes = list_draining_peers(view_.nodes);
+  PlanInput input{.view = view_, .draining_nodes = list_draining_names(), .grace = options_.grace};
   for (const auto& [name, health] : monitor_.get_nodes()) {
     const NodeStatus* status = find_last_status(name);
     if (status && status->intent.is_in_maintenance) input.maintenance_nodes.insert(name);
-    if (status && status->intent.is_draining && options_.draining_nodes.empty()) input.draining_nodes.insert(name);
     if (health.unresponsive_since) input.unresponsive_durations[name] = get_time() - *health.unresponsive_since;
     if (health.has_crashed) input.crashed_nodes.insert(name);
     input.link_rates[name] = health.link_meter.get_rates();

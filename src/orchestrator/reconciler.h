@@ -61,7 +61,10 @@ class Reconciler {
   void update_answering_boots();
   void update_drained_nodes();
   bool is_scan_due() const;
-  Task<> run_scan();
+  std::set<std::string> list_draining_names() const;
+  Task<> scan_returned_nodes();
+  // Skips the nodes whose last probe failed, except `returned_names`.
+  Task<> run_scan(std::set<std::string> returned_names = {});
   Task<> maintain_name_index();
   Task<> refresh_pending();
   PlanInput make_input();

@@ -106,5 +106,22 @@ TEST_F(StoredDrain, OrchestratorRelaysItToANodeThatOnlyPeersReach) {
   EXPECT_TRUE(is_node_schedulable());
 }
 
+// The delays cover the phases of the orchestrator's probes and passes.
+TEST_F(StoredDrain, OrchestratorKeepsTheMovesToANewDiskThatItHasNotProbedYet) {
+  for (Duration delay = 0ms; delay < 4s; delay += 100ms) {
+    SCOPED_TRACE(delay / 1ms);
+    start_cluster(5, 5, 9);
+    const auto orchestrator = start_orchestrator("orchestrator");
+    stop_nodes({"n3"});
+    ASSERT_TRUE(drain_rack("r3"));
+    cluster->simulator.run_for(delay);
+    cluster->get_host("n3").replace_disk({});
+    cluster->get_host("n3").start();
+    cluster->simulator.run_for(10ms);
+    EXPECT_TRUE(caller->run_task(rebalance_fleet(get_transport(), kDataSize, {})));
+    EXPECT_GT(count_roles(get_rack("r3")), 0);
+  }
+}
+
 }  // namespace
 }  // namespace fhv
