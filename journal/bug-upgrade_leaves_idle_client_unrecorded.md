@@ -14,6 +14,7 @@ generation until an owner decodes it. A client that has no lease at any upgraded
 
 **Failed attempts:** None.
 
-**Cost:** A disk that was only read through a gateway of 0.3.0 needs `attachment reset` too.
+**Cost:** A disk that was only read through a gateway of 0.3.0 needs `attachment reset` too. That includes a `--read-only`
+gateway, whose requests and leases equal those of a writable one before its first write.
 
 **Test:** `WriterRecordTest.ClientOfAnEarlierGateway*`, and `test_idle_client_is_recorded_once_the_owner_is_upgraded`.

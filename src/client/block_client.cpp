@@ -241,12 +241,13 @@ Task<> DiskClient::record_writer_after_upgrade(Generation refused_generation) {
   }
 }
 
-// Yields true if an earlier connection has left a record of the writer, or if a record fences it.
+// Yields true if the disk counts as open without a new record: an earlier connection has left one of the writer that
+// still prevents a restore, or the records are incomplete until a reset.
 Task<Result<bool>> DiskClient::has_writer_record() {
   FHV_TRY_VALUE(co_return, description, co_await execute_command<DiskDescription>(*volume_, Describe{}));
+  if (!description.attachment.are_writers_recorded) co_return true;
   co_return std::ranges::any_of(description.writers, [&](const Writer& record) {
-    if (record.holder != holder_) return false;
-    return record.is_fenced ? record.peer == identity_.peer : record.id == identity_.writer;
+    return record.id == identity_.writer && record.holder == holder_ && prevents_restore(record);
   });
 }
 

@@ -51,6 +51,26 @@ std::uint64_t count_data_bytes(const IoReply& reply) {
   return byte_count;
 }
 
+// A gateway before version 0.4 stores nothing for a client that has not written, and its lease ends when it restarts.
+// After a failure, the next renewal or request repeats this.
+Task<> record_unidentified_writer(Volume& volume) {
+  const Configuration& configuration = volume.get_configuration();
+  const Target target{configuration.volume, configuration.owner.id, configuration.generation};
+  if (configuration.properties.kind != VolumeKind::block || has_parent(configuration.properties)) co_return;
+  if (volume.get_owner() == nullptr || !volume.get_owner()->is_serving()) co_return;
+  const std::shared_ptr<OwnerPipeline> pipeline = volume.get_owner()->get_pipeline();
+  Store& store = volume.get_node().store;
+  const Result<block::Attachment> attachment =
+      co_await run_cached_read(store, [&] { return block::load_attachment(store, target.volume); });
+  if (attachment && !attachment->are_writers_recorded) co_return;
+  const auto client = draw_id<ClientId>();
+  IoRequest request{.client = client, .command = encode(block::Command{block::RecordWriter{}})};
+  request.target = target;
+  request.request_id = RequestId{client, 0, 1};
+  std::ignore = co_await pipeline->execute(std::move(request));
+  if (volume.get_owner() != nullptr) volume.get_owner()->schedule_commit_report();
+}
+
 Task<Result<IoReply>> handle_io(HandlerContext& context, IoMonitor& monitor, IoRequest request,
                                 const Identity& identity) {
   static Metric& request_count = get_metric(MetricType::counter, "fhv_io_requests_total", "I/O requests received.");
@@ -61,6 +81,8 @@ Task<Result<IoReply>> handle_io(HandlerContext& context, IoMonitor& monitor, IoR
   if (!found) co_return std::unexpected(found.error());
   FHV_TRY(co_return, authorize_snapshot_command(request, identity));
   Volume& volume = **found;
+  // Programs below this level have no leases, so only their requests show a client.
+  if (identity.feature_level < FeatureLevel::snapshots) co_await record_unidentified_writer(volume);
   Result<IoReply> reply;
   if (Status checked = volume.check_generation(request.target.generation); !checked) {
     reply = std::unexpected(std::move(checked.error()));
@@ -156,26 +178,6 @@ Task<Result<VolumeStatus>> handle_report(HandlerContext& context, ReportUnrespon
 Result<Volume*> find_leased_volume(HandlerContext& context, VolumeId id) {
   if (Volume* volume = context.volumes.find_volume(id)) return volume;
   return make_error(ErrorCode::not_found, "node {} has no record of volume {:016x}", context.node.self.name, id.value);
-}
-
-// A gateway before version 0.4 stores nothing for a client that has not written, and its lease ends when it restarts.
-// After a failure, the next renewal repeats this.
-Task<> record_unidentified_writer(Volume& volume) {
-  const Configuration& configuration = volume.get_configuration();
-  const Target target{configuration.volume, configuration.owner.id, configuration.generation};
-  if (configuration.properties.kind != VolumeKind::block || has_parent(configuration.properties)) co_return;
-  if (volume.get_owner() == nullptr || !volume.get_owner()->is_serving()) co_return;
-  const std::shared_ptr<OwnerPipeline> pipeline = volume.get_owner()->get_pipeline();
-  Store& store = volume.get_node().store;
-  const Result<block::Attachment> attachment =
-      co_await run_cached_read(store, [&] { return block::load_attachment(store, target.volume); });
-  if (attachment && !attachment->are_writers_recorded) co_return;
-  const auto client = draw_id<ClientId>();
-  IoRequest request{.client = client, .command = encode(block::Command{block::RecordWriter{}})};
-  request.target = target;
-  request.request_id = RequestId{client, 0, 1};
-  std::ignore = co_await pipeline->execute(std::move(request));
-  if (volume.get_owner() != nullptr) volume.get_owner()->schedule_commit_report();
 }
 
 Task<Result<VolumeStatus>> handle_renewal(HandlerContext& context, OpenLeases& leases, RenewOpenLeaseRequest request,

@@ -335,7 +335,7 @@ def test_holder_keeps_writing_under_an_owner_of_the_previous_release(create_clus
     assert "every node" in cluster.run("attachment", "share", "disk", "--holder", "h2", expected_status=1).stderr
 
 
-def test_guest_that_runs_through_the_upgrade_counts_until_it_closes(create_cluster, previous_binary):
+def test_guest_that_runs_through_the_upgrade_counts_until_a_reset(create_cluster, previous_binary):
     def write_disk():
         handle = nbd.NBD()
         handle.connect_uri(uri)
@@ -353,7 +353,20 @@ def test_guest_that_runs_through_the_upgrade_counts_until_it_closes(create_clust
     subprocess.run(["qemu-io", "-f", "raw", "-c", "write 4k 512", uri], check=True)
     assert "before 0.4" in cluster.run("volume", "delete", "disk", expected_status=3).stderr
     write_disk().shutdown()
+    assert "before 0.4" in cluster.run("volume", "delete", "disk", expected_status=3).stderr
+    cluster.run("attachment", "reset", "disk")
     cluster.run("volume", "delete", "disk")
+
+
+def test_client_of_the_previous_gateway_counts_without_a_write(create_cluster, previous_binary):
+    cluster = create_cluster(len(NODE_NAMES), binary=previous_binary)
+    cluster.create_volume("disk")
+    gateway = cluster.start_gateway("nbd", *RETRY_OPTIONS)
+    guest = connect_nbd(gateway, "disk")
+    upgrade_nodes(cluster, NODE_NAMES)
+    guest.pread(512, 0)
+    gateway.kill()
+    assert "attachment reset" in cluster.run("volume", "delete", "disk", expected_status=3).stderr
 
 
 @pytest.mark.parametrize("is_gateway_upgraded", [False, True])

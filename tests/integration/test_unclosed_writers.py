@@ -124,6 +124,25 @@ def test_fenced_tcp_writer_stays_fenced_until_a_reset(cluster):
         stale.pwrite(b"stale", 0)
 
 
+@pytest.mark.parametrize("is_closed", [False, True])
+def test_new_client_with_a_fenced_address_counts_until_it_closes(cluster, is_closed):
+    cluster.run("snapshot", "create", "disk@s")
+    gateway = cluster.start_gateway("nbd")
+    connect_disk(gateway).pwrite(b"first", 0)
+    restart_gateway(gateway)
+    cluster.run("attachment", "take", "disk", "--holder", "h2")
+    cluster.run("attachment", "release", "disk")
+    guest = connect_disk(gateway)
+    assert guest.pread(5, 0) == b"first"
+    if is_closed:
+        guest.shutdown()
+        cluster.run("snapshot", "restore", "disk@s")
+    else:
+        restart_gateway(gateway)
+        expect_refusal(cluster, "snapshot", "restore", "disk@s")
+    expect_fenced_write(gateway)
+
+
 def test_take_does_not_fence_the_address_of_a_reader_and_keeps_its_record(cluster):
     gateway = cluster.start_gateway("nbd")
     reader = connect_disk(gateway)

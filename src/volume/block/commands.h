@@ -37,7 +37,7 @@ inline constexpr std::size_t kMaxResetProcessCount = 512;  // ResetWriters drops
 // without a connection and a lease for any time, and still rely on what it has cached.
 struct Writer {
   WriterId id;
-  std::string holder;  // With `id`, the key of the record.
+  std::string holder;  // With `id`, the key of an unfenced record.
   bool is_process = false;
   bool is_fenced = false;  // No writer with this `peer` and `holder` can attach.
   Sequence sequence = 0;   // Of the latest command that recorded it.
@@ -50,6 +50,8 @@ struct Writer {
   // name.
   bool is_holder_fenced = false;
 };
+
+inline bool prevents_restore(const Writer& record) { return !record.is_fenced && !record.is_holder_fenced; }
 
 // Who may write (R11). It is stored in the volume's keys, so it survives restarts, moves and failovers.
 //
@@ -167,7 +169,7 @@ struct MapExtents {
   std::optional<std::uint64_t> open_epoch;  // As in Read.
 };
 
-// Records a client at its handshake, also one that the holders exclude, since they can change. The result is empty.
+// Records a client at its handshake, also one that is excluded or fenced, since that can end. The result is empty.
 // A `writer` without an id is a client of a gateway before version 0.4, and clears `are_writers_recorded`.
 struct RecordWriter {
   Writer writer;

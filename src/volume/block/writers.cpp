@@ -19,9 +19,11 @@ Status store_writers(Transaction& transaction, const std::vector<Writer>& writer
   return {};
 }
 
+// A fenced record is only a fence. A client that connects after it has a record of its own.
 auto find_record(std::vector<Writer>& writers, const Writer& writer) {
-  return std::ranges::find_if(
-      writers, [&](const Writer& record) { return record.id == writer.id && record.holder == writer.holder; });
+  return std::ranges::find_if(writers, [&](const Writer& record) {
+    return !record.is_fenced && record.id == writer.id && record.holder == writer.holder;
+  });
 }
 
 }  // namespace
@@ -39,13 +41,15 @@ Status record_writer(Transaction& transaction, Writer writer) {
   FHV_TRY_VALUE(return, writers, load_writers(transaction));
   const std::string& name = transaction.get_properties().name;
   for (const Writer& other : writers) {
-    if (!other.is_fenced || other.peer != writer.peer || other.holder != writer.holder) continue;
+    if (!writer.has_attached || !other.is_fenced || other.peer != writer.peer || other.holder != writer.holder)
+      continue;
     if (other.is_process)
       return make_error(ErrorCode::fenced, "volume '{}' has fenced this client's process; restart the client", name);
-    return make_error(ErrorCode::fenced,
-                      "volume '{0}' has fenced this client's address; once the fenced client has stopped, run `fhv "
-                      "attachment reset {0}`",
-                      name);
+    return make_error(
+        ErrorCode::fenced,
+        "volume '{0}' has fenced this client's address; once every client of the disk has stopped, run `fhv "
+        "attachment reset {0}`",
+        name);
   }
   auto record = find_record(writers, writer);
   if (record == writers.end()) {
@@ -69,7 +73,7 @@ Status record_writer(Transaction& transaction, Writer writer) {
 Status remove_writer(Transaction& transaction, const Writer& writer) {
   FHV_TRY_VALUE(return, writers, load_writers(transaction));
   const auto record = find_record(writers, writer);
-  if (record == writers.end() || record->is_fenced || record->sequence != writer.sequence) return {};
+  if (record == writers.end() || record->sequence != writer.sequence) return {};
   writers.erase(record);
   return store_writers(transaction, writers);
 }
@@ -108,8 +112,7 @@ Status check_writers_closed(const Attachment& attachment, const std::vector<Writ
                       "reconnect; once every client has stopped, run `fhv attachment reset {0}`",
                       volume_name);
   }
-  const auto writer =
-      std::ranges::find_if(writers, [](const Writer& record) { return !record.is_fenced && !record.is_holder_fenced; });
+  const auto writer = std::ranges::find_if(writers, prevents_restore);
   if (writer == writers.end()) return {};
   return make_error(ErrorCode::busy,
                     "an NBD client{1} has not closed volume '{0}', and can reconnect; once it has stopped, run `fhv "

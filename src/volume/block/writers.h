@@ -16,7 +16,7 @@ Result<std::vector<Writer>> load_writers(Transaction& transaction);
 Result<std::vector<Writer>> load_writers(Store& store, VolumeId volume);
 // For the applied state of a copy. It is implemented in executor.cpp.
 Result<Attachment> load_attachment(Store& store, VolumeId volume);
-// Fails with `fenced` if the writer is, or if it would exceed kMaxWriterCount.
+// Fails with `fenced` if the writer is and has `has_attached`, or if it would exceed kMaxWriterCount.
 Status record_writer(Transaction& transaction, Writer writer);
 // As RemoveWriter.
 Status remove_writer(Transaction& transaction, const Writer& writer);

@@ -18,15 +18,15 @@ class WriterRecordTest : public SnapshotFixture {
   }
 
   // Yields whether the export is writable. The connection then ends without a close.
-  static Task<Result<bool>> run_handshake(Transport& transport, std::uint64_t writer_id) {
+  static Task<Result<bool>> run_handshake(Transport& transport, std::uint64_t writer_id, std::string holder) {
     const std::unique_ptr<Client> client = create_client(transport, {});
     SocketConnection connection(nullptr, /*is_pipelined=*/true);
-    FHV_TRY_VALUE(co_return, disk, co_await block::DiskClient::open_disk(*client, "disk", {}, 1s, false));
+    FHV_TRY_VALUE(co_return, disk, co_await block::DiskClient::open_disk(*client, "disk", holder, 1s, false));
     disk->bind_connection(connection, {.writer = {writer_id}, .peer = {writer_id}});
     co_return co_await disk->record_writer(1s, /*waits_if_detached=*/false);
   }
-  std::string_view open_export(std::uint64_t writer_id) {
-    const Result<bool> is_writable = caller->run_task(run_handshake(get_transport(), writer_id));
+  std::string_view open_export(std::uint64_t writer_id, const std::string& holder = {}) {
+    const Result<bool> is_writable = caller->run_task(run_handshake(get_transport(), writer_id, holder));
     if (!is_writable) return get_error_name(is_writable.error().code);
     return *is_writable ? "writable" : "read-only";
   }
@@ -53,6 +53,33 @@ TEST_F(WriterRecordTest, OnlyARecordedClientGetsAWritableExportFromAFullNode) {
   EXPECT_EQ(open_export(2), "read-only");
   store.set_reserve_exhausted(false);
   EXPECT_EQ(open_export(2), "writable");
+}
+
+TEST_F(WriterRecordTest, RecordOfAFencedHolderGivesNoWritableExportFromAFullNode) {
+  ASSERT_TRUE(caller->run_task(open_disk("h1").take_volume()));
+  ASSERT_EQ(open_export(1, "h1"), "writable");
+  ASSERT_TRUE(caller->run_task(open_disk("h2").take_volume()));
+  cluster->get_host(members.owner.name).get_store().set_reserve_exhausted(true);
+  EXPECT_EQ(open_export(1, "h1"), "read-only");
+}
+
+TEST_F(WriterRecordTest, ClientOfAnEarlierGatewayKeepsItsWritableExportOnAFullNode) {
+  open_through_earlier_gateway();
+  cluster->get_host(members.owner.name).get_store().set_reserve_exhausted(true);
+  EXPECT_EQ(open_export(1), "writable");
+  cluster->simulator.run_for(2 * kLeaseDuration);
+  EXPECT_TRUE(is_refused_for_writer(delete_disk()));
+}
+
+TEST_F(WriterRecordTest, ClientOfAGatewayWithoutLeasesCountsWithoutAWrite) {
+  const std::unique_ptr<SimulatedCaller> gateway = cluster->create_caller("gateway");
+  cluster->network.set_identity("gateway", {.volumes = {"disk"}, .feature_level = FeatureLevel::base});
+  const IoRequest request{.target = {members.volume, members.owner.id, members.generation},
+                          .command = encode(block::Command{block::Describe{}})};
+  ASSERT_TRUE(gateway->call_node(members.owner.name, request));
+  ASSERT_TRUE(is_refused_for_writer(delete_disk()));
+  ASSERT_TRUE(caller->run_task(open_disk().reset_writers()));
+  EXPECT_TRUE(delete_disk());
 }
 
 TEST_F(WriterRecordTest, ClientBeyondTheRecordLimitGetsAReadOnlyExport) {
