@@ -42,7 +42,8 @@ bool may_lose_backfill(const VolumeView& volume, const std::set<NodeId>& retired
   const auto is_complete_survivor = [&](const Member& copy) {
     return !is_retired(copy) && std::ranges::count(volume.complete_copies, copy.name) > 0;
   };
-  return !configuration.backfill_sources.empty() && std::ranges::none_of(copies, is_complete_survivor) &&
+  // A copy that restarts from an old or damaged disk is incomplete without any backfill source. A claim has no writes.
+  return configuration.generation > 0 && std::ranges::none_of(copies, is_complete_survivor) &&
          (std::ranges::any_of(copies, is_retired) || std::ranges::any_of(configuration.backfill_sources, is_retired));
 }
 

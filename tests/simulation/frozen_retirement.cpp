@@ -90,7 +90,12 @@ void check_frozen_retirement(SimulatedCluster& cluster, const Scenario& scenario
   for (const AffectedVolume& volume : retirement->volumes) {
     if (!volume.surviving_copies.empty() && !volume.may_lose_backfill) continue;
     for (const auto& [id, history] : oracle.get_volumes()) {
-      if (get_display_name(history.get_latest().properties) == volume.name) lost_volumes.insert(id);
+      if (get_display_name(history.get_latest().properties) != volume.name) continue;
+      // No disk is rolled back here, so only a backfill can leave the survivor incomplete.
+      const auto scanned = history.configurations.find(volume.generation);
+      if (volume.surviving_copies.empty() || scanned == history.configurations.end() ||
+          !scanned->second.backfill_sources.empty())
+        lost_volumes.insert(id);
     }
   }
   report.increment_counter(lost_volumes.contains(latest.volume) ? "frozen_retirements.pair_had_served"

@@ -249,6 +249,27 @@ TEST_F(RetirementEvidence, LastCompleteCopyIsRetiredOnlyIfPoweredOff) {
   EXPECT_TRUE(retire_nodes({"n0", "n1"}, kPoweredOff).value().volumes.at(0).may_lose_backfill);
 }
 
+TEST_F(RetirementEvidence, SourceOfAResynchronizingMirrorIsRetiredOnlyIfPoweredOff) {
+  grow_fleet(9);
+  extend_name_index();
+  const StoreImage old_disk = copy_disks()["n1"];
+  ASSERT_EQ(caller->run_task(access_volumes(true)), 1);
+  cluster->simulator.run_for(10s);
+  filter.is_rejected = [](const ReceivedCall& call) { return call.method == std::to_underlying(Method::pull_changes); };
+  cluster->network.set_call_filter(&filter);
+  restart_with_disk(configuration.mirror, old_disk);
+  cluster->simulator.run_for(2s);
+  const VolumeView volume = scan().volumes.begin()->second;
+  ASSERT_EQ(volume.complete_copies, std::vector<std::string>{"n0"});
+  ASSERT_TRUE(volume.configuration.backfill_sources.empty());
+  stop_node(configuration.owner);
+
+  expect_refusal({"n0"}, {}, "--powered-off");
+
+  EXPECT_TRUE(scan().nodes.get_status("n2").value().intent.banned_nodes.empty());
+  EXPECT_TRUE(retire_nodes({"n0"}, kPoweredOff).value().volumes.at(0).may_lose_backfill);
+}
+
 TEST_F(RetirementEvidence, VolumeThatNoNodeReportsIsProtectedAndListed) {
   grow_fleet(9);
   extend_name_index();
