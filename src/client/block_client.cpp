@@ -11,6 +11,8 @@ namespace {
 constexpr std::uint64_t kMaxZeroLength = 256 * kMiB;
 constexpr Duration kBusyRetryInterval = 20ms;
 constexpr Duration kGenerationPollInterval = 500ms;
+constexpr Duration kReaderRecordTimeout = 1s;
+constexpr Duration kReaderRecordInterval = 5s;
 
 template <typename Reply>
 Task<Result<Reply>> execute_command(VolumeClient& volume, Command command, bool is_mutation = false) {
@@ -83,7 +85,8 @@ Task<Status> fence_shard(VolumeClient& root, VolumeId id, const Attachment& atta
 
 DiskClient::DiskClient(std::shared_ptr<VolumeClient> volume, std::string holder, DiskDescription description,
                        std::optional<snapshot::SnapshotInfo> snapshot)
-    : volume_(std::move(volume)),
+    : head_(std::move(volume)),
+      volume_(snapshot ? snapshot::make_snapshot_view(head_, snapshot->cut) : head_),
       holder_(std::move(holder)),
       snapshot_(std::move(snapshot)),
       description_(std::move(description)),
@@ -140,8 +143,7 @@ Task<Result<std::unique_ptr<DiskClient>>> DiskClient::open_snapshot(std::shared_
   FHV_TRY_VALUE(co_return, snapshot, co_await snapshot::find_snapshot(*root, std::move(name)));
   FHV_TRY(co_return, check_kind(root->get_configuration().properties));
   const DiskDescription description{.size_bytes = snapshot.size_bytes, .tracks_admission = true};
-  co_return std::unique_ptr<DiskClient>(
-      new DiskClient(snapshot::make_snapshot_view(std::move(root), snapshot.cut), {}, description, snapshot));
+  co_return std::unique_ptr<DiskClient>(new DiskClient(std::move(root), {}, description, snapshot));
 }
 
 Task<> DiskClient::prepare_shards(Duration timeout) {
@@ -194,10 +196,11 @@ void DiskClient::bind_connection(CallerConnection& connection, const WriterIdent
 
 Writer DiskClient::make_writer_record() const {
   return {.id = identity_.writer,
-          .holder = holder_,
+          .holder = identity_.is_reader ? "" : holder_,
           .is_process = static_cast<bool>(identity_.process),
           .peer = identity_.peer,
-          .group = identity_.group};
+          .group = identity_.group,
+          .is_reader = identity_.is_reader};
 }
 
 void DiskClient::unbind_connection() {
@@ -223,7 +226,7 @@ Task<Result<bool>> DiskClient::record_writer(Duration timeout, bool waits_if_det
 
 Task<Status> DiskClient::send_writer_record() {
   const Command command = RecordWriter{make_writer_record()};
-  FHV_TRY(co_return, co_await volume_->execute({.command = encode(command), .is_mutation = true}));
+  FHV_TRY(co_return, co_await head_->execute({.command = encode(command), .is_mutation = true}));
   // A later owner would take a mutation beyond the base for another connection's write.
   volume_->record_base(*connection_);
   co_return Status();
@@ -241,6 +244,23 @@ Task<> DiskClient::record_writer_after_upgrade(Generation refused_generation) {
   }
 }
 
+Task<Status> DiskClient::record_reader() {
+  const Future<Status> first_status;
+  deferred_record_.spawn(repeat_reader_record(first_status));
+  if (!co_await first_status.wait_for(kReaderRecordTimeout)) co_return Status();
+  const Status& status = first_status.get_value();
+  co_return !status && status.error().code == ErrorCode::not_found ? status : Status();
+}
+
+Task<> DiskClient::repeat_reader_record(Future<Status> first_status) {
+  while (true) {
+    const Status status = co_await send_writer_record();
+    first_status.set_value(status);
+    if (status || status.error().code == ErrorCode::not_found) co_return;
+    co_await sleep_for(kReaderRecordInterval);
+  }
+}
+
 // Yields true if the disk counts as open without a new record: an earlier connection has left one of the writer that
 // still prevents a restore, or the records are incomplete until a reset.
 Task<Result<bool>> DiskClient::has_writer_record() {
@@ -252,11 +272,11 @@ Task<Result<bool>> DiskClient::has_writer_record() {
 }
 
 Task<Status> DiskClient::remove_writer(std::function<bool()> is_closed) {
-  FHV_TRY_VALUE(co_return, description, co_await execute_command<DiskDescription>(*volume_, Describe{}));
+  FHV_TRY_VALUE(co_return, description, co_await execute_command<DiskDescription>(*head_, Describe{}));
   for (const Writer& writer : description.writers) {
     if (writer.id != identity_.writer || writer.group != identity_.group || writer.is_fenced || !is_closed()) continue;
     const Command command = RemoveWriter{writer};
-    FHV_TRY(co_return, co_await volume_->execute({.command = encode(command), .is_mutation = true}));
+    FHV_TRY(co_return, co_await head_->execute({.command = encode(command), .is_mutation = true}));
   }
   co_return Status();
 }

@@ -12,6 +12,7 @@ struct WriterIdentity {
   PeerId peer;
   ProcessId process;  // Only on a Unix socket, for a process in the gateway's PID namespace.
   ConnectionGroupId group;
+  bool is_reader = false;  // As in Writer.
 };
 
 // One writer's access to a block volume, such as one NBD connection. Any number of calls may be in progress. Errors are
@@ -53,6 +54,9 @@ class DiskClient {
   // if the writer stays without a record, as on a full node: it may then only read. An owner before version 0.4 gets
   // the record once it is upgraded.
   Task<Result<bool>> record_writer(Duration timeout, bool waits_if_detached);
+  // Records the bound identity, which has `is_reader`. A snapshot must stay readable while its disk takes no writes, so
+  // this fails only with `not_found`, and otherwise continues in the background until unbind_connection.
+  Task<Status> record_reader();
   // Removes the record of the bound writer, if `is_closed` holds after the record has been read.
   Task<Status> remove_writer(std::function<bool()> is_closed);
 
@@ -95,6 +99,7 @@ class DiskClient {
   Writer make_writer_record() const;
   Task<Status> send_writer_record();
   Task<> record_writer_after_upgrade(Generation refused_generation);
+  Task<> repeat_reader_record(Future<Status> first_status);
   Task<Result<bool>> has_writer_record();
   Task<Status> fence_writers(Command command);
   Task<Status> spread_attachment();
@@ -103,7 +108,8 @@ class DiskClient {
   void adopt_attachment(Attachment attachment);
   std::unexpected<Error> make_fenced_error() const;
 
-  const std::shared_ptr<VolumeClient> volume_;
+  const std::shared_ptr<VolumeClient> head_;    // The current content of the root, which has the Writer records.
+  const std::shared_ptr<VolumeClient> volume_;  // The same, or its view of `snapshot_`.
   const std::string holder_;
   const std::optional<snapshot::SnapshotInfo> snapshot_;
   DiskDescription description_;

@@ -488,7 +488,7 @@ class BatchCreator {
         if (item->claim.properties.name != entry.name || item->claim.properties.kind != VolumeKind::block) continue;
         *item->result =
             make_error(ErrorCode::wrong_state,
-                       "an NBD client of the deleted volume '{0}' may reconnect over TCP, and would write to a new "
+                       "an NBD client of the deleted volume '{0}' may reconnect over TCP, and would use a new "
                        "disk of that name; once it has stopped, run `fhv attachment reset {0}`",
                        entry.name);
       }

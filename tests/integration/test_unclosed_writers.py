@@ -279,6 +279,32 @@ def test_name_of_a_disk_with_an_unclosed_tcp_client_is_reserved_until_a_reset(cl
     cluster.create_volume("disk")
 
 
+@pytest.mark.parametrize("export_name", ["disk", "disk@s"])
+@pytest.mark.parametrize("is_closed", [False, True])
+def test_unclosed_tcp_reader_prevents_only_the_reuse_of_the_disk_name(cluster, export_name, is_closed):
+    for name in ("disk@s", "disk@other"):
+        cluster.run("snapshot", "create", name)
+    gateway = cluster.start_gateway("nbd", "--read-only")
+    initial_bytes = cluster.get_volume("disk")["allocated_bytes"]
+    reader = connect_export(gateway, export_name)
+    wait_until(lambda: cluster.get_volume("disk")["allocated_bytes"] > initial_bytes, "the storage of the record")
+    connect_export(gateway, "disk@other").shutdown()
+    if is_closed:
+        reader.shutdown()
+    else:
+        restart_gateway(gateway)
+    cluster.run("snapshot", "restore", "disk@s")
+    for name in ("disk@s", "disk@other"):
+        # The lease lasts until the gateway has removed the record.
+        wait_until(lambda: cluster.run("snapshot", "delete", name, expected_status=None).returncode == 0, name)
+    cluster.run("volume", "delete", "disk")
+    if not is_closed:
+        refusal = cluster.run("volume", "create", "disk", "--kind", "block", "--size", "1M", expected_status=REFUSED)
+        assert "fhv attachment reset disk" in refusal.stderr
+        cluster.run("attachment", "reset", "disk")
+    cluster.create_volume("disk")
+
+
 @pytest.mark.parametrize("command", ["take", "share"])
 def test_readmission_of_a_holder_ends_the_record_of_its_old_tcp_client(cluster, command):
     gateway = cluster.start_gateway("nbd", "--exclusive", "h1")

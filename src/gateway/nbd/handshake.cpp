@@ -12,7 +12,8 @@ namespace {
 // A shard that is down must not keep a client from the others.
 constexpr Duration kShardPreparationTimeout = 1s;
 constexpr std::uint32_t kMaxOptionSize = 64 * kKiB;
-constexpr Duration kOptionTimeout = 30s;  // For the client to take the previous reply and send its next option.
+constexpr Duration kOptionTimeout = 30s;    // For the client to take the previous reply and send its next option.
+constexpr std::uint64_t kReaderIdMask = 2;  // Keeps the lowest bit, which makes an id nonzero.
 constexpr std::uint32_t kMinBlockSize = 1, kPreferredBlockSize = 4 * kKiB;
 
 OptionReply get_error_reply(const Error& error) {
@@ -214,25 +215,25 @@ class Handshake {
       FHV_TRY_VALUE(co_return, peer, identify_peer(stream_));
       co_await (*disk)->prepare_shards(kShardPreparationTimeout);
       negotiation_.connection = std::make_unique<SocketConnection>(stream_.watch_peer(), /*is_pipelined=*/true);
-      std::unique_ptr<WriterConnection> writer;
       const std::optional<snapshot::SnapshotInfo>& snapshot = (*disk)->get_snapshot();
-      const ExportId id{snapshot ? snapshot->id.value : (*disk)->get_volume_id().value};
-      if (!negotiation_.is_read_only || peer.process) {
-        writer = std::make_unique<WriterConnection>(peer, name, id, negotiation_.is_read_only);
-        peer.ids.group = writer->get_group_id();
-      }
-      negotiation_.is_for_deleted_volume = writer && writer->get_bound_export_id() != id;
+      // An address has one record for all read-only exports of a disk, apart from its record as a writer.
+      const bool is_reader = negotiation_.is_read_only && peer.ids.writer && !peer.process;
+      if (is_reader)
+        peer.ids = {.writer = {peer.ids.writer.value ^ kReaderIdMask}, .peer = peer.ids.peer, .is_reader = true};
+      const ExportId id{snapshot && !is_reader ? snapshot->id.value : (*disk)->get_volume_id().value};
+      auto writer = std::make_unique<WriterConnection>(peer, is_reader ? "" : name, id,
+                                                       /*has_record=*/is_reader || !negotiation_.is_read_only);
+      peer.ids.group = writer->get_group_id();
+      negotiation_.is_for_deleted_volume = writer->get_bound_export_id() != id;
       if (!negotiation_.is_for_deleted_volume) {
         (*disk)->bind_connection(*negotiation_.connection, peer.ids);
-        Result<bool> is_recorded = false;
-        if (!negotiation_.is_read_only)
-          is_recorded = co_await (*disk)->record_writer(options.attach_timeout, options.waits_if_detached);
-        if (!is_recorded) {  // The record can exist nevertheless.
+        Result<bool> is_writable = co_await record_client(**disk, is_reader);
+        if (!is_writable) {  // The record can exist nevertheless.
           std::ignore = start_writer_close(context_, {.disk = std::move(*disk), .writer_connection = std::move(writer)},
                                            /*is_closed=*/false);
-          co_return std::unexpected(std::move(is_recorded.error()));
+          co_return std::unexpected(std::move(is_writable.error()));
         }
-        negotiation_.is_read_only = !*is_recorded;
+        negotiation_.is_read_only = !*is_writable;
       }
       negotiation_.writer_connection = std::move(writer);
       negotiation_.disk = std::move(*disk);
@@ -240,6 +241,14 @@ class Handshake {
       is_finished_ = true;
     }
     co_return pack_fields(description.size_bytes, get_transmission_flags());
+  }
+
+  // Yields true if the export is writable.
+  Task<Result<bool>> record_client(block::DiskClient& disk, bool is_reader) {
+    if (!negotiation_.is_read_only)
+      co_return co_await disk.record_writer(context_.options.attach_timeout, context_.options.waits_if_detached);
+    if (is_reader) FHV_TRY(co_return, co_await disk.record_reader());
+    co_return false;
   }
 
   // Every write is durable before its reply and nothing is cached, which is all that multi-conn requires.

@@ -11,12 +11,25 @@ constexpr Duration kCloseTimeout = 1s;
 // How long the lease outlasts an interrupted connection, whose process may be exiting.
 constexpr Duration kExitTimeout = 1s;
 
+// How long a reader's lease awaits the removal of its record. A restore that lacks space prevents that removal, and
+// deleting the snapshot may be its remedy.
+constexpr Duration kReaderCloseTimeout = 5s;
+
+Task<> release_reader_lease(block::DiskClient& disk) {
+  co_await sleep_for(kReaderCloseTimeout);
+  disk.release_lease();
+}
+
 // Unless `is_closed`, the gateway, the network or a proxy may have ended the connection, and a running client
 // reconnects.
 Task<Done> close_writer(Negotiation negotiation, bool is_closed) {
   WriterConnection& connection = *negotiation.writer_connection;
   if (!is_closed) is_closed = co_await connection.wait_for_exit(kExitTimeout);
-  if (is_closed) co_await connection.close(*negotiation.disk);
+  if (is_closed) {
+    TaskScope timer;
+    if (negotiation.is_read_only) timer.spawn(release_reader_lease(*negotiation.disk));
+    co_await connection.close(*negotiation.disk);
+  }
   negotiation.disk->release_lease();
   if (co_await connection.watch_process()) co_await connection.close(*negotiation.disk);
   negotiation.disk.reset();
@@ -39,10 +52,8 @@ Task<> serve_connection(SessionContext& context, Stream& stream) {
   } else if (negotiation->disk) {
     status = co_await run_transmission(context, stream, reader, *negotiation);
     const bool is_closed = status.has_value();
-    if (negotiation->writer_connection) {
-      const Future<Done> closed = start_writer_close(context, std::move(*negotiation), is_closed);
-      if (is_closed) co_await closed.wait_for(kCloseTimeout);
-    }
+    const Future<Done> closed = start_writer_close(context, std::move(*negotiation), is_closed);
+    if (is_closed) co_await closed.wait_for(kCloseTimeout);
   }
   if (status) co_return;
   // Many clients close their socket without NBD_CMD_DISC.

@@ -40,8 +40,7 @@ struct MetaContext {
 struct Negotiation {
   std::unique_ptr<CallerConnection> connection;
   std::unique_ptr<block::DiskClient> disk;
-  std::unique_ptr<WriterConnection>
-      writer_connection;               // For a read-only export, null unless the client is a local process.
+  std::unique_ptr<WriterConnection> writer_connection;  // Set with `disk`.
   bool is_for_deleted_volume = false;  // The client expects a predecessor of `disk`, so every request fails.
   bool is_read_only = false;
   bool uses_structured_replies = false;

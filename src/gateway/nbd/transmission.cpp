@@ -162,7 +162,7 @@ class Transmission {
   // Nothing but the client can end a Unix socket, and one that has no request to resend has no reason to reconnect.
   // libnbd's nbd_close sends no NBD_CMD_DISC.
   bool is_end_of_stream_a_close() const {
-    return request_count_ == 0 && negotiation_.writer_connection && negotiation_.writer_connection->is_local_process();
+    return request_count_ == 0 && negotiation_.writer_connection->is_local_process();
   }
 
   // Succeeds at the client's close.

@@ -39,8 +39,8 @@ GroupTable& get_table() {
 }  // namespace
 
 WriterConnection::WriterConnection(const PeerIdentity& peer, const std::string& export_name, ExportId id,
-                                   bool is_read_only)
-    : process_(peer.process), is_read_only_(is_read_only) {
+                                   bool has_record)
+    : process_(peer.process), has_record_(has_record) {
   GroupTable& table = get_table();
   const std::lock_guard lock(table.mutex);
   std::erase_if(table.groups, [](const auto& entry) { return entry.second.expired(); });
@@ -107,7 +107,7 @@ Task<> WriterConnection::close(block::DiskClient& disk) {
     if (!group_->is_closed()) co_return;
     group_->binding.remove_link();
   }
-  if (is_read_only_) co_return;
+  if (!has_record_) co_return;
   const auto is_group_closed = [this] {
     const std::lock_guard lock(get_table().mutex);
     return group_->is_closed();

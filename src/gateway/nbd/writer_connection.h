@@ -6,11 +6,11 @@ namespace fhv::nbd {
 
 struct ConnectionGroup;
 
-// Counts one connection of a block::Writer, which can have several, on any threads of the gateway. The client of a
-// read-only export has a binding, but no record.
+// Counts one connection of a block::Writer, which can have several, on any threads of the gateway. A local process with
+// a read-only export has a binding, but no record.
 class WriterConnection {
  public:
-  WriterConnection(const PeerIdentity& peer, const std::string& export_name, ExportId id, bool is_read_only);
+  WriterConnection(const PeerIdentity& peer, const std::string& export_name, ExportId id, bool has_record);
   WriterConnection(const WriterConnection&) = delete;
   WriterConnection& operator=(const WriterConnection&) = delete;
   // Without `close`, the connection counts as interrupted, and the writer stays recorded.
@@ -34,7 +34,7 @@ class WriterConnection {
   void leave_group(bool is_interrupted);
 
   const std::optional<LocalProcess> process_;
-  const bool is_read_only_;
+  const bool has_record_;
   std::shared_ptr<ConnectionGroup> group_;
   bool has_left_group_ = false;
 };

@@ -31,6 +31,7 @@ using PeerId = StrongId<struct PeerIdTag>;
 using ConnectionGroupId = StrongId<struct ConnectionGroupIdTag>;
 
 inline constexpr std::size_t kMaxWriterCount = 1024;
+inline constexpr std::size_t kMaxReaderCount = 64;         // Of the records with `is_reader`, besides the above.
 inline constexpr std::size_t kMaxResetProcessCount = 512;  // ResetWriters drops the oldest records beyond this.
 
 // A client that has not closed the disk. QEMU reconnects only at the guest's next request, so such a client can be
@@ -49,9 +50,14 @@ struct Writer {
   // For an address whose holder has lost the disk since. It cannot write this disk, but could write the next one of its
   // name.
   bool is_holder_fenced = false;
+  // For the clients at an address that have opened a snapshot of the disk, or the disk at a read-only gateway. The
+  // record only makes a deletion reserve the name, since they could read the next disk that has it.
+  bool is_reader = false;
 };
 
-inline bool prevents_restore(const Writer& record) { return !record.is_fenced && !record.is_holder_fenced; }
+inline bool prevents_restore(const Writer& record) {
+  return !record.is_fenced && !record.is_holder_fenced && !record.is_reader;
+}
 
 // Who may write (R11). It is stored in the volume's keys, so it survives restarts, moves and failovers.
 //

@@ -52,6 +52,10 @@ Status record_writer(Transaction& transaction, Writer writer) {
         name);
   }
   auto record = find_record(writers, writer);
+  const std::size_t reader_count = std::ranges::count_if(writers, &Writer::is_reader);
+  // A further reader renews the record of another, which no close then removes.
+  if (record == writers.end() && writer.is_reader && reader_count >= kMaxReaderCount)
+    record = std::ranges::find_if(writers, &Writer::is_reader);
   if (record == writers.end()) {
     record = writers.insert(record, std::move(writer));
   } else {
@@ -59,7 +63,7 @@ Status record_writer(Transaction& transaction, Writer writer) {
     record->has_attached |= writer.has_attached;
     record->is_holder_fenced = false;
   }
-  if (writers.size() > kMaxWriterCount) {
+  if (!record->is_reader && writers.size() - reader_count > kMaxWriterCount) {
     return make_error(
         ErrorCode::fenced,
         "volume '{0}' has {1} writers that have not closed it, which is the limit; stop them, and run `fhv "

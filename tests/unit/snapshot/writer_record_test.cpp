@@ -37,6 +37,9 @@ class WriterRecordTest : public SnapshotFixture {
     cluster->simulator.run_for(2 * kLeaseDuration);
   }
 
+  Result<IoReply> execute_mutation(const block::Command& command) {
+    return caller->run_task(open_disk().get_root().execute({.command = encode(command), .is_mutation = true}));
+  }
   Status delete_disk() { return caller->run_task(delete_user_volume(get_transport(), "disk", false, "test")); }
   static bool is_refused_for_writer(const Status& status) {
     return !status && status.error().message.contains("attachment reset");
@@ -85,6 +88,48 @@ TEST_F(WriterRecordTest, ClientOfAGatewayWithoutLeasesCountsWithoutAWrite) {
 TEST_F(WriterRecordTest, ClientBeyondTheRecordLimitGetsAReadOnlyExport) {
   for (std::uint64_t id = 1; id <= block::kMaxWriterCount; ++id) ASSERT_EQ(open_export(id), "writable");
   EXPECT_EQ(open_export(block::kMaxWriterCount + 1), "read-only");
+}
+
+TEST_F(WriterRecordTest, ReadersDoNotCountTowardsTheWriterLimit) {
+  for (std::uint64_t id = 1; id <= block::kMaxWriterCount; ++id) {
+    ASSERT_TRUE(execute_mutation(block::RecordWriter{{.id = {id + block::kMaxWriterCount}, .is_reader = true}}));
+    ASSERT_EQ(open_export(id), "writable");
+  }
+  EXPECT_EQ(open_disk().get_description().writers.size(), block::kMaxWriterCount + block::kMaxReaderCount);
+}
+
+TEST_F(WriterRecordTest, ReaderBeyondTheLimitReservesTheNameAfterTheOthersHaveClosed) {
+  for (std::uint64_t id = 1; id <= block::kMaxReaderCount + 1; ++id)
+    ASSERT_TRUE(execute_mutation(block::RecordWriter{{.id = {id}, .group = {id}, .is_reader = true}}));
+  const auto close_reader = [](block::DiskClient& disk, std::uint64_t id) -> Task<Status> {
+    SocketConnection connection(nullptr, /*is_pipelined=*/true);
+    disk.bind_connection(connection, {.writer = {id}, .group = {id}, .is_reader = true});
+    disk.unbind_connection();
+    disk.release_lease();
+    co_return co_await disk.remove_writer([] { return true; });
+  };
+  for (std::uint64_t id = 1; id <= block::kMaxReaderCount; ++id)
+    ASSERT_TRUE(caller->run_task(close_reader(open_disk(), id)));
+  EXPECT_EQ(open_disk().get_description().writers.size(), 1);
+  ASSERT_TRUE(delete_disk());
+  EXPECT_FALSE(create_disk({{.name = "disk", .size_bytes = kShardSize}}));
+}
+
+TEST_F(WriterRecordTest, ReaderOfAFullNodeIsServedAndRecordedLater) {
+  ASSERT_TRUE(create("s"));
+  const auto read_snapshot = [](block::DiskClient& disk, MemoryStore& store) -> Task<Status> {
+    SocketConnection connection(nullptr, /*is_pipelined=*/true);
+    disk.bind_connection(connection, {.writer = {1}, .is_reader = true});
+    store.set_reserve_exhausted(true);
+    const Status status = co_await disk.record_reader();
+    store.set_reserve_exhausted(false);
+    co_await sleep_for(10s);
+    disk.unbind_connection();
+    co_return status;
+  };
+  MemoryStore& store = cluster->get_host(members.owner.name).get_store();
+  EXPECT_TRUE(caller->run_task(read_snapshot(*try_open_disk({}, "disk@s").value(), store)));
+  EXPECT_EQ(open_disk().get_description().writers.size(), 1);
 }
 
 TEST_F(WriterRecordTest, HandshakeFailsIfTheDiskIsDeletedBeforeItsRecord) {
