@@ -6,7 +6,7 @@
 
 **Symptom:** A client restarts without mounting, as a VM that is reverted to a saved state does, and repeats the
 transaction id and the contents of a change of the last day. If that happens in the connection's first 65,536 calls,
-it gets the stored reply, and the change has no effect.
+it gets the stored reply, and the change has no effect. If [that reply was evicted](bug-evicted_nfs_call_runs_twice.md), it gets an error.
 
 **Cause:** NFSv3 identifies a call only by its transaction id, and has no client incarnation.
 

@@ -10,7 +10,7 @@
 counters, so each change of another connection replaced the result with a probability of 2^-24.
 
 **Fix:** A slot also keeps the last result of another connection. An eviction now needs collisions with two different connections
-between a call and its resend: about 3 in 10^8 after 4,096 calls.
+between a call and its resend: about 3 in 10^8 after 4,096 calls. [The resend then fails](bug-evicted_nfs_call_runs_twice.md).
 
 **Failed attempts:** None. A slot per transaction id was rejected, since it would store every result for a day.
 

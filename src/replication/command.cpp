@@ -11,15 +11,35 @@ constexpr std::uint64_t kSlotLifetimeSeconds = 24 * 3600;
 // Each new slot examines this many others, so expired slots are removed faster than new ones appear.
 constexpr std::size_t kExpiryScanCount = 4;
 
-bool is_expired(const Bytes& value, std::uint64_t unix_seconds) {
-  const Result<SlotValue> slot = decode<SlotValue>(value);
-  return slot && slot->unix_seconds + kSlotLifetimeSeconds < unix_seconds;
+// What remains of a request with an unordered id once its slot has been reused.
+struct EvictionRecord {
+  std::uint64_t unix_seconds = 0;
+  std::optional<HistoryPosition> position;
+};
+
+// Short enough for the small-string optimization.
+std::string make_request_key(char type, ClientId client, std::uint32_t slot) {
+  std::string key{kReservedKeyPrefix, type};
+  key.append(reinterpret_cast<const char*>(&client.value), sizeof client.value);
+  return key + static_cast<char>(slot >> 8) + static_cast<char>(slot);
 }
 
-void expire_slots(Transaction& transaction, std::uint64_t unix_seconds) {
-  const std::string end{kReservedKeyPrefix, 's'};
-  for (KeyValue& row : transaction.scan_keys(make_slot_key({draw_random()}, 0), end, kExpiryScanCount)) {
-    if (is_expired(row.value, unix_seconds)) transaction.delete_key(std::move(row.key));
+// For the request `number` in the slot of `id`.
+std::string make_eviction_key(const RequestId& id, std::uint64_t number) {
+  return make_request_key('q', {id.client.value ^ number}, id.slot);
+}
+
+bool is_expired(const auto& record, std::uint64_t unix_seconds) {
+  return record.unix_seconds + kSlotLifetimeSeconds < unix_seconds;
+}
+
+// Examines the keys from `start` on that have its type.
+template <typename Record>
+void expire_records(Transaction& transaction, const std::string& start, std::uint64_t unix_seconds) {
+  const std::string end{kReservedKeyPrefix, static_cast<char>(start[1] + 1)};
+  for (KeyValue& row : transaction.scan_keys(start, end, kExpiryScanCount)) {
+    const Result<Record> record = decode<Record>(row.value);
+    if (record && is_expired(*record, unix_seconds)) transaction.delete_key(std::move(row.key));
   }
 }
 
@@ -37,9 +57,13 @@ Result<Bytes> execute_request(Transaction& transaction, const Configuration& con
   return execute(transaction, request.command, request.data);
 }
 
+bool follows_first_use_bound(const RequestId& id, const std::optional<HistoryPosition>& position) {
+  return !position || *position > id.first_use_bound;
+}
+
 bool is_repeat(const RequestId& id, const SlotValue& slot) {
   if (slot.number != id.number) return false;
-  return !slot.position || *slot.position > id.first_use_bound;
+  return follows_first_use_bound(id, slot.position);
 }
 
 std::optional<Bytes> find_stored_result(const RequestId& id, const SlotValue& slot) {
@@ -49,11 +73,40 @@ std::optional<Bytes> find_stored_result(const RequestId& id, const SlotValue& sl
   return displaced && is_repeat(id, *displaced) ? std::optional(displaced->result) : std::nullopt;
 }
 
-// Returns the SlotValue::displaced_value for a request of `connection` that replaces `previous`.
-Bytes encode_displaced_value(SlotValue previous, ConnectionId connection, std::uint64_t unix_seconds) {
-  Bytes value = std::exchange(previous.displaced_value, {});
-  if (previous.connection != connection) value = encode(previous);
-  return value.empty() || is_expired(value, unix_seconds) ? Bytes() : value;
+std::optional<EvictionRecord> load_eviction(Transaction& transaction, const std::string& key) {
+  const std::optional<Bytes> value = transaction.get_value(key);
+  if (!value) return std::nullopt;
+  const Result<EvictionRecord> record = decode<EvictionRecord>(*value);
+  return record ? std::optional(*record) : std::nullopt;
+}
+
+Status check_not_evicted(Transaction& transaction, const RequestId& id, std::uint64_t unix_seconds) {
+  if (id.is_ordered) return {};
+  const std::optional<EvictionRecord> record = load_eviction(transaction, make_eviction_key(id, id.number));
+  if (!record || is_expired(*record, unix_seconds) || !follows_first_use_bound(id, record->position)) return {};
+  return make_error(ErrorCode::fenced,
+                    "request {} has already run, and its result is no longer stored; check the file before repeating "
+                    "the call, and mount again if the client was reverted to a saved state",
+                    id.number);
+}
+
+// Returns the SlotValue::displaced_value for a request of `connection` that replaces `previous`, and records the
+// eviction of the value that the slot loses.
+Bytes displace_value(Transaction& transaction, const RequestId& id, SlotValue previous,
+                     std::optional<ConnectionId> connection, std::uint64_t unix_seconds) {
+  Bytes kept = std::exchange(previous.displaced_value, {});
+  Result<SlotValue> evicted = previous;
+  if (previous.connection != connection) evicted = decode<SlotValue>(std::exchange(kept, encode(previous)));
+  if (evicted && !is_expired(*evicted, unix_seconds)) {
+    std::string key = make_eviction_key(id, evicted->number);
+    expire_records<EvictionRecord>(transaction, key, unix_seconds);
+    // A slot can evict two uses of one number in either order.
+    if (const auto other = load_eviction(transaction, key); !other || other->position < evicted->position)
+      transaction.put_value(std::move(key), encode(EvictionRecord{evicted->unix_seconds, evicted->position}));
+  }
+  if (kept.empty()) return kept;
+  const Result<SlotValue> displaced = decode<SlotValue>(kept);
+  return displaced && is_expired(*displaced, unix_seconds) ? Bytes() : kept;
 }
 
 Result<Bytes> run_mutation(Transaction& transaction, const Configuration& configuration, const IoRequest& request) {
@@ -75,17 +128,19 @@ Result<Bytes> run_mutation(Transaction& transaction, const Configuration& config
     }
     previous = std::move(*slot);
   }
+  FHV_TRY(return, check_not_evicted(transaction, id, unix_seconds));
   Result<Bytes> result = execute_request(transaction, configuration, request);
   if (!result) return result;
   // A client that may not write must not use the tree's space for stored results either.
   if (configuration.properties.kind == VolumeKind::file && !id.is_ordered && file::is_export_refusal(*result))
     return result;
-  if (!stored) expire_slots(transaction, unix_seconds);
+  if (!stored) expire_records<SlotValue>(transaction, make_slot_key({draw_random()}, 0), unix_seconds);
   SlotValue slot{id.number, unix_seconds, *result};
-  if (!id.is_ordered) slot.position = {request.target.generation, transaction.get_sequence()};
-  if (!id.is_ordered && request.base) {
-    slot.connection = request.base->connection;
-    if (previous) slot.displaced_value = encode_displaced_value(std::move(*previous), *slot.connection, unix_seconds);
+  if (!id.is_ordered) {
+    slot.position = {request.target.generation, transaction.get_sequence()};
+    if (request.base) slot.connection = request.base->connection;
+    if (previous)
+      slot.displaced_value = displace_value(transaction, id, std::move(*previous), slot.connection, unix_seconds);
   }
   transaction.put_value(std::move(key), encode(slot));
   return result;
@@ -93,12 +148,7 @@ Result<Bytes> run_mutation(Transaction& transaction, const Configuration& config
 
 }  // namespace
 
-// Short enough for the small-string optimization.
-std::string make_slot_key(ClientId client, std::uint32_t slot) {
-  std::string key{kReservedKeyPrefix, 'r'};
-  key.append(reinterpret_cast<const char*>(&client.value), sizeof client.value);
-  return key + static_cast<char>(slot >> 8) + static_cast<char>(slot);
-}
+std::string make_slot_key(ClientId client, std::uint32_t slot) { return make_request_key('r', client, slot); }
 
 Result<Bytes> run_command(OwnerTransaction& transaction, const Configuration& configuration, const IoRequest& request) {
   Result<Bytes> result = request.request_id ? run_mutation(transaction, configuration, request)

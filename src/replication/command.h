@@ -22,7 +22,8 @@ struct SlotValue {
 std::string make_slot_key(ClientId client, std::uint32_t slot);
 
 // Returns the request's result. A repeated mutation returns its stored result and leaves `transaction` without
-// operations; a new one adds some, unless a tree's export rules refuse it.
+// operations; a new one adds some, unless a tree's export rules refuse it. A repeat whose slot has been reused
+// fails with `fenced`.
 Result<Bytes> run_command(OwnerTransaction& transaction, const Configuration& configuration, const IoRequest& request);
 
 }  // namespace fhv

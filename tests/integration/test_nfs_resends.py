@@ -122,6 +122,18 @@ def test_resend_is_recognized_after_another_connection_of_its_address_has_used_i
     assert read_path(client, root, b"file") == b"later"
 
 
+@pytest.mark.parametrize("cause", ["later calls", "two other connections"])
+def test_resend_whose_result_was_evicted_fails_without_effect(gateway, tree, cause):
+    client = NfsClient(gateway)
+    root = client.mount(tree)
+    xid, _ = remove_and_recreate_file(client, root)
+    for mask in (0x1000, 0x2000):  # These bits do not select the slot.
+        sender = client if cause == "later calls" else NfsClient(gateway)
+        assert sender.call(nfs.MKDIR, root, b"%d" % mask, *nfs.NO_ATTRIBUTES, xid=xid ^ mask)[0] == nfs.OK
+    assert NfsClient(gateway).call(nfs.REMOVE, root, b"file", xid=xid)[0] == nfs.IO
+    assert read_path(client, root, b"file") == b"later"
+
+
 @contextlib.contextmanager
 def drop_incoming_packets(client):
     drop_instruction = ctypes.create_string_buffer(struct.pack("HBBI", BPF_RET, 0, 0, 0))

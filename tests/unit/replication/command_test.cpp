@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 
 #include "base/codec.h"
+#include "base/try.h"
 #include "support/local_file_tree.h"
 
 namespace fhv {
@@ -13,12 +14,16 @@ class DerivedRequestIdTest : public testing::Test {
  protected:
   // Returns false if the request was answered with a stored result.
   bool is_executed(Generation generation, HistoryPosition first_use_bound, std::uint32_t max_age_seconds = 0) {
+    return run_request(generation, {ClientId{1}, 0, 42, false, first_use_bound, max_age_seconds}).value();
+  }
+
+  Result<bool> run_request(Generation generation, const RequestId& id) {
     IoRequest request{.command = encode(file::FileRequest{{}, file::Create{{file::kRootInode, "file"}, S_IFREG}})};
     request.target.generation = generation;
-    request.request_id = RequestId{ClientId{1}, 0, 42, false, first_use_bound, max_age_seconds};
+    request.request_id = id;
     const PendingKeys pending_keys;
     OwnerTransaction transaction(tree.store, configuration, &pending_keys, kGiB);
-    EXPECT_TRUE(run_command(transaction, configuration, request));
+    FHV_TRY(return, run_command(transaction, configuration, request));
     Mutation mutation{transaction.get_sequence(), transaction.take_operations()};
     if (mutation.operations.empty()) return false;
     last_sequence = mutation.sequence;
@@ -49,6 +54,25 @@ TEST_F(DerivedRequestIdTest, RepeatsAResultOfAnyAge) {
   tree.scheduler.advance_time(23h);
   EXPECT_FALSE(is_executed(1, {}));
   EXPECT_FALSE(is_executed(1, {}, /*max_age_seconds=*/120));
+}
+
+TEST_F(DerivedRequestIdTest, EvictedRequestIsRefusedForADay) {
+  const auto run_number = [&](std::uint64_t number, HistoryPosition first_use_bound = {}) {
+    return run_request(1, {ClientId{1}, 0, number, false, first_use_bound});
+  };
+  for (const std::uint64_t number : {10, 20, 30}) ASSERT_TRUE(run_number(number).value());
+  const HistoryPosition bound{1, last_sequence};
+  tree.scheduler.advance_time(23h);
+  const Result<bool> resent = run_number(10);
+  EXPECT_TRUE(!resent && resent.error().code == ErrorCode::fenced);
+  for (const std::uint64_t number : {10, 20}) EXPECT_TRUE(run_number(number, bound).value());
+  EXPECT_FALSE(run_number(10, bound));
+
+  tree.scheduler.advance_time(25h);
+  EXPECT_TRUE(run_number(10).value());
+  const std::uint64_t allocated_bytes = tree.store.get_copy(configuration.volume).allocated_bytes;
+  EXPECT_TRUE(run_number(40).value());
+  EXPECT_LT(tree.store.get_copy(configuration.volume).allocated_bytes, allocated_bytes);
 }
 
 }  // namespace
