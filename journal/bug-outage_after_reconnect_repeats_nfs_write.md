@@ -16,7 +16,7 @@ pass while TCP keepalive probes are unacknowledged, and never for an id before t
 **Failed attempts:** None. Probes alone were rejected, since a proxy acknowledges them.
 
 **Cost:** [K3](bug-k3.md) applies for longer. One probe per second during the resend period. If a proxy hides an outage, and the
-tree is mid-move when it ends, a gateway without `--retry-timeout` can still refuse a resend.
+tree is mid-move when it ends, a gateway without `--retry-timeout` can still [refuse a resend](bug-refused_late_resend_runs_twice.md).
 
 **Test:** `test_resend_is_recognized_after_the_resend_period` and `test_resend_after_an_outage_is_not_refused` in
 `tests/integration/test_nfs_resends.py`.

@@ -10,6 +10,13 @@ namespace fhv {
 inline constexpr std::size_t kMaxIoSize = 32 * kMiB;
 inline constexpr std::uint32_t kMaxSlotCount = 4096;
 
+// The fields that identify an unordered RequestId.
+struct RequestAlias {
+  ClientId client;
+  std::uint32_t slot = 0;
+  std::uint64_t number = 0;
+};
+
 // Identifies a mutating request across retries (R10). The volume replicates the last request number and result of each
 // slot, so a client uses a slot for one request at a time. A repeat gets the stored result. Slots expire after a day.
 struct RequestId {
@@ -23,6 +30,9 @@ struct RequestId {
   // is ignored if it was stored at or before `first_use_bound`.
   HistoryPosition first_use_bound;
   std::uint32_t max_age_seconds = 0;  // Ignored. Version 0.3.0 sends it.
+  // An unordered id under which the same request was refused, although it may have run before. If it has, its result
+  // is this request's too. Owners before 0.4.0 ignore it.
+  std::optional<RequestAlias> alias;
 };
 
 using ConnectionId = StrongId<struct ConnectionIdTag>;

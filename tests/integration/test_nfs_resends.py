@@ -162,6 +162,26 @@ def test_resend_after_an_outage_is_not_refused(shared_cluster, gateway, tree, ev
     assert read_path(client, root, b"file") == b"later"
 
 
+def test_retry_of_a_refused_late_resend_gets_the_first_reply(shared_cluster, gateway, tree):
+    """A proxy acknowledges the keepalive probes, so an outage behind it looks like idle time."""
+    client, reconnected = NfsClient(gateway), NfsClient(gateway)
+    root = client.mount(tree)
+    xid, reply = remove_and_recreate_file(client, root)
+    reconnected.next_xid = xid - 5000
+    for _ in range(100):  # Ends the resend period without depending on time.
+        reconnected.call_all([(nfs.GETATTR, root)] * 50)
+    reconnected.next_xid = client.next_xid
+    send_verb(shared_cluster, "detach", tree)
+    assert reconnected.call(nfs.REMOVE, root, b"file", xid=xid)[0] == nfs.JUKEBOX
+    assert reconnected.call(nfs.REMOVE, root, b"file")[0] == nfs.JUKEBOX
+    send_verb(shared_cluster, "attach", tree)
+    wait_until(lambda: reconnected.call(nfs.GETATTR, root)[0] == nfs.OK)
+    assert reconnected.call(nfs.REMOVE, root, b"file") == reply
+    assert read_path(client, root, b"file") == b"later"
+    assert reconnected.call(nfs.REMOVE, root, b"file")[0] == nfs.OK
+    assert client.call(nfs.LOOKUP, root, b"file")[0] == nfs.NOENT
+
+
 def test_retransmission_of_a_refused_call_is_refused(shared_cluster, gateway, tree):
     client = NfsClient(gateway)
     call = (nfs.MKDIR, client.mount(tree), b"lock", *nfs.NO_ATTRIBUTES)

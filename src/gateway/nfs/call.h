@@ -20,12 +20,13 @@ inline constexpr int kDiscarded = ECANCELED;
 // One call in progress.
 class NfsCall {
  public:
-  NfsCall(const NfsService& service, NfsPeer& peer, Caller caller, std::uint32_t xid, RequestId request_id,
-          Bytes arguments)
+  NfsCall(const NfsService& service, NfsPeer& peer, Caller caller, std::uint32_t xid, std::uint32_t procedure,
+          RequestId request_id, Bytes arguments)
       : service(service),
         peer(peer),
         caller(std::move(caller)),
         arguments(std::move(arguments)),
+        procedure_(procedure),
         id_(request_id),
         arrival_(peer.resends.record_arrival(request_id.number, xid)) {}
 
@@ -41,6 +42,8 @@ class NfsCall {
   bool is_mutation() const { return is_mutation_; }
   // The client mounts the call's tree. Precondition: a command has succeeded.
   void record_mount() { peer.resends.record_mount(volume, arrival_.xid); }
+  // Call it before a mutation is answered with NFS3ERR_JUKEBOX.
+  void expect_retry();
 
   // Runs `command` in the call's tree.
   //
@@ -104,10 +107,13 @@ class NfsCall {
 
   // Returns true if the client may have sent this call on an earlier connection too.
   bool prepare_mutation();
+  std::uint64_t hash_content() const;
   // Also gives the connection a position in the tree.
   Task<FileResult<FileClient>> open_tree() const;
 
+  const std::uint32_t procedure_;
   RequestId id_;
+  bool needs_alias_ = false;
   const ResendDetector::Arrival arrival_;
   bool is_mutation_ = false;
   const Instant start_time_ = get_time();

@@ -34,7 +34,8 @@ ResendDetector::Verdict ResendDetector::classify_mutation(const Arrival& call, V
   if (possible_resends_.contains(call.number)) return {.may_be_resend = true};
   if (!follows_mount) {
     if (is_shortly_before(call.xid, first_xid_)) return {.may_be_resend = true};
-    if (is_shortly_before(first_xid_, call.xid)) return {};
+    if (is_shortly_before(first_xid_, call.xid))
+      return {.may_be_resend = aliases_.size() >= kMaxRefusalCount, .needs_alias = true};
   }
   return {.first_use_bound = call.index >= evidence.position_index ? evidence.position : HistoryPosition{}};
 }
@@ -65,6 +66,11 @@ bool ResendDetector::record_refusal(std::uint64_t number, int error_number) {
 std::optional<int> ResendDetector::find_refusal(std::uint64_t number) const {
   const auto refusal = refusals_.find(number);
   return refusal == refusals_.end() ? std::nullopt : std::optional(refusal->second);
+}
+
+std::optional<RequestAlias> ResendDetector::take_alias(std::uint64_t content_hash) {
+  const auto entry = aliases_.extract(content_hash);
+  return entry ? std::optional(entry.mapped()) : std::nullopt;
 }
 
 void ResendDetector::record_empty_input() {

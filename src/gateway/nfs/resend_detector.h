@@ -25,6 +25,7 @@ class ResendDetector {
   };
   struct Verdict {
     bool may_be_resend = false;
+    bool needs_alias = false;         // The call may be refused, but is not proven to be new.
     HistoryPosition first_use_bound;  // As in RequestId.
   };
 
@@ -41,6 +42,11 @@ class ResendDetector {
   // Returns false if too many refusals may still have one, and the call must stay unanswered.
   [[nodiscard]] bool record_refusal(std::uint64_t number, int error_number);
   std::optional<int> find_refusal(std::uint64_t number) const;
+
+  // A client repeats a refused call under a new transaction id. `content_hash` covers the rest of the call.
+  void record_alias(std::uint64_t content_hash, RequestAlias alias) { aliases_.emplace(content_hash, alias); }
+  bool has_aliases() const { return !aliases_.empty(); }
+  std::optional<RequestAlias> take_alias(std::uint64_t content_hash);
 
   // A position, a mount or a refusal says nothing about the calls that were waiting in the socket at that time.
   bool needs_empty_input() const { return needs_empty_input_; }
@@ -71,6 +77,7 @@ class ResendDetector {
   std::map<std::uint64_t, int> refusals_;
   std::deque<std::uint64_t> refusal_order_;
   std::size_t evictable_refusal_count_ = 0;
+  std::multimap<std::uint64_t, RequestAlias> aliases_;
 };
 
 }  // namespace fhv::file

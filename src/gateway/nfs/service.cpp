@@ -25,16 +25,19 @@ std::optional<Caller> authenticate_caller(const authentication& credential, cons
   return Caller{system->uid, system->gid, {groups.begin(), groups.end()}, 0, address};
 }
 
+std::uint64_t hash_call(std::uint32_t xid, std::uint32_t procedure, const Caller& caller, std::string_view arguments) {
+  const std::array<std::uint32_t, 3> fields{xid, procedure, caller.uid};
+  return XXH3_64bits_withSeed(arguments.data(), arguments.size(), XXH3_64bits(fields.data(), sizeof fields));
+}
+
 // A resent call has the same id on every gateway. A client numbers its calls consecutively from a random start, in
 // either byte order: Linux uses the host's. The low 12 bits in both orders therefore select the slot. One of the two
 // delays its reuse by 4,096 calls, and the other separates the clients that share an address.
 RequestId derive_request_id(const Caller& caller, const call_header& header, std::string_view arguments) {
   const std::string& address = caller.export_address;
   const std::uint64_t client = XXH3_64bits_withSeed(address.data(), address.size(), header.xid % kMaxSlotCount);
-  const std::array<std::uint32_t, 3> fields{header.xid, header.procedure, caller.uid};
-  const std::uint64_t seed = XXH3_64bits(fields.data(), sizeof fields);
   return {ClientId{client | 1}, std::byteswap(header.xid) % kMaxSlotCount,
-          XXH3_64bits_withSeed(arguments.data(), arguments.size(), seed), false};
+          hash_call(header.xid, header.procedure, caller, arguments), false};
 }
 
 ByteChain make_rejection(unsigned xid, std::initializer_list<unsigned> words) {
@@ -62,7 +65,9 @@ Task<FileResult<void>> run_unless_refused(const Procedure& procedure, NfsCall& c
   if (const std::optional<int> refusal = resends.find_refusal(call.get_number())) co_return std::unexpected(*refusal);
   const FileResult<void> outcome = co_await procedure.run(call);
   if (outcome || !call.is_mutation() || !is_unstored_error(outcome.error())) co_return outcome;
-  co_return resends.record_refusal(call.get_number(), outcome.error()) ? outcome : std::unexpected(kOutcomeUnknown);
+  if (!resends.record_refusal(call.get_number(), outcome.error())) co_return std::unexpected(kOutcomeUnknown);
+  if (outcome.error() == kRefused) call.expect_retry();
+  co_return outcome;
 }
 
 Task<Result<ByteChain>> run_procedure(const Procedure& procedure, NfsCall& call, unsigned xid) {
@@ -108,7 +113,16 @@ bool NfsCall::prepare_mutation() {
   const ResendDetector::Verdict verdict = peer.resends.classify_mutation(arrival_, volume);
   is_mutation_ = true;
   id_.first_use_bound = verdict.first_use_bound;
+  needs_alias_ = verdict.needs_alias;
+  if (peer.resends.has_aliases()) id_.alias = peer.resends.take_alias(hash_content());
   return verdict.may_be_resend;
+}
+
+std::uint64_t NfsCall::hash_content() const { return hash_call(/*xid=*/0, procedure_, caller, arguments.view()); }
+
+void NfsCall::expect_retry() {
+  if (id_.alias || needs_alias_)
+    peer.resends.record_alias(hash_content(), id_.alias.value_or(RequestAlias{id_.client, id_.slot, id_.number}));
 }
 
 Task<FileResult<FileClient>> NfsCall::open_tree() const {
@@ -166,7 +180,7 @@ Task<Result<ByteChain>> execute_rpc_call(const NfsService& service, NfsPeer& pee
   const RequestId request_id = derive_request_id(*caller, *header, arguments.view());
   // A duplicate could be refused while the original goes on to succeed.
   if (!peer.pending_calls.insert(request_id.number).second) co_return ByteChain{};
-  NfsCall call(service, peer, std::move(*caller), xid, request_id, arguments);
+  NfsCall call(service, peer, std::move(*caller), xid, header->procedure, request_id, arguments);
   call.exceeds_budget = exceeds_budget;
   Result<ByteChain> reply = co_await run_procedure(procedure, call, xid);
   peer.pending_calls.erase(request_id.number);

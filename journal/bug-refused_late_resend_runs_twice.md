@@ -1,0 +1,25 @@
+# The retry of a refused NFS resend runs twice
+
+**Status:** open. It now needs a second loss of the connection, between the refusal and the reply to the retry.
+
+**Found by:** a model-run review of the fix for [late resends](bug-outage_after_reconnect_repeats_nfs_write.md).
+
+**Symptom:** A call runs, and its reply is lost. After the reconnection, a proxy hides an outage of over 5 s, or 4,096 other calls
+precede the resend. The tree is mid-move by then, so the resend gets `NFS3ERR_JUKEBOX`. The client repeats it under a new transaction
+id, and it runs over later writes.
+
+**Cause:** Such a resend has the same bytes and timing as the new call of an idle client, which P5 requires to be refused. Only the
+tree's stored results tell them apart, and a detached tree serves no request.
+
+**Fix:** Partial. The connection remembers the id of each refused change that is not proven to be new. The next call with the same
+contents carries it as `RequestId::alias`, and the owner answers with that id's result if it has one. A retry on another connection
+has no alias.
+
+**Failed attempts:** None was built. Never refusing an unproven change would end the bug, but Linux reconnects after 5 idle minutes, so
+most changes would then [wait during a move](bug-k18.md), against P5 and `test_resend_period_ends_while_a_call_waits`. Matching by
+contents alone would drop a new REMOVE of a reused name. A gateway has no storage for its aliases.
+
+**Cost:** One appended field. A connection hashes its changes twice while it has an alias. With 4,096 aliases, its unproven changes wait.
+
+**Test:** `test_retry_of_a_refused_late_resend_gets_the_first_reply` in `tests/integration/test_nfs_resends.py`.
+For the remainder, `refused_late_resend_runs_twice.py` in `tests/known_bugs`.
