@@ -5,6 +5,7 @@
 #include "store/snapshots.h"
 #include "volume/block/commands.h"
 #include "volume/bucket/records.h"
+#include "volume/file/nfs_mounts.h"
 
 namespace fhv {
 namespace {
@@ -97,6 +98,9 @@ Status check_space(Store& store, const Configuration& configuration, const std::
   const std::uint64_t payload_bytes = get_payload_size(operations);
   if (payload_bytes <= usage.free_bytes) return {};
   if (changes_access_key(configuration.properties.kind, operations)) return {};
+  if (configuration.properties.kind == VolumeKind::file &&
+      std::ranges::any_of(operations, file::records_uncounted_mount))
+    return {};
   FHV_TRY_VALUE(return, demand, measure_demand(store, configuration.volume, operations));
   // A writer attaches before it can overwrite or trim, which stores the attachment, and again as the request's result.
   if (configuration.properties.kind == VolumeKind::block) demand.key_allowance += 2 * block::kMaxAttachmentSize;

@@ -1,10 +1,12 @@
 """`volume delete` refuses a volume that is in use, and the volumes that hold tenants' keys."""
 
 import concurrent.futures
+import shutil
+import subprocess
 
 import pytest
 
-from harness import nfs_client
+from harness import nfs_client, wait_until
 from harness.files import create_tree
 from harness.nbd_client import connect_export
 from harness.s3 import S3Endpoint
@@ -91,6 +93,37 @@ def test_nfs_client_is_counted_again_when_it_writes_after_a_failed_unmount(clust
     client.unmount(name)
     client.create_file(root, b"file")
     assert "mounted over NFS by 127.0.0.1;" in expect_refusal(cluster, name)
+
+
+@pytest.mark.root
+def test_tree_that_was_mounted_on_a_full_node_is_deleted_only_by_force(cluster):
+    directory = cluster.get_process("n0")["data_directory"]
+    cluster.kill("n0")
+    shutil.copytree(directory, cluster.root / "image")
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=1G", "tmpfs", directory], check=True)
+    try:
+        shutil.copytree(cluster.root / "image", directory, dirs_exist_ok=True)
+        cluster.start("n0")
+        cluster.create_volume("tree", kind="file", owner="n0", mirror="n1")
+        gateway = cluster.start_gateway("nfs", "--retry-timeout", "60s")
+        # The counts of that many addresses are too large for the reserve.
+        others = [nfs_client.NfsClient(gateway, source_host=f"127.0.0.{index}") for index in range(2, 42)]
+        root = [other.mount("tree") for other in others][0]
+        size = shutil.disk_usage(directory).used + (1 << 20)
+        subprocess.run(["mount", "-o", f"remount,size={size}", directory], check=True)
+        wait_until(lambda: others[0].call(nfs_client.MKDIR, root, b"%d" % others[0].next_xid,
+                                          *nfs_client.NO_ATTRIBUTES)[0] == nfs_client.NOSPC)
+        for _ in range(2):
+            nfs_client.NfsClient(gateway).mount("tree")
+        subprocess.run(["mount", "-o", "remount,size=1G", directory], check=True)
+        wait_until(lambda: others[0].call(nfs_client.MKDIR, root, b"a", *nfs_client.NO_ATTRIBUTES)[0] == nfs_client.OK)
+        for other in others:
+            other.unmount("tree")
+        assert "while a node was full" in expect_refusal(cluster, "tree")
+        cluster.run("volume", "delete", "tree", "--force")
+    finally:
+        cluster.kill("n0")
+        subprocess.run(["umount", "--lazy", directory], check=True)
 
 
 def test_nfs_client_that_is_not_admitted_does_not_keep_a_tree(cluster):

@@ -64,6 +64,8 @@ Task<Status> count_mount(const FileClient& tree, CountNfsMount command) {
   for (const Instant deadline = get_time() + kAttachTimeout;; co_await sleep_for(kRepeatInterval)) {
     const FileResult<EmptyReply> reply = co_await tree.execute({}, command);
     if (reply) co_return Status();
+    // A second ENOSPC means that the tree already has this record.
+    if (reply.error() == ENOSPC && !command.is_unmount && !std::exchange(command.is_uncounted, true)) continue;
     if (reply.error() == kRefused || (reply.error() == kOutcomeUnknown && !command.is_unmount)) {
       if (get_time() < deadline) continue;
       co_return describe_failure(tree.get_name(), kRefused);

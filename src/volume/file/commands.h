@@ -435,6 +435,8 @@ struct CountNfsMount {
   using Reply = EmptyReply;
   std::string address;  // In the form of ExportRule::address.
   bool is_unmount = false;
+  // Only records, for good, that a mount is missing from the counts. A full node admits that once.
+  bool is_uncounted = false;
 };
 
 using Command =

@@ -42,8 +42,16 @@ Result<std::optional<Record>> read_record(Store& store, VolumeId volume, const s
   return decode<Record>(value->view().substr(1));
 }
 
-// A tree without a record of its root has never held a file.
 Status check_mounts_counted(Store& store, VolumeId volume, const std::string& volume_name) {
+  FHV_TRY_VALUE(return, address,
+                      read_record<std::string>(store, volume, volume_name, make_key(KeyType::uncounted_nfs_mount)));
+  if (address) {
+    return make_error(ErrorCode::busy,
+                      "file tree '{}' counted no NFS mounts while a node was full, first that of {}; keep it while an "
+                      "NFS client may have it mounted",
+                      volume_name, format_export_address(*address));
+  }
+  // A tree without a record of its root has never held a file.
   FHV_TRY_VALUE(return, root, read_record<Inode>(store, volume, volume_name, make_key(KeyType::inode, kRootInode)));
   if (!root || root->are_mounts_counted) return {};
   return make_error(ErrorCode::busy,
@@ -57,6 +65,11 @@ Status check_mounts_counted(Store& store, VolumeId volume, const std::string& vo
 FileResult<EmptyReply> run_command(Tree& tree, const CountNfsMount& command) {
   if (!is_root(tree.caller) || !tree.caller.export_address.empty()) return std::unexpected(EPERM);
   if (command.address.size() != kExportAddressSize) return std::unexpected(EINVAL);
+  if (command.is_uncounted) {
+    const std::string key = make_key(KeyType::uncounted_nfs_mount);
+    if (!tree.load_record<std::string>(key)) tree.store_record(key, command.address);
+    return EmptyReply{};
+  }
   std::vector<NfsMounts> entries = load_mounts(tree);
   const auto entry = std::ranges::find(entries, command.address, &NfsMounts::address);
   if (entry == entries.end()) {
@@ -70,6 +83,10 @@ FileResult<EmptyReply> run_command(Tree& tree, const CountNfsMount& command) {
 }
 
 void count_nfs_writer(Tree& tree) { add_address(tree, load_mounts(tree), tree.caller.export_address); }
+
+bool records_uncounted_mount(const Operation& operation) {
+  return operation.key == make_key(KeyType::uncounted_nfs_mount);
+}
 
 Status check_no_nfs_mounts(Store& store, VolumeId volume, const std::string& volume_name) {
   FHV_TRY_VALUE(return, record,

@@ -12,8 +12,11 @@ class Tree;
 // has one whose `umount` failed after its UMNT call. Reads do not count, since `umount` itself sends some after UMNT.
 void count_nfs_writer(Tree& tree);
 
+// True for at most one operation in a tree's history.
+bool records_uncounted_mount(const Operation& operation);
+
 // Fails with `busy` if an NFS client has mounted the tree more often than it has unmounted it, or may have
-// mounted it before mounts were counted.
+// mounted it while mounts were not counted.
 Status check_no_nfs_mounts(Store& store, VolumeId volume, const std::string& volume_name);
 
 }  // namespace fhv::file

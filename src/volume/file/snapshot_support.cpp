@@ -15,7 +15,7 @@ bool is_restored_key(std::string_view key) {
   const auto type = static_cast<KeyType>(key.front());
   return type != KeyType::session && type != KeyType::expired_session && type != KeyType::service_clock &&
          type != KeyType::locks && type != KeyType::export_rules && type != KeyType::nfs_mounts &&
-         type != KeyType::restore;
+         type != KeyType::uncounted_nfs_mount && type != KeyType::restore;
 }
 
 Status restore_key(Transaction& transaction, const std::string& key, std::optional<Bytes> value) {

@@ -38,6 +38,7 @@ enum class KeyType : char {
   restore = 'r',
   session = 's',
   service_clock = 't',
+  uncounted_nfs_mount = 'u',
   xattrs = 'x',
 };
 

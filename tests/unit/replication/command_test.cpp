@@ -5,7 +5,9 @@
 
 #include "base/codec.h"
 #include "base/try.h"
+#include "replication/space_check.h"
 #include "support/local_file_tree.h"
+#include "volume/file/export_rules.h"
 
 namespace fhv {
 namespace {
@@ -73,6 +75,21 @@ TEST_F(DerivedRequestIdTest, EvictedRequestIsRefusedForADay) {
   const std::uint64_t allocated_bytes = tree.store.get_copy(configuration.volume).allocated_bytes;
   EXPECT_TRUE(run_number(40).value());
   EXPECT_LT(tree.store.get_copy(configuration.volume).allocated_bytes, allocated_bytes);
+}
+
+TEST_F(DerivedRequestIdTest, OnlyTheFirstUncountedMountIsStoredOnceTheReserveIsExhausted) {
+  const file::CountNfsMount command{.address = file::parse_export_address("127.0.0.1").value(), .is_uncounted = true};
+  IoRequest request{.command = encode(file::FileRequest{{}, command})};
+  request.request_id = RequestId{ClientId{1}};
+  for (const bool is_first : {true, false}) {
+    const PendingKeys pending_keys;
+    OwnerTransaction transaction(tree.store, configuration, &pending_keys, 0);
+    ASSERT_TRUE(run_command(transaction, configuration, request));
+    const Status space =
+        check_space(tree.store, configuration, transaction.take_operations(), {.is_reserve_exhausted = true});
+    EXPECT_EQ(space.has_value(), is_first);
+    ASSERT_TRUE(tree.execute({}, command));
+  }
 }
 
 }  // namespace
