@@ -279,6 +279,13 @@ def test_detached_tree_gives_jukebox_except_to_a_possible_resend(shared_cluster,
         assert b"fhv_nfs_jukebox_total 3\n" in response.read()
 
 
+def test_setattr_with_a_mismatched_guard_is_refused(gateway, tree):
+    client = NfsClient(gateway)
+    file = client.create_file(client.mount(tree), b"file")
+    guard = (1, 0, 0)
+    assert client.call(nfs.SETATTR, file, *nfs.NO_ATTRIBUTES, *guard)[0] == nfs.NOT_SYNC
+
+
 def test_resend_period_ends_while_a_call_waits(shared_cluster, tree):
     gateway = shared_cluster.start_gateway("nfs")
     root = NfsClient(gateway).mount(tree)

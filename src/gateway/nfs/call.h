@@ -14,8 +14,8 @@ namespace fhv::file {
 
 // The call's arguments cannot be decoded.
 inline constexpr int kGarbageArguments = EBADMSG;
-// The call gets no reply; see TreeCalls.
-inline constexpr int kDiscarded = ECANCELED;
+// The call gets no reply; see TreeCalls. It is no errno value, so no command can fail with it.
+inline constexpr int kDiscarded = -1;
 
 // One call in progress.
 class NfsCall {
