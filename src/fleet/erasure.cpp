@@ -83,31 +83,6 @@ Status check_unknown_volumes(const FleetView& view) {
   return {};
 }
 
-// A former copy supplies the sectors or the writes that both current copies have lost (R6, R18). The backfill sources
-// do not tell which nodes those are, since they are cleared once the mirror is complete.
-Task<Status> check_former_copies(Transport& transport, const FleetView& view, std::vector<std::string> missing_names) {
-  for (const auto& [id, volume] : view.volumes) {
-    if (volume.damage.empty() && volume.lost_mutation_count == 0) continue;
-    FHV_TRY_VALUE(co_return, configuration, co_await fetch_history(transport, volume));
-    const std::vector<HistoryEntry>& history = configuration.history;
-    const auto is_gap = [](const HistoryEntry& entry, const HistoryEntry& next) {
-      return next.generation > entry.generation + 1;
-    };
-    const bool is_truncated = history.empty() || history.front().generation > 1 ||
-                              std::ranges::adjacent_find(history, is_gap) != history.end();
-    for (const std::string& name : missing_names) {
-      const auto lists_copy = [&](const HistoryEntry& entry) { return entry.owner == name || entry.mirror == name; };
-      if (!is_truncated && std::ranges::none_of(history, lists_copy)) continue;
-      co_return make_error(ErrorCode::unreachable,
-                           "the unreachable node {0} may have the only copy of what volume '{1}' lacks ({2}): start "
-                           "the node, or run 'fhv node retire {0}' if its disk is dead",
-                           name, get_display_name(configuration.properties),
-                           volume.damage.empty() ? "lost writes" : volume.damage);
-    }
-  }
-  co_return Status();
-}
-
 // A scan omits a move that its owner has forgotten, so only the destination's count shows it.
 Status check_answering_node(const FleetView& view, const NodeStatus& status) {
   if (status.incoming_move_count > 0) {
@@ -238,6 +213,31 @@ bool depends_on_nodes(const FleetView& view, const VolumeView& volume, const std
 bool is_stranded_orphan(const FleetView& view, const VolumeView& volume) {
   return volume.state == VolumeState::unknown && has_parent(volume.configuration.properties) &&
          find_adoption(view, volume.configuration) == Adoption::orphaned;
+}
+
+// A former copy supplies the sectors or the writes that both current copies have lost (R6, R18). The backfill sources
+// do not tell which nodes those are, since they are cleared once the mirror is complete.
+Task<Status> check_former_copies(Transport& transport, const FleetView& view, std::vector<std::string> missing_names) {
+  for (const auto& [id, volume] : view.volumes) {
+    if (volume.damage.empty() && volume.lost_mutation_count == 0) continue;
+    FHV_TRY_VALUE(co_return, configuration, co_await fetch_history(transport, volume));
+    const std::vector<HistoryEntry>& history = configuration.history;
+    const auto is_gap = [](const HistoryEntry& entry, const HistoryEntry& next) {
+      return next.generation > entry.generation + 1;
+    };
+    const bool is_truncated = history.empty() || history.front().generation > 1 ||
+                              std::ranges::adjacent_find(history, is_gap) != history.end();
+    for (const std::string& name : missing_names) {
+      const auto lists_copy = [&](const HistoryEntry& entry) { return entry.owner == name || entry.mirror == name; };
+      if (!is_truncated && std::ranges::none_of(history, lists_copy)) continue;
+      co_return make_error(ErrorCode::unreachable,
+                           "the unreachable node {0} may have the only copy of what volume '{1}' lacks ({2}): start "
+                           "the node, or run 'fhv node retire {0} --powered-off' if its disk is dead",
+                           name, get_display_name(configuration.properties),
+                           volume.damage.empty() ? "lost writes" : volume.damage);
+    }
+  }
+  co_return Status();
 }
 
 Status check_selection(const FleetView& view, const std::set<std::string>& node_names) {

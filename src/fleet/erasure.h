@@ -15,6 +15,9 @@ bool depends_on_nodes(const FleetView& view, const VolumeView& volume, const std
 // No verb can move or delete such a shard, and no volume needs its data.
 bool is_stranded_orphan(const FleetView& view, const VolumeView& volume);
 
+// Fails with `unreachable` if one of the unresponsive `missing_names` may hold data that both copies of a volume lack.
+Task<Status> check_former_copies(Transport& transport, const FleetView& view, std::vector<std::string> missing_names);
+
 // All the listed nodes of a rack or a host stand for that rack or host. Fails with `unreachable` if the inventory of
 // any node has a further node there.
 Status check_selection(const FleetView& view, const std::set<std::string>& node_names);

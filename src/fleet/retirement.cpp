@@ -7,6 +7,7 @@
 
 #include "base/try.h"
 #include "fleet/completeness.h"
+#include "fleet/erasure.h"
 #include "fleet/intent.h"
 #include "fleet/name_index_builder.h"
 #include "fleet/reachability.h"
@@ -211,6 +212,8 @@ Task<Result<Retirement>> plan_retirement(Transport& transport, const FleetView& 
   FHV_TRY(co_return, check_missed_nodes(view, retirement, names));
   if (std::ranges::none_of(retirement.volumes, has_lone_copy)) {
     retirement.assertion_check = check_lost_volumes(retirement, assertions);
+    if (retirement.assertion_check && !assertions.are_nodes_powered_off)
+      retirement.assertion_check = co_await check_former_copies(transport, view, retirement.vacant_names);
     co_return retirement;
   }
   FHV_TRY(co_return, check_inventories(view));

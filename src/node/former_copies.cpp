@@ -65,7 +65,7 @@ Task<Status> require_no_former_copy(Volume& volume, AddressRange sector) {
     if (is_empty && !is_listed_disk_missing(volume, name, status)) continue;
     co_return make_error(ErrorCode::corrupt,
                          "node {0} may have a sector that both copies have lost: keep it running on its disk, or run "
-                         "'fhv node retire {0}' if its disk is dead",
+                         "'fhv node retire {0} --powered-off' if its disk is dead",
                          name);
   }
   co_return Status();

@@ -159,6 +159,18 @@ TEST_F(Erasure, LostSectorBlocksNoDrainOfARetiredOrUnrelatedNode) {
   EXPECT_EQ(run_drain({unrelated}), "");
 }
 
+TEST_F(Erasure, PlainRetirementKeepsTheFormerCopyOfALostSector) {
+  const std::string name = configuration.owner.name;
+  damage_mirror_and_stop_owner();
+  EXPECT_CONTAINS(run_drain({configuration.owner}), "LOST on both copies");
+  const Result<Retirement> retirement = caller->run_task(prepare_retirement(get_transport(), {name}, false));
+  ASSERT_FALSE(retirement);
+  EXPECT_CONTAINS(retirement.error().message, "--powered-off");
+  cluster->get_host(name).start();
+  cluster->simulator.run_for(1min);
+  EXPECT_EQ(caller->run_task(access_volumes(false)), 1);
+}
+
 TEST_F(Erasure, ReplacementOfARetiredNodeIsNotTakenAsErased) {
   const Member replaced = list_other_nodes().front();
   ASSERT_TRUE(caller->run_task(delete_volume(get_transport(), "v0", "test")));

@@ -96,7 +96,9 @@ TEST_F(BlockedRestore, WaitsForTheSectorOfAQuarantinedCopy) {
 TEST_F(BlockedRestore, GivesUpTheSectorOnceThatCopyIsRetired) {
   const Member mirror = damage_owner_without_mirror();
   expect_restore_to_wait_for(mirror);
-  const Retirement retirement = caller->run_task(prepare_retirement(get_transport(), {mirror.name}, false)).value();
+  const Retirement retirement =
+      caller->run_task(prepare_retirement(get_transport(), {mirror.name}, false, {.are_nodes_powered_off = true}))
+          .value();
   ASSERT_TRUE(caller->run_task(commit_retirement(get_transport(), retirement)));
   cluster->simulator.run_for(2min);
   EXPECT_EQ(read_text(open_disk(), 0, 3), "corrupt");
