@@ -469,7 +469,7 @@ class BatchCreator {
     Result<NameEntries> others = co_await registration;
     if (!others) co_return fail_items(select_items(items, true), {ErrorCode::busy, others.error().message});
     check_reservations(select_items(items, true), *others);
-    std::erase_if(*others, [](const auto& entry) { return entry.second.is_reservation; });
+    std::erase_if(*others, [](const auto& entry) { return entry.second.is_reservation(); });
     // A claim precedes its entry, so only a query that follows the registration must find it.
     if (std::ranges::any_of(*others, [&](const auto& entry) { return !view.volumes.contains(entry.first); })) {
       options.relies_on_name_index = false;
@@ -483,7 +483,7 @@ class BatchCreator {
   // An NBD client cannot open a volume of another kind.
   static void check_reservations(const Items& items, const NameEntries& others) {
     for (const auto& [id, entry] : others) {
-      if (!entry.is_reservation) continue;
+      if (!entry.is_reservation()) continue;
       for (Item* item : items) {
         if (item->claim.properties.name != entry.name || item->claim.properties.kind != VolumeKind::block) continue;
         *item->result =

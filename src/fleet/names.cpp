@@ -127,7 +127,8 @@ Task<Status> record_name_state(Transport& transport, const NodeTable& nodes, Con
 
 Task<Status> reserve_name(Transport& transport, std::string name) {
   QueryNamesRequest request{
-      .updates = {{.volume = draw_id<VolumeId>(), .name = std::move(name), .is_reservation = true}}};
+      .updates = {
+          {.volume = draw_id<VolumeId>(), .name = std::move(name), .created_unix_ms = NameEntry::kReservationTime}}};
   request.roster = co_await discover_roster(transport);
   const Result<NameEntries> recorded = co_await query_current_index(transport, std::move(request));
   if (recorded || recorded.error().code == ErrorCode::not_found) co_return Status();
@@ -141,7 +142,7 @@ Task<Result<bool>> release_reserved_name(Transport& transport, std::string name)
   if (!entries && entries.error().code == ErrorCode::not_found) co_return false;
   if (!entries) co_return std::unexpected(entries.error());
   for (const auto& [id, entry] : *entries) {
-    if (entry.is_reservation && entry.name == name) request.updates.emplace_back(entry).state = NameState::deleted;
+    if (entry.is_reservation() && entry.name == name) request.updates.emplace_back(entry).state = NameState::deleted;
   }
   if (request.updates.empty()) co_return false;
   FHV_TRY(co_return, co_await query_current_index(transport, std::move(request)));

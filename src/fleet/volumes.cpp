@@ -83,15 +83,22 @@ Task<Status> delete_lost_volume(Transport& transport, LocatedVolume located, std
   co_return Status();
 }
 
+// An owner before version 0.4 demands no reservation, and the mirror can be the owner that gets the verb.
+bool has_copy_without_client_records(const LocatedVolume& located) {
+  return std::ranges::any_of(std::array{Role::owner, Role::mirror}, [&](Role role) {
+    const NodeStatus* node = located.view.nodes.find_status(get_member(located.get_configuration(), role));
+    return node != nullptr && node->feature_level < FeatureLevel::strict_fencing;
+  });
+}
+
 Task<Status> delete_located_volume(Transport& transport, LocatedVolume located, std::string initiator,
                                    bool deletes_snapshots = false) {
   const VolumeProperties properties = located.get_configuration().properties;
-  if (find_lost_volume_record(located) != nullptr) {
-    // The records of its clients are lost too.
-    if (properties.kind == VolumeKind::block && !has_parent(properties))
-      FHV_TRY(co_return, co_await reserve_name(transport, properties.name));
-    co_return co_await delete_lost_volume(transport, std::move(located), std::move(initiator));
-  }
+  // The records of a lost disk's clients are lost too.
+  if (properties.kind == VolumeKind::block && !has_parent(properties) &&
+      (is_lost(located) || has_copy_without_client_records(located)))
+    FHV_TRY(co_return, co_await reserve_name(transport, properties.name));
+  if (is_lost(located)) co_return co_await delete_lost_volume(transport, std::move(located), std::move(initiator));
   for (bool is_name_reserved = false;; is_name_reserved = true) {
     const Result<VolumeStatus> reply = co_await send_owner_verb(transport, located, [&](VerbRequest& request) {
       request.verb = Verb::erase;

@@ -62,7 +62,6 @@ bool may_have_name(const NameEntry& entry, std::string_view name) {
 void advance_entry(NameEntry& entry, const NameEntry& update) {
   entry.state = std::max(entry.state, update.state);
   entry.requires_activation |= update.requires_activation;
-  entry.is_reservation |= update.is_reservation;
   if (is_displaced_name(update.name)) entry.name = update.name;
 }
 
@@ -134,7 +133,8 @@ Task<Result<NameEntries>> query_names(Transport& transport, QueryNamesRequest re
     merge_entries(entries, answer.entries);
   }
   std::erase_if(entries, [&](const auto& entry) {
-    return entry.second.state == NameState::deleted || (entry.second.is_reservation && !request.includes_reservations);
+    return entry.second.state == NameState::deleted ||
+           (entry.second.is_reservation() && !request.includes_reservations);
   });
   co_return entries;
 }

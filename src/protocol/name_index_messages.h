@@ -20,6 +20,7 @@ enum class NameState : std::uint8_t {
 };
 
 struct NameEntry {
+  static constexpr std::uint64_t kReservationTime = UINT64_MAX;
   VolumeId volume;
   std::string name;
   std::string tenant;  // Empty unless the volume is a bucket.
@@ -27,8 +28,8 @@ struct NameEntry {
   NameState state = NameState::claimed;
   bool requires_activation = false;  // The bucket is neither acknowledged nor used while its entry is `claimed`.
   // `volume` is then the id of no volume. The entry keeps the name from reuse until it is `deleted`. A program before
-  // version 0.4 takes it for a lost volume, which has the same effect.
-  bool is_reservation = false;
+  // version 0.4 takes it for a lost volume, and would drop an appended field.
+  bool is_reservation() const { return created_unix_ms == kReservationTime; }
   bool operator==(const NameEntry&) const = default;
 };
 

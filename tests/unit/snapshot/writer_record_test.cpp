@@ -5,6 +5,7 @@
 #include "orchestrator/volume_requests.h"
 #include "protocol/lease_messages.h"
 #include "snapshot_fixture.h"
+#include "support/function_filter.h"
 
 namespace fhv::snapshot {
 namespace {
@@ -46,6 +47,7 @@ class WriterRecordTest : public SnapshotFixture {
   }
 
   Configuration members;
+  FunctionFilter filter;
 };
 
 TEST_F(WriterRecordTest, OnlyARecordedClientGetsAWritableExportFromAFullNode) {
@@ -154,6 +156,34 @@ TEST_F(WriterRecordTest, DeletionOfADiskThatOnlyTheNameIndexListsReservesItsName
   ASSERT_FALSE(create_disk({{.name = "lost", .size_bytes = kShardSize}}));
   ASSERT_TRUE(caller->run_task(reset_disk_clients(get_transport(), "lost")));
   EXPECT_TRUE(create_disk({{.name = "lost", .size_bytes = kShardSize}}));
+}
+
+TEST_F(WriterRecordTest, ReservationSurvivesTheEntryFormatOfVersion03) {
+  ASSERT_TRUE(caller->run_task(reserve_name(get_transport(), "reserved")));
+  filter.rewrite_reply = [](const ReceivedCall& call, const Bytes& body) {
+    if (call.method != std::to_underlying(QueryNamesRequest::kMethod)) return body;
+    NameIndexReply reply = decode<NameIndexReply>(body).value();
+    for (NameEntry& entry : reply.entries)
+      entry = {entry.volume, entry.name, entry.tenant, entry.created_unix_ms, entry.state};
+    return encode(reply);
+  };
+  cluster->network.set_call_filter(&filter);
+  const FleetView view = scan();
+  EXPECT_TRUE(caller->run_task(list_unreported_volumes(get_transport(), view)).value().empty());
+  EXPECT_TRUE(caller->run_task(reset_disk_clients(get_transport(), "reserved")));
+  EXPECT_TRUE(create_disk({{.name = "reserved", .size_bytes = kShardSize}}));
+}
+
+TEST_F(WriterRecordTest, DeletionByAnOwnerOfVersion03ReservesTheName) {
+  filter.rewrite_reply = [](const ReceivedCall& call, const Bytes& body) {
+    if (call.method != std::to_underlying(FindNamesRequest::kMethod)) return body;
+    ScanReply reply = decode<ScanReply>(body).value();
+    reply.node.feature_level = FeatureLevel::snapshots;
+    return encode(reply);
+  };
+  cluster->network.set_call_filter(&filter);
+  ASSERT_TRUE(caller->run_task(delete_user_volume(get_transport(), "disk", true, "test")));
+  EXPECT_TRUE(is_refused_for_writer(create_disk({{.name = "disk", .size_bytes = kShardSize}})));
 }
 
 TEST_F(WriterRecordTest, ResetReleasesAReservedNameThatABucketHas) {
