@@ -207,7 +207,7 @@ std::unexpected<Error> make_difference_error(const RepairSource& source, const A
                     describe_address(start));
 }
 
-Task<Result<Address>> repair_difference(std::vector<RepairSource>& sources, AddressRange range, Sequence data_after) {
+Task<Result<Address>> repair_difference(std::vector<RepairSource>& sources, AddressRange range, DataComparison data) {
   bool is_repaired = false;
   // If the sources differ, the data of the first one remains, since a move deletes that copy.
   for (const RepairSource& source : sources | std::views::reverse)
@@ -215,8 +215,11 @@ Task<Result<Address>> repair_difference(std::vector<RepairSource>& sources, Addr
   if (!is_repaired) co_return make_error(ErrorCode::unreachable, "no node supplied {}", describe_address(range.start));
   Error error = make_difference_error(sources.front(), range.start).error();
   for (RepairSource& source : sources) {
-    Result<Comparison> comparison = co_await compare_with_source(source, range, data_after);
+    Result<Comparison> comparison = co_await compare_with_source(source, range, data.after);
     if (comparison && comparison->is_equal()) co_return std::move(comparison->next);
+    // The other current copy can have salvaged further sectors since the repair.
+    if (comparison && comparison->verdict == Verdict::unreadable_local_data && !data.may_repair)
+      co_return make_error(ErrorCode::busy, "the repair after {} is incomplete", describe_address(range.start));
     if (!comparison && &source == &sources.front()) error = std::move(comparison.error());
   }
   co_return std::unexpected(std::move(error));
@@ -289,7 +292,7 @@ Task<Result<Address>> compare_index_chunk(std::vector<RepairSource>& sources, Ad
         co_return make_difference_error(sources.front(), range.start);
       if (comparison->verdict != Verdict::unreadable_local_data) report_difference(sources.front(), range.start);
       const AddressRange different{range.start, comparison->next};
-      co_return co_await repair_difference(sources, different, data.after);
+      co_return co_await repair_difference(sources, different, data);
     }
     if (comparison.error().code != ErrorCode::unreachable || attempt_count == sources.size())
       co_return std::unexpected(std::move(comparison.error()));

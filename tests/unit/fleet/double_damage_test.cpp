@@ -146,6 +146,17 @@ TEST_F(DoubleDamage, NewMirrorIsCompletedFromADamagedOwnerAndTheReturningCopySup
   EXPECT_FALSE(has_data(configuration.mirror));
 }
 
+TEST_F(DoubleDamage, BlocksThatTheOwnerSalvagesDuringTheMirrorsComparisonAreNoDifference) {
+  for (std::uint64_t index = 1; index < kBlockCount; index += 4) damage_block(configuration.owner, index);
+  stop_node(configuration.mirror);
+  const auto orchestrator = start_orchestrator("orchestrator");
+  cluster->simulator.run_for(10min);
+  start_node(configuration.mirror);
+  expect_original_content();
+  EXPECT_EQ(get_view().damage, "");
+  EXPECT_FALSE(has_data(configuration.mirror));
+}
+
 // Makes one node delete its former copy as version 0.2.0 does: once both copies answer that they are complete.
 struct ReleaseRequestRemover final : CallFilter {
   Result<Bytes> filter_request(const ReceivedCall& call) override {
