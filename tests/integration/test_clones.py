@@ -8,6 +8,7 @@ import urllib.request
 
 import pytest
 
+from harness.accepted_loss import lose_writes
 from harness.model_disk import (KIB, MIB, ModelDisk, assert_content, import_stream, list_export_ranges,
                                 list_snapshot_names, make_name, open_export)
 
@@ -115,6 +116,30 @@ def test_clone_of_a_file_tree_does_not_admit_the_nfs_clients_of_its_source(clust
     assert cluster.run("export", "show", name).stdout == default_rules
     assert "192.0.2.0/24" in cluster.run("export", "show", source).stdout
     cluster.run("verify", name)
+
+
+@pytest.mark.root
+def test_clones_issue_inode_numbers_above_those_of_a_source_with_accepted_losses(create_cluster):
+    cluster = create_cluster(3)
+    cluster.create_volume("tree-0", kind="file")
+    inode_numbers = []
+
+    def create_file(name):
+        mount = cluster.start_mount(name, "--retry-timeout", "60s")
+        path = mount.path / str(len(inode_numbers))
+        path.touch()
+        inode_numbers.append(path.stat().st_ino)
+        mount.stop()
+
+    for index in range(2):
+        source, clone = f"tree-{index}", f"tree-{index + 1}"
+        with lose_writes(cluster, source):
+            create_file(source)
+        create_file(source)
+        cluster.run("snapshot", "create", f"{source}@a")
+        cluster.run("volume", "create", clone, "--from-snapshot", f"{source}@a")
+        create_file(clone)
+    assert inode_numbers == sorted(set(inode_numbers))
 
 
 def test_clone_of_an_empty_disk_and_of_a_clone(cluster, gateway):

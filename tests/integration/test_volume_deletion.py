@@ -144,3 +144,13 @@ def test_key_volumes_cannot_be_created_or_deleted_by_name(cluster):
                       ["create", "tenant_keys.other", "--kind", "bucket"]):
         assert "reserved" in cluster.run("volume", *arguments, expected_status=USAGE).stderr
     S3Endpoint(cluster).create_client(key).create_bucket(Bucket="acme-data")
+
+
+def test_clone_of_a_mounted_tree_counts_no_nfs_mount(cluster):
+    name = create_tree(cluster)
+    nfs_client.NfsClient(cluster.start_gateway("nfs")).mount(name)
+    cluster.run("snapshot", "create", f"{name}@mounted")
+    cluster.run("volume", "create", "clone", "--from-snapshot", f"{name}@mounted")
+    cluster.run("volume", "delete", "clone")
+    cluster.run("snapshot", "delete", f"{name}@mounted")
+    assert "mounted over NFS by 127.0.0.1;" in expect_refusal(cluster, name)

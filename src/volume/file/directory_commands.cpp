@@ -138,7 +138,7 @@ FileResult<void> check_file_type(const Caller& caller, const Create& command) {
   }
 }
 
-Inode make_inode(const Tree& tree, const Attributes& directory, const Create& command) {
+Inode make_inode(Tree& tree, const Attributes& directory, const Create& command) {
   const bool inherits_group = (directory.mode & S_ISGID) != 0;
   Attributes attributes{.inode = kRootInode + tree.get_unique_sequence(),
                         .mode = command.mode & (S_IFMT | ALLPERMS),

@@ -17,8 +17,12 @@ struct NfsMounts {
   std::uint64_t count = 0;
 };
 
+// No release restores or clones a key of this type.
+std::string make_mounts_key() { return make_key(KeyType::export_rules, 1); }
+std::string make_uncounted_mount_key() { return make_key(KeyType::export_rules, 2); }
+
 std::vector<NfsMounts> load_mounts(Tree& tree) {
-  return tree.load_record<std::vector<NfsMounts>>(make_key(KeyType::nfs_mounts)).value_or(std::vector<NfsMounts>{});
+  return tree.load_record<std::vector<NfsMounts>>(make_mounts_key()).value_or(std::vector<NfsMounts>{});
 }
 
 // Counts one mount of `address`, unless it has any.
@@ -28,7 +32,7 @@ void add_address(Tree& tree, std::vector<NfsMounts> entries, const std::string& 
           entries, [&](const NfsMounts& entry) { return entry.address == address || entry.address == stored_address; }))
     return;
   entries.push_back({stored_address, 1});
-  tree.store_record(make_key(KeyType::nfs_mounts), entries);
+  tree.store_record(make_mounts_key(), entries);
 }
 
 template <typename Record>
@@ -43,8 +47,7 @@ Result<std::optional<Record>> read_record(Store& store, VolumeId volume, const s
 }
 
 Status check_mounts_counted(Store& store, VolumeId volume, const std::string& volume_name) {
-  FHV_TRY_VALUE(return, address,
-                      read_record<std::string>(store, volume, volume_name, make_key(KeyType::uncounted_nfs_mount)));
+  FHV_TRY_VALUE(return, address, read_record<std::string>(store, volume, volume_name, make_uncounted_mount_key()));
   if (address) {
     return make_error(ErrorCode::busy,
                       "file tree '{}' counted no NFS mounts while a node was full, first that of {}; keep it while an "
@@ -66,7 +69,7 @@ FileResult<EmptyReply> run_command(Tree& tree, const CountNfsMount& command) {
   if (!is_root(tree.caller) || !tree.caller.export_address.empty()) return std::unexpected(EPERM);
   if (command.address.size() != kExportAddressSize) return std::unexpected(EINVAL);
   if (command.is_uncounted) {
-    const std::string key = make_key(KeyType::uncounted_nfs_mount);
+    const std::string key = make_uncounted_mount_key();
     if (!tree.load_record<std::string>(key)) tree.store_record(key, command.address);
     return EmptyReply{};
   }
@@ -78,19 +81,16 @@ FileResult<EmptyReply> run_command(Tree& tree, const CountNfsMount& command) {
   }
   entry->count = command.is_unmount ? entry->count - 1 : entry->count + 1;
   if (entry->count == 0) entries.erase(entry);
-  tree.store_record(make_key(KeyType::nfs_mounts), entries);
+  tree.store_record(make_mounts_key(), entries);
   return EmptyReply{};
 }
 
 void count_nfs_writer(Tree& tree) { add_address(tree, load_mounts(tree), tree.caller.export_address); }
 
-bool records_uncounted_mount(const Operation& operation) {
-  return operation.key == make_key(KeyType::uncounted_nfs_mount);
-}
+bool records_uncounted_mount(const Operation& operation) { return operation.key == make_uncounted_mount_key(); }
 
 Status check_no_nfs_mounts(Store& store, VolumeId volume, const std::string& volume_name) {
-  FHV_TRY_VALUE(return, record,
-                      read_record<std::vector<NfsMounts>>(store, volume, volume_name, make_key(KeyType::nfs_mounts)));
+  FHV_TRY_VALUE(return, record, read_record<std::vector<NfsMounts>>(store, volume, volume_name, make_mounts_key()));
   if (!record || record->empty()) return check_mounts_counted(store, volume, volume_name);
   const std::vector<NfsMounts>& entries = *record;
   const std::string& address = entries.front().address;

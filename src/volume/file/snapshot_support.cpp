@@ -14,8 +14,8 @@ bool is_restored_key(std::string_view key) {
   if (key.empty()) return false;
   const auto type = static_cast<KeyType>(key.front());
   return type != KeyType::session && type != KeyType::expired_session && type != KeyType::service_clock &&
-         type != KeyType::locks && type != KeyType::export_rules && type != KeyType::nfs_mounts &&
-         type != KeyType::uncounted_nfs_mount && type != KeyType::restore;
+         type != KeyType::locks && type != KeyType::export_rules && type != KeyType::loss_offset &&
+         type != KeyType::restore;
 }
 
 Status restore_key(Transaction& transaction, const std::string& key, std::optional<Bytes> value) {

@@ -9,6 +9,14 @@ namespace {
 // Exceeds the number of lost mutations that no node knows of, whose sequences are issued again.
 constexpr Sequence kSequenceGapPerGeneration = Sequence{1} << 32;
 
+// The multiple of kSequenceGapPerGeneration that `volume` has used. A clone inherits it, unlike the configuration.
+struct LossOffset {
+  VolumeId volume;
+  Generation inherited = 0;
+  Generation own = 0;
+  bool operator==(const LossOffset&) const = default;
+};
+
 void append_number(std::string& key, std::uint64_t number) {
   const std::uint64_t big_endian = std::byteswap(number);
   key.append(reinterpret_cast<const char*>(&big_endian), sizeof big_endian);
@@ -87,11 +95,16 @@ void Tree::free_inode(const Inode& inode) {
   }
 }
 
-// NFS clients detect changes by this value, and the next owner's clock may be behind.
-Sequence Tree::get_unique_sequence() const {
-  return transaction.get_sequence() + transaction.get_loss_generation() * kSequenceGapPerGeneration;
+Sequence Tree::get_unique_sequence() {
+  const std::string key = make_key(KeyType::loss_offset);
+  const LossOffset stored = load_record<LossOffset>(key).value_or(LossOffset{});
+  LossOffset offset{transaction.get_volume_id(), stored.inherited, transaction.get_loss_generation()};
+  if (stored.volume != offset.volume) offset.inherited += stored.own;
+  if (offset.own != 0 && offset != stored) store_record(key, offset);
+  return transaction.get_sequence() + (offset.inherited + offset.own) * kSequenceGapPerGeneration;
 }
 
+// NFS clients detect changes by this value, and the next owner's clock may be behind.
 void Tree::update_change_time(Inode& inode) const {
   inode.attributes.change_time = std::max(current_time, inode.attributes.change_time + 1);
 }

@@ -28,17 +28,16 @@ inline constexpr std::uint64_t kFirstEntryCookie = 3;
 enum class KeyType : char {
   content = 'c',
   expired_session = 'd',
-  export_rules = 'e',
+  export_rules = 'e',  // And the records of NFS mounts.
   inode = 'i',
   locks = 'l',
-  nfs_mounts = 'm',
   name = 'n',
   orphan = 'o',
   position = 'p',
   restore = 'r',
   session = 's',
   service_clock = 't',
-  uncounted_nfs_mount = 'u',
+  loss_offset = 'u',
   xattrs = 'x',
 };
 
@@ -110,8 +109,9 @@ class Tree {
   void free_inode(const Inode& inode);
 
   // The transaction's sequence, as clients see it in inode numbers, session ids and restore sequences. Unlike the
-  // sequence itself, it also exceeds those of the mutations that an accepted loss has removed.
-  Sequence get_unique_sequence() const;
+  // sequence itself, it also exceeds those of the mutations that an accepted loss has removed, and in a clone
+  // those of its source. Precondition: the transaction is not read-only.
+  Sequence get_unique_sequence();
 
   void update_change_time(Inode& inode) const;
   // Updates the change time too.
