@@ -1,23 +1,21 @@
-# A shard that is lost during a restore stops the whole disk permanently
+# A shard that was lost during a restore stopped the whole disk permanently
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by:** model-run testing of the core.
 
-**Promise:** DSK-6, SHD-2, SHD-5, SNP-5; docs/operations.md#lost-writes: "A shard whose copies are both retired resumes
-empty" (73e9581). k24 says "until that is resolved"; here no command resolves it.
+**Symptom:** Both copies of a shard died during `snapshot restore`. `volume accept-loss` succeeded, but the disk refused
+NBD handshakes, and no command ended the restore.
 
-**Trigger:** Both copies of one shard other than the root die during `snapshot restore`. The operator runs
-`node retire n2 n3 --powered-off` and `volume accept-loss disk`.
+**Cause:** The emptied shard lacked the source's cut. It skipped the copy only once the root's restore had ended, while
+the root waited for that shard.
 
-**Effect:** `accept-loss` prints "Resumed disk#1" and exits 0, but the disk refuses NBD handshakes, although the other shards
-are intact. `status` says "STOPPED: a restore is blocked: the snapshot of volume 'disk#1' was deleted, or lost data". The restore
-of another snapshot begins and blocks likewise, since the shard lacks every cut, and `snapshot create` is refused.
+**Fix:** After an accepted loss, a shard without the source's cut skips the rest of its copy. So that this cannot hide
+an earlier loss, a restore that replaces a blocked one now checks the cut of every shard, like any other.
 
-**Cause:** The emptied shard gets `BeginRestore` for a cut that it lacks, and fails with `not_found`. `end_orphaned_restore`
-(src/node/snapshot_work.cpp) skips the missing cut only once the root's restore has ended, while the root waits for this shard.
-The rollback of an incremental import should take the same path (not run).
+**Failed attempts:** None.
 
-**How often:** 3 of 3. **Control:** if the same nodes die after the restore, the disk serves after `accept-loss`.
+**Cost:** A blocked restore cannot be replaced while a shard is unavailable.
 
-**Test:** tests/known_bugs/scripts/lost_shard_blocks_restore_forever.py, an expected failure.
+**Test:** `SnapshotLoss.ShardWhoseCopiesAreRetiredDuringARestoreResumesEmpty` and
+`SnapshotLoss.SnapshotThatLacksAWriteDoesNotReplaceABlockedRestore`.

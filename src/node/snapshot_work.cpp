@@ -128,17 +128,23 @@ bool has_accepted_loss(const Configuration& configuration) {
   return configuration.reported_loss.accepted_generation != 0;
 }
 
+// An accepted loss can remove the source's cut. The content after the cursor then stays unchanged, like any range whose
+// writes are lost. Yields false, without an effect, if the shard has that cut.
+Task<Result<bool>> skip_lost_source(VolumeClient& shard, ShardRestore restore) {
+  const Result<ShardStatus> status = co_await execute_command(shard, DescribeShard{restore.source_cut});
+  if (status || status.error().code != ErrorCode::not_found) co_return false;
+  const WriteDifference remainder{restore.number, {restore.cursor, {Address::Space::end}}};
+  FHV_TRY(co_return, co_await execute_command(shard, remainder));
+  co_return true;
+}
+
 // An accepted loss can return a shard into a restore that the root has finished, and for which it sends no further
 // EndRestore. The root's record exists from before a shard's until after it, so its absence proves that case.
-Task<Result<Progress>> end_orphaned_restore(VolumeClient& shard, ShardRestore restore) {
+Task<Result<Progress>> end_orphaned_restore(VolumeClient& shard, CutNumber number) {
   FHV_TRY_VALUE(co_return, root, co_await shard.open_shard(get_root_id(shard.get_configuration())));
   FHV_TRY_VALUE(co_return, catalog, co_await fetch_catalog(*root));
   if (catalog.state.restore) co_return Progress::waiting;
-  if (!is_copied(restore)) {
-    const WriteDifference remainder{restore.number, {restore.cursor, {Address::Space::end}}};
-    FHV_TRY(co_return, co_await execute_command(shard, remainder));
-  }
-  FHV_TRY(co_return, co_await execute_command(shard, EndRestore{restore.number}));
+  FHV_TRY(co_return, co_await execute_command(shard, EndRestore{number}));
   co_return Progress::advanced;
 }
 
@@ -154,10 +160,9 @@ Task<Result<Progress>> run_restore_step(Volume& volume, VolumeClient& shard, Cut
   if (!shard_status) co_return std::unexpected(shard_status.error());
   const std::optional<ShardRestore>& restore = shard_status->restore;
   if (!restore) co_return Progress::idle;
-  const bool may_be_orphaned = has_accepted_loss(configuration) && has_parent(configuration.properties);
   if (is_copied(*restore)) {
-    if (!may_be_orphaned) co_return Progress::idle;
-    co_return co_await end_orphaned_restore(shard, *restore);
+    if (!has_accepted_loss(configuration) || !has_parent(configuration.properties)) co_return Progress::idle;
+    co_return co_await end_orphaned_restore(shard, restore->number);
   }
   Status status = co_await copy_difference(volume, shard, restore->number);
   if (!status && status.error().code == ErrorCode::no_space && freed_restore != restore->number) {
@@ -165,9 +170,10 @@ Task<Result<Progress>> run_restore_step(Volume& volume, VolumeClient& shard, Cut
     if (status) freed_restore = restore->number;
   }
   if (status) co_return Progress::advanced;
-  // Without the source's cut, the rest keeps its earlier content, like any range whose writes are lost.
-  if (may_be_orphaned && status.error().code == ErrorCode::not_found && restore->failure)
-    co_return co_await end_orphaned_restore(shard, *restore);
+  if (has_accepted_loss(configuration)) {
+    FHV_TRY_VALUE(co_return, is_skipped, co_await skip_lost_source(shard, *restore));
+    if (is_skipped) co_return Progress::advanced;
+  }
   if (!is_retryable(status.error()) && !restore->failure)
     co_await execute_command(shard, ReportShardFailure{restore->number, make_stored_failure(status.error())});
   co_return std::unexpected(status.error());
