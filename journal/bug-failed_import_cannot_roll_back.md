@@ -1,23 +1,20 @@
-# An incremental import that does not fit cannot roll back, and stops the disk
+# An incremental import that did not fit could not roll back
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by:** model-run testing of the core.
 
-**Promise:** BAK-4 (an import is atomic), BAK-6 (it rolls back), DSK-10 (a full node still reads).
+**Symptom:** An increment discarded 100 MiB and overwrote the next 500 MiB, which filled both nodes. Its rollback failed
+with `no_space`, and the disk refused all I/O.
 
-**Trigger:** Plain use, with no fault and no other volume. Three nodes of 1 GiB and an orchestrator hold an imported disk
-of 600 MiB. Import an increment that discards 100 MiB (a guest's `fstrim`) and overwrites the next 500 MiB.
+**Cause:** A rollback must allocate each discarded range again, and the import's later writes had taken that space.
 
-**Effect:** The import fills both nodes and exits 1. Its rollback fails with `no_space` and is retried without end: the disk
-is STOPPED and refuses NBD handshakes. The deletion of the base is refused, and no node has room for a move. Only the snapshots
-stay readable.
+**Fix:** The importer sends its punches only after the whole stream is verified and written. Before that, a rollback
+only overwrites and frees. An importer that is killed during those punches can still leave a restore that lacks space
+([K24](bug-k24.md)).
 
-**Cause:** The import writes until `free_bytes` is 0. The rollback is a restore of the base (src/node/snapshot_work.cpp). It
-must allocate the discarded range again, while rewriting the imported range frees nothing net, and `remove_later_content` frees
-only what the base lacks. Nothing keeps back the bytes that the import has discarded, and the check of 2ab8c92 does not run
-for imports. Unlike k24, no other writer takes the space.
+**Failed attempts:** None.
 
-**How often:** 3 of 3. **Control:** without the discard, the import is refused with `no_space`, and the disk serves.
+**Cost:** The importer keeps each hole of the stream in memory. Its writes cannot use the space that its punches free.
 
-**Test:** tests/known_bugs/scripts/failed_import_cannot_roll_back.py, an expected failure.
+**Test:** `test_increment_that_discards_and_does_not_fit_is_rolled_back`.

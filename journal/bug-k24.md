@@ -6,7 +6,7 @@
 
 **Symptom:** Another volume takes a node's free space after a restore has begun. The command exits with 1 and names the
 lack of space, and NBD handshakes fail until space is freed. A shard that loses its majority midway blocks a restore
-likewise.
+likewise. So does a rollback without space for the discarded ranges, if an importer is killed during its final punches.
 
 **Cause:** A restore overwrites the volume in place. Partly restored content must not be served, and the earlier content
 is gone.

@@ -1,20 +1,20 @@
-# The space check underestimates the restore of small files, and the tree stops
+# The space check underestimated the restore of small files
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by:** model-run testing of the core.
 
-**Promise:** SNP-5; docs/snapshots.md#restore: without free space "the command fails with `no_space` and changes nothing" (2ab8c92).
+**Symptom:** The restore of 20,000 files of 100 bytes passed its check with 5 MB free, filled both nodes, and left the
+tree refusing I/O.
 
-**Trigger:** Plain use. Take a snapshot of 20,000 files of 100 bytes, delete them, and restore on full nodes. The refusal
-says that the restore needs 4,970,771 bytes. Free just over that, and repeat the command. No other client writes meanwhile.
+**Cause:** The check counted only keys, values and data. Each index entry has an overhead, and a store counts its index
+twice.
 
-**Effect:** The restore begins, fills both nodes, and exits 1. The tree is still STOPPED 30 s later. The script runs no orchestrator.
+**Fix:** `MeasureRestore` also estimates the index entries that the restore writes or moves to a layer. A restore that
+only overwrites still needs no free bytes.
 
-**Cause (from the code):** `count_allocated_bytes` sums payload bytes, and `check_restore_space` adds 1/32 (`kStoreOverheadDivisor`).
-That omits the overhead of each index entry, and `divide_space` charges index bytes twice (`get_working_bytes`). The size of
-the shortfall was not measured.
+**Failed attempts:** None.
 
-**How often:** 2 of 2. **Control:** the same bytes in one file restore with exit 0 as soon as the check passes.
+**Cost:** The estimate ignores compression, so it refuses some restores that would just fit. Those files now need 18 MB.
 
-**Test:** tests/known_bugs/scripts/restore_underestimates_space.py, an expected failure.
+**Test:** `test_restore_of_small_files_finishes_once_its_space_check_passes`.

@@ -21,6 +21,7 @@ constexpr std::uint64_t kVerifiedPrefixBytes = 16 * kMiB;
 constexpr std::size_t kWindowBytes = 8 * kMiB;
 constexpr std::uint64_t kComparisonSize = kMiB;
 constexpr std::size_t kMaxComparisonCount = 8;
+constexpr std::size_t kMaxPunchBatchCount = 8;
 
 // Compares one locked shard with the base snapshot. The ranges written since then can be equal, as after a restore.
 class ShardComparison {
@@ -212,11 +213,43 @@ class IncrementImporter {
     // Restores, clones and later increments rely on a snapshot having only holes beyond its size.
     std::optional<StreamExtent> hole;
     if (header_.size_bytes < base_.size_bytes) hole = {header_.size_bytes, base_.size_bytes - header_.size_bytes};
-    co_return co_await input.copy_extents(
-        properties_, kWindowBytes, [this](ShardBatch batch) { return write_batch(std::move(batch)); }, hole);
+    const StreamInput::BatchWriter writer = [this](ShardBatch batch) {
+      defer_punches(batch);
+      return write_batch(std::move(batch));
+    };
+    FHV_TRY(co_return, co_await input.copy_extents(properties_, kWindowBytes, writer, hole));
+    std::vector<Task<Status>> punches;
+    punches.reserve(deferred_punches_.size());
+    for (const DeferredPunches& deferred : deferred_punches_) punches.push_back(write_punches(deferred));
+    co_return co_await await_first_failure(std::move(punches), kMaxPunchBatchCount);
+  }
+
+  struct DeferredPunches {
+    std::uint32_t shard_index = 0;
+    std::vector<ExtentRange> ranges;
+  };
+
+  // A rollback must allocate each punched range again, so no punch precedes a write that can fill a node. The extents
+  // of a stream are disjoint, so their order does not affect the content.
+  void defer_punches(ShardBatch& batch) {
+    const auto is_punch = [](const Operation& operation) { return operation.type == Operation::Type::punch_extent; };
+    DeferredPunches deferred{batch.shard_index};
+    for (const Operation& operation : batch.operations) {
+      if (is_punch(operation)) deferred.ranges.push_back({0, operation.offset, operation.length});
+    }
+    if (std::erase_if(batch.operations, is_punch) > 0) deferred_punches_.push_back(std::move(deferred));
+  }
+
+  Task<Status> write_punches(const DeferredPunches& deferred) {
+    ShardBatch batch{deferred.shard_index};
+    for (const ExtentRange& range : deferred.ranges)
+      batch.operations.push_back(
+          {.type = Operation::Type::punch_extent, .offset = range.offset, .length = range.length});
+    co_return co_await write_batch(std::move(batch));
   }
 
   Task<Status> write_batch(ShardBatch batch) {
+    if (batch.operations.empty()) co_return Status();
     IoCall call = make_call(WriteImport{number_, std::move(batch.operations)});
     call.data = Bytes::concatenate(batch.payload);
     FHV_TRY(co_return, co_await shards_[batch.shard_index]->execute(std::move(call)));
@@ -230,6 +263,7 @@ class IncrementImporter {
   CutNumber number_ = 0;
   VolumeProperties properties_;  // As of the lock.
   std::vector<std::shared_ptr<VolumeClient>> shards_;
+  std::vector<DeferredPunches> deferred_punches_;
 };
 
 }  // namespace

@@ -15,8 +15,11 @@ constexpr Duration kRetryTimeout = 10s;
 constexpr Duration kMaxPollInterval = 100ms;
 // A restore that reports a failure for this long is left to the background.
 constexpr Duration kRestoreFailureTimeout = 3s;
-// A store adds about this fraction to the content, for checksums and the index.
+// A store adds about this fraction to the content, for checksums and parity.
 constexpr std::int64_t kStoreOverheadDivisor = 32;
+// RestoreDemand::index_bytes for a tree of empty files, and for a disk of single sectors, relative to their content.
+constexpr std::uint64_t kTreeIndexFactor = 16;
+constexpr std::uint64_t kDiskIndexDivisor = 2;
 
 // A root, with the client that its handle needs.
 struct OpenRoot {
@@ -109,9 +112,9 @@ Task<Status> check_shards_restorable(VolumeClient& root, const SnapshotInfo& sou
   return await_first_failure(std::move(checks), kMaxConcurrentShardCount);
 }
 
-// Adds to `growth_bytes` what the restore of `source` allocates on each copy of shard `index`, less what it frees.
+// Adds to `total` what the restore of `source` demands of each complete copy of shard `index`.
 Task<Status> measure_shard_growth(VolumeClient& root, std::uint32_t index, const SnapshotInfo& source,
-                                  std::int64_t& growth_bytes) {
+                                  RestoreDemand& total) {
   const Configuration& configuration = root.get_configuration();
   std::shared_ptr<VolumeClient> shard;
   if (index != 0) {
@@ -122,10 +125,43 @@ Task<Status> measure_shard_growth(VolumeClient& root, std::uint32_t index, const
   for (MeasureRestore command{index < source.shard_count ? source.cut : 0};
        command.start.space != Address::Space::end;) {
     FHV_TRY_VALUE(co_return, demand, co_await execute_command(shard ? *shard : root, command));
-    growth_bytes += static_cast<std::int64_t>(demand.written_bytes) - static_cast<std::int64_t>(demand.freed_bytes);
+    total.written_bytes += demand.written_bytes;
+    total.freed_bytes += demand.freed_bytes;
+    total.added_bytes += demand.added_bytes;
+    total.index_bytes += demand.index_bytes;
     command.start = std::move(demand.next);
   }
   co_return Status();
+}
+
+// Fails unless each step of a restore can pass check_space on `node`. `demands` has one element per copy there.
+Status check_node_space(const NodeStatus& node, const std::vector<RestoreDemand>& demands) {
+  std::int64_t growth = 0;
+  std::uint64_t step_bytes = 0;
+  bool adds_content = false;
+  for (const RestoreDemand& demand : demands) {
+    growth += static_cast<std::int64_t>(demand.written_bytes + demand.index_bytes - demand.freed_bytes);
+    step_bytes = std::max(step_bytes, std::min(demand.written_bytes, ReadDifference::kMaxBytes));
+    adds_content |= demand.added_bytes > 0;
+  }
+  growth += growth / kStoreOverheadDivisor;
+  step_bytes += step_bytes / kStoreOverheadDivisor;
+  if (node.free_bytes == 0 && node.write_limit) {
+    if (step_bytes > *node.write_limit) {
+      return make_error(ErrorCode::no_space,
+                        "the restore writes {} bytes at a time on node {}, which can reclaim only {} bytes: free "
+                        "space there, or move the volume",
+                        step_bytes, node.node.name, *node.write_limit);
+    }
+    // What the restore frees first refills the node's room for garbage.
+    const std::uint64_t margin_bytes = node.capacity_bytes / kGrowthMarginDivisor;
+    growth += static_cast<std::int64_t>(margin_bytes - std::min(margin_bytes, *node.write_limit));
+  }
+  if (!adds_content || std::cmp_less_equal(growth, node.free_bytes)) return {};
+  return make_error(ErrorCode::no_space,
+                    "the restore needs {} bytes on node {}, which has {} bytes free: free space there, move the "
+                    "volume, or delete other snapshots",
+                    growth, node.node.name, node.free_bytes);
 }
 
 // Fails with `no_space` if a node that answers lacks the space to finish the restore of `source`.
@@ -139,31 +175,38 @@ Task<Status> check_restore_space(Transport& transport, VolumeClient& root, const
       co_return make_error(ErrorCode::unreachable, "no node reported shard {}", index);
     shards.push_back(&shard->second);
   }
-  std::vector<std::int64_t> growths;
-  growths.reserve(shards.size());
-  for (const VolumeView* shard : shards) growths.push_back(static_cast<std::int64_t>(shard->allocated_bytes));
+  std::vector<RestoreDemand> demands;
+  demands.reserve(shards.size());
+  for (const VolumeView* shard : shards) {
+    const std::uint64_t byte_count = shard->allocated_bytes;
+    const bool is_disk = configuration.properties.kind == VolumeKind::block;
+    demands.push_back({.written_bytes = byte_count,
+                       .added_bytes = byte_count,
+                       .index_bytes = is_disk ? byte_count / kDiskIndexDivisor : byte_count * kTreeIndexFactor});
+  }
   const auto check_growths = [&]() -> Status {
-    std::map<const NodeStatus*, std::int64_t> node_growths;
+    std::map<const NodeStatus*, std::vector<RestoreDemand>> node_demands;
     for (std::size_t index = 0; index < shards.size(); ++index) {
-      for (const Member& copy : {shards[index]->configuration.owner, shards[index]->configuration.mirror})
-        node_growths[located.view.nodes.find_status(copy)] += growths[index] + growths[index] / kStoreOverheadDivisor;
+      for (const Member& copy : {shards[index]->configuration.owner, shards[index]->configuration.mirror}) {
+        const NodeStatus* node = located.view.nodes.find_status(copy);
+        if (node == nullptr) continue;
+        RestoreDemand& demand = node_demands[node].emplace_back(demands[index]);
+        if (std::ranges::count(shards[index]->complete_copies, copy.name) > 0) continue;
+        // An incomplete copy can lack the replaced data.
+        demand.freed_bytes = 0;
+        demand.added_bytes = demand.written_bytes;
+      }
     }
-    for (const auto& [node, growth] : node_growths) {
-      if (node == nullptr || std::cmp_less_equal(growth, node->free_bytes)) continue;
-      return make_error(ErrorCode::no_space,
-                        "the restore needs {} bytes on node {}, which has {} bytes free: free space there, move the "
-                        "volume, or delete other snapshots",
-                        growth, node->node.name, node->free_bytes);
-    }
+    for (const auto& [node, copy_demands] : node_demands) FHV_TRY(return, check_node_space(*node, copy_demands));
     return {};
   };
   // A restore writes at most what the shards hold, so nodes with that much space need no measurement.
   if (check_growths()) co_return Status();
-  std::ranges::fill(growths, 0);
+  std::ranges::fill(demands, RestoreDemand{});
   std::vector<Task<Status>> measurements;
   measurements.reserve(shards.size());
   for (std::uint32_t index = 0; index < shards.size(); ++index)
-    measurements.push_back(measure_shard_growth(root, index, source, growths[index]));
+    measurements.push_back(measure_shard_growth(root, index, source, demands[index]));
   FHV_TRY(co_return, co_await await_first_failure(std::move(measurements), kMaxConcurrentShardCount));
   co_return check_growths();
 }
@@ -188,6 +231,7 @@ Task<Result<CutNumber>> send_restore(Transport& transport, VolumeClient& root, c
     co_return make_error(ErrorCode::busy, "the restore of '{}' has not finished",
                          format_snapshot_path({path.volume_name, restore->source.name}));
   }
+  FHV_TRY(co_return, co_await check_shards_restorable(root, source));
   // The clients of a restore in progress are fenced already.
   co_return co_await execute_command(root, Restore{source.name, source.id, restore->number, /*is_restoring=*/true});
 }

@@ -142,6 +142,7 @@ struct NodeStatus {
   std::optional<std::uint64_t> provisioned_bytes;
   std::optional<OutdatedCaller> outdated_caller;  // The one with the lowest level.
   std::optional<NameIndexStatus> name_index;      // Absent if its version has none.
+  std::optional<std::uint64_t> write_limit;       // StoreUsage::get_write_limit. Absent up to version 0.3.0.
 };
 
 // A node refuses further seeds with `busy`.

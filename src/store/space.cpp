@@ -15,9 +15,6 @@ constexpr std::uint64_t kWorkingIndexBytes = 2 * kMiB;
 constexpr std::uint64_t kMaxBaseReserveSize = 128 * kMiB;
 constexpr std::uint64_t kMaxReserveSize = 256 * kMiB;
 constexpr std::uint64_t kReserveDivisor = 64;
-// Growth stops this far below the point at which overwrites would be refused. The margin absorbs the growth that is in
-// flight and that of the index, and keeps garbage collection at about 10 relocated bytes per written one.
-constexpr std::uint64_t kGrowthMarginDivisor = 20;
 
 }  // namespace
 

@@ -158,6 +158,11 @@ struct ExtentRange {
   std::uint64_t length = 0;
 };
 
+// Growth stops this fraction of the capacity below the point at which overwrites would be refused. The margin absorbs
+// the growth that is in flight and that of the index, and keeps garbage collection at about 10 relocated bytes per
+// written one.
+inline constexpr std::uint64_t kGrowthMarginDivisor = 20;
+
 struct StoreUsage {
   std::uint64_t capacity_bytes = 0;
   // How much the live content may still grow. It does not depend on the garbage, and leaves room for overwrites.
@@ -260,9 +265,8 @@ class Store {
   virtual Future<Result<Bytes>> read_extent(ContentView view, ExtentRange range) = 0;
   // Returns the end of one such read of the head, if any is in progress.
   virtual std::optional<Future<Done>> find_stepped_read(VolumeId /*volume*/) { return std::nullopt; }
-  // Returns the first `max_count` maximal allocated ranges within `range`. If that is longer than kMaxMutationSize, or
-  // 1 MiB for a snapshot, and has very many extents, the result can stop early. It then ends with a further, empty
-  // range where it stopped.
+  // Returns the first `max_count` maximal allocated ranges within `range`. If that has very many extents, the result
+  // can stop early, except for up to 1 MiB of the head. It then ends with a further, empty range where it stopped.
   virtual Result<std::vector<ExtentRange>> list_extents(ContentView view, ExtentRange range, std::size_t max_count) = 0;
 
   // These bound the index entries that they examine, so they can stop early, even with no change, but always advance.

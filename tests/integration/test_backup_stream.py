@@ -268,3 +268,17 @@ def test_increment_that_is_smaller_than_its_base_discards_the_rest(shared_cluste
     for since, snapshot_name in "ab", "bc", "cd":
         import_stream(shared_cluster, restored_name, disk.export_stream(snapshot_name, since))
     assert_state(disk, restored_name, "abcd")
+
+
+def test_increment_that_discards_and_does_not_fit_is_rolled_back(shared_cluster, gateway, create_cluster):
+    disk = ModelDisk(shared_cluster, gateway, 72 * MIB)
+    disk.modify([(0, 72 * MIB)])
+    disk.create_snapshot("a")
+    disk.modify(writes=[(16 * MIB, 56 * MIB)], discards=[(0, 16 * MIB)])
+    disk.create_snapshot("b")
+    target = create_cluster(3, arguments=["--capacity", "128M"])
+    import_stream(target, "copy", disk.export_stream("a"))
+    result = import_stream(target, "copy", disk.export_stream("b", "a"), expected_status=None)
+    assert result.returncode == 3 and "no_space" in result.stderr, result.stderr
+    assert list_snapshot_names(target, "copy") == ["a"]
+    assert_content(target.start_gateway("nbd"), "copy", disk.snapshots["a"])

@@ -1,7 +1,11 @@
-"""A restore that cannot continue is visible to an operator who did not start it."""
+"""A restore that does not fit is refused, and one that cannot continue is visible to any operator."""
 
 import os
 import signal
+from concurrent.futures import ThreadPoolExecutor
+
+import nbd
+import pytest
 
 from harness import wait_until
 from harness.block_writer import connect_nbd
@@ -40,3 +44,28 @@ def test_volume_is_at_risk_while_its_restore_lacks_space(create_cluster):
     cluster.run("volume", "delete", "filler", "--force")
     wait_until(lambda: not cluster.run_json("snapshot", "list", "disk")["restore"], "the end of the restore")
     wait_until(lambda: cluster.run_json("status")["at_risk_count"] == 0, "the end of the report")
+
+
+@pytest.mark.root
+def test_restore_of_small_files_finishes_once_its_space_check_passes(create_cluster):
+    cluster = create_cluster(3, arguments=["--capacity", "128M"])
+    cluster.create_volume("tree", kind="file", owner="n0", mirror="n1")
+    cluster.create_volume("filler", size="128M", owner="n0", mirror="n1")
+    mount = cluster.start_mount("tree", *RETRY_OPTIONS)
+    paths = [mount.path / str(index) for index in range(2500)]
+    with ThreadPoolExecutor(8) as pool:
+        list(pool.map(lambda path: path.write_bytes(os.urandom(4000)), paths))
+        cluster.run("snapshot", "create", "tree@first")
+        list(pool.map(os.unlink, paths))
+    mount.stop()
+    filler = connect_nbd(cluster.start_gateway("nbd", *RETRY_OPTIONS), "filler")
+    with pytest.raises(nbd.Error, match="No space"):
+        for offset in range(0, 128 * MIB, MIB):
+            filler.pwrite(os.urandom(MIB), offset)
+
+    while (result := cluster.run("snapshot", "restore", "tree@first", expected_status=None)).returncode == 3:
+        assert "the restore needs" in result.stderr
+        offset -= MIB
+        filler.trim(MIB, offset)
+    wait_until(lambda: not cluster.run_json("snapshot", "list", "tree")["restore"], "the end of the restore")
+    assert len(os.listdir(cluster.mount("tree"))) == len(paths)

@@ -143,6 +143,8 @@ struct RestoreDemand {
   Address next;                     // Where to continue.
   std::uint64_t written_bytes = 0;  // Of keys, values and extents.
   std::uint64_t freed_bytes = 0;    // What they replace and no snapshot keeps.
+  std::uint64_t added_bytes = 0;    // The part of written_bytes that frees nothing at its own address.
+  std::uint64_t index_bytes = 0;    // An estimate of the further space that the store's index takes for the changes.
 };
 
 // Measures a prefix, from `start` on, of what a restore of `source_cut` would change now.

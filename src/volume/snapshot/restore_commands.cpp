@@ -11,6 +11,8 @@ namespace {
 
 constexpr std::size_t kMaxStepOperationCount = 256;
 constexpr std::size_t kMaxListedKeyBytes = 64 * kKiB;
+// What the index stores for an extent, and for a key besides its text and value.
+constexpr std::uint64_t kIndexEntryBytes = 48;
 
 void store_restore(Transaction& transaction, const ShardRestore& restore) {
   transaction.put_value(make_key(KeyType::restore), encode(restore));
@@ -128,6 +130,19 @@ std::uint64_t count_allocated_bytes(const Transaction& transaction, const Operat
   return is_end_in_object ? std::min(operation.length, end.offset - operation.offset) : operation.length;
 }
 
+// Returns the bytes of `written` that replace those of `replaced`. Neither has extent data.
+std::uint64_t count_overwritten_bytes(const Operation& written, const Operation& replaced) {
+  if (written.type != replaced.type || written.key != replaced.key || written.object != replaced.object) return 0;
+  if (written.type == Operation::Type::put_key) return std::min(get_payload_size(written), get_payload_size(replaced));
+  const std::uint64_t end = std::min(written.offset + written.length, replaced.offset + replaced.length);
+  return end - std::min(end, std::max(written.offset, replaced.offset));
+}
+
+// A store counts its index twice, since a compaction needs as much again (SpaceSample::get_working_bytes).
+std::uint64_t estimate_entry_bytes(const Operation& operation) {
+  return 2 * (kIndexEntryBytes + get_payload_size(operation));
+}
+
 }  // namespace
 
 Result<RestoreDemand> run_command(Transaction& transaction, const MeasureRestore& command) {
@@ -137,10 +152,25 @@ Result<RestoreDemand> run_command(Transaction& transaction, const MeasureRestore
   const ChangeBatch batch = transaction.list_changes(source, command.start, kMaxListedKeyBytes);
   const Difference difference = build_difference(transaction, source, command.start, batch, kMaxObjectSize);
   RestoreDemand demand{difference.next};
-  for (const Operation& operation : difference.operations)
-    demand.written_bytes += count_allocated_bytes(transaction, operation, demand.next);
+  std::vector<const Operation*> freed_operations;
   for (const auto& [stamp, operation] : batch.changes) {
-    if (stamp > newest_snapshot) demand.freed_bytes += count_allocated_bytes(transaction, operation, demand.next);
+    const std::uint64_t byte_count = count_allocated_bytes(transaction, operation, demand.next);
+    if (byte_count == 0) continue;
+    if (stamp > newest_snapshot) {
+      demand.freed_bytes += byte_count;
+      freed_operations.push_back(&operation);
+    } else {
+      demand.index_bytes += estimate_entry_bytes(operation);  // The entry is rewritten in a snapshot's layer.
+    }
+  }
+  for (const Operation& operation : difference.operations) {
+    const std::uint64_t byte_count = count_allocated_bytes(transaction, operation, demand.next);
+    demand.written_bytes += byte_count;
+    demand.added_bytes += byte_count;
+    for (const Operation* freed : freed_operations) demand.added_bytes -= count_overwritten_bytes(operation, *freed);
+    // The entry of a key includes its written bytes.
+    demand.index_bytes +=
+        estimate_entry_bytes(operation) - (operation.type == Operation::Type::put_key ? byte_count : 0);
   }
   return demand;
 }

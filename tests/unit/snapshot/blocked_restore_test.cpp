@@ -45,6 +45,30 @@ class BlockedRestore : public SnapshotFixture {
     return configuration.mirror;
   }
 
+  void overwrite_base() {
+    block::DiskClient& disk = open_disk();
+    ASSERT_TRUE(write_text(disk, 0, std::string(3 * kMiB, 'a')));
+    ASSERT_TRUE(create("base"));
+    ASSERT_TRUE(write_text(disk, 0, std::string(3 * kMiB, 'b')));
+    close_clients();
+  }
+
+  void restart_with_small_store(const Member& node, std::uint64_t overwrite_bytes) {
+    SimulatedHost& host = cluster->get_host(node.name);
+    for (SimulatedHost& other : cluster->hosts) other.crash(false);
+    host.store_options.capacity_bytes = kMiB;
+    host.store_options.overwrite_bytes = overwrite_bytes;
+    cluster->start_hosts();
+    cluster->simulator.run_for(2min);
+  }
+
+  void expect_restore_refused_for_space() {
+    const Status refused = restore("base");
+    ASSERT_FALSE(refused);
+    ASSERT_EQ(refused.error().code, ErrorCode::no_space) << refused.error().message;
+    EXPECT_EQ(read_text(open_disk(), 0, 1), "b");
+  }
+
   void expect_restore_to_wait_for(const Member& node) {
     EXPECT_FALSE(restore("base"));
     cluster->simulator.run_for(2min);
@@ -167,6 +191,42 @@ TEST_F(BlockedRestore, RestoreThatDoesNotFitIsRefusedBeforeItsFirstWrite) {
   const Status restored = restore("base");
   ASSERT_TRUE(restored) << restored.error().message;
   EXPECT_TRUE(read_text(open_disk(), 0, content.size()) == content);
+}
+
+TEST_F(BlockedRestore, RestoreIsRefusedIfACopyCannotOverwrite) {
+  ASSERT_NO_FATAL_FAILURE(overwrite_base());
+  restart_with_small_store(get_shard(0).mirror, /*overwrite_bytes=*/0);
+  expect_restore_refused_for_space();
+}
+
+TEST_F(BlockedRestore, RestoreIsRefusedIfAnIncompleteMirrorLacksSpace) {
+  ASSERT_NO_FATAL_FAILURE(overwrite_base());
+  restart_with_small_store(get_shard(0).witness, /*overwrite_bytes=*/3 * kMiB);
+  cluster->get_host(get_shard(0).mirror.name).crash(false);
+  ASSERT_TRUE(write_text(open_disk(), 0, "b"));
+  close_clients();
+  cluster->simulator.run_for(30s);
+  expect_restore_refused_for_space();
+}
+
+TEST_F(BlockedRestore, RestoreThatOnlyOverwritesNeedsNoFreeBytes) {
+  ASSERT_NO_FATAL_FAILURE(overwrite_base());
+  restart_with_small_store(get_shard(0).mirror, /*overwrite_bytes=*/3 * kMiB);
+  const Status restored = restore("base");
+  ASSERT_TRUE(restored) << restored.error().message;
+  EXPECT_EQ(read_text(open_disk(), 0, 1), "a");
+}
+
+TEST_F(BlockedRestore, RestoreIsRefusedIfItsRemovalsOnlyRefillTheRoomForGarbage) {
+  block::DiskClient& disk = open_disk();
+  ASSERT_TRUE(write_text(disk, 0, std::string(kMiB, 'a')));
+  ASSERT_TRUE(create("base"));
+  ASSERT_TRUE(write_text(disk, 0, "b"));
+  ASSERT_TRUE(caller->run_task(disk.zero_range(4 * kKiB, 4 * kKiB)));
+  ASSERT_TRUE(write_text(disk, 8 * kMiB, std::string(16 * kKiB, 'b')));
+  close_clients();
+  restart_with_small_store(get_shard(0).mirror, /*overwrite_bytes=*/kMiB / kGrowthMarginDivisor - 16 * kKiB);
+  expect_restore_refused_for_space();
 }
 
 TEST_F(BlockedRestore, NodeThatWasNoCopySinceTheSectorWasWrittenIsNotAwaited) {

@@ -1,5 +1,6 @@
 // After an accepted loss, each snapshot has its original content or is refused, and no shard stays in a restore.
 
+#include "fleet/lost_shards.h"
 #include "snapshot_fixture.h"
 
 namespace fhv::snapshot {
@@ -162,6 +163,40 @@ TEST_F(SnapshotLoss, ShardThatReturnsIntoARestoreOfADeletedSnapshotServesAgain) 
   EXPECT_EQ(read_counters("disk"), Counters({1, 1, 1}));
   EXPECT_TRUE(create("later"));
   expect_no_unused_cuts();
+}
+
+TEST_F(SnapshotLoss, ShardWhoseCopiesAreRetiredDuringARestoreResumesEmpty) {
+  ASSERT_NO_FATAL_FAILURE(create_disk_with_snapshot(/*is_sharded=*/true));
+  write_all_counters(2);
+  close_clients();
+  cluster->simulator.run_for(10s);
+  ASSERT_TRUE(caller->run_task(begin_restore(get_transport(), {"disk", "intact"})));
+  for (const char* name : {"n2", "n3"}) cluster->get_host(name).crash(false);
+  const Retirement retirement =
+      caller->run_task(prepare_retirement(get_transport(), {"n2", "n3"}, false, {.are_nodes_powered_off = true}))
+          .value();
+  ASSERT_TRUE(caller->run_task(commit_retirement(get_transport(), retirement)));
+  ASSERT_TRUE(list().state.restore);
+  ASSERT_TRUE(caller->run_task(restart_lost_shards(get_transport(), "disk", "test")));
+  ASSERT_NO_FATAL_FAILURE(accept_loss());
+  ASSERT_FALSE(list().state.restore);
+  EXPECT_EQ(read_counters("disk"), Counters({1, 0, 1}));
+  EXPECT_TRUE(create("later"));
+}
+
+TEST_F(SnapshotLoss, SnapshotThatLacksAWriteDoesNotReplaceABlockedRestore) {
+  ASSERT_NO_FATAL_FAILURE(create_disk_with_snapshot(/*is_sharded=*/true));
+  ASSERT_NO_FATAL_FAILURE(lose_write_before_cut(1));
+  MemoryStore& store = cluster->get_host(get_shard(2).owner.name).get_store();
+  const auto fill_store = [&](std::string_view) { store.set_full(true); };
+  ASSERT_FALSE(caller->run_task(restore_snapshot(get_transport(), make_path("intact"), fill_store)));
+  ASSERT_TRUE(list().state.restore);
+  const Status refused = restore("damaged");
+  ASSERT_FALSE(refused);
+  EXPECT_EQ(refused.error().code, ErrorCode::not_found) << refused.error().message;
+  store.set_full(false);
+  cluster->simulator.run_for(10s);
+  EXPECT_EQ(read_counters("disk"), Counters({1, 1, 1}));
 }
 
 TEST_F(SnapshotLoss, NewReaderReadsEveryShardAfterTheRootLostARestore) {
