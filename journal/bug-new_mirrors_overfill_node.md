@@ -1,25 +1,20 @@
-# Volumes that fail over to a full witness take all of its room for garbage
+# Volumes that failed over to a full witness took all of its room for garbage
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by:** model-run testing of the core.
 
-**Promise:** DSK-9 (a full node "only slows overwrites"), OWN-9; d43eef9 says that three quarters of that room stay for complete copies.
+**Symptom:** A full node of 1 GiB became the mirror of 40 disks, which then wrote 4 MiB each at once. Overwrites of its
+own volume failed with `ENOSPC`, and ten writes hung.
 
-**Trigger:** Three nodes; tenants have filled n2 (`--capacity 1G`). The mirror of 40 disks crashes, so n2 substitutes. Each
-disk then receives one 4 MiB overwrite at about the same time.
+**Cause:** Each new mirror offered its owner all of the room that the node lends, and a mirror cannot refuse a write.
 
-**Effect:** n2 takes 120 MiB instead of an eightieth (13 MiB). Every 4 KiB overwrite of n2's own, complete volume then fails with
-`ENOSPC`, for as long as the mirror is down. Ten writes hang until the retry timeout. n2 reports those as a stalled log, so its
-volumes run a `recovery` generation every 0.4 s (generation 50 after 20 s).
+**Fix:** A node divides that room equally among its new mirrors. Its free bytes are still offered to every volume, as on
+any node.
 
-**Cause:** `get_overwrite_bytes` (src/node/mirror_role.cpp) offers the whole remaining room to each volume, less only that
-volume's tail, and each owner trusts the report for 100 ms. The mirror can only delay a logged write (`Overflow::wait`), and
-`WriteAdmission::get_usage` reports that delay as `sync_stall`.
+**Failed attempts:** None.
 
-**Scope:** The concurrent bytes must exceed 5% of the capacity, so this concerns small nodes. `CAPACITY=6G VOLUME_COUNT=200`
-shows the `ENOSPC` without the hang. Release 0.3.0 behaves the same, so the fix is incomplete, and this is no regression.
+**Cost:** On a full node, a write above its volume's part fails with `ENOSPC` even if the others are idle. In this case
+a part is about 320 KiB.
 
-**How often:** 4 of 4. **Control:** with the same writes 0.3 s apart, all overwrites of the resident volume succeed at generation 1.
-
-**Test:** tests/known_bugs/scripts/new_mirrors_overfill_node.py, an expected failure.
+**Test:** `FullNode.ConcurrentWritesToNewMirrorsShareTheLentRoom`.

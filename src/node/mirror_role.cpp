@@ -1,6 +1,7 @@
 #include "node/mirror_role.h"
 
 #include "base/log.h"
+#include "io/scoped_amount.h"
 #include "node/lost_tail.h"
 #include "node/proposer.h"
 #include "replication/copy.h"
@@ -10,16 +11,21 @@ namespace {
 
 constexpr Duration kOwnerCheckInterval = 1s;
 constexpr int kOwnerCheckCount = 10;
-// Three quarters of the room that a full node has for garbage (store/space.cpp).
-constexpr double kProtectedCapacityFraction = 0.75 / 20;
+// Three quarters of the room that a full node has for garbage.
+constexpr double kProtectedCapacityFraction = 0.75 / kGrowthMarginDivisor;
+
+bool lacks_old_data(const CopyState& copy) { return !copy.gaps.empty() && copy.gaps.front().after == 0; }
 
 // What the owner counts as an overwrite allocates on a copy without the old data. All such copies of a node share the
-// room for garbage down to a protected part, which stays for the overwrites of its complete copies.
-std::uint64_t get_overwrite_bytes(const StoreUsage& usage, const CopyState& copy) {
-  if (copy.gaps.empty() || copy.gaps.front().after != 0) return usage.overwrite_bytes;
-  auto unavailable_bytes = static_cast<std::uint64_t>(kProtectedCapacityFraction * usage.capacity_bytes);
-  for (const Mutation& mutation : copy.tail) unavailable_bytes += get_payload_size(mutation.operations);
-  return usage.overwrite_bytes - std::min(usage.overwrite_bytes, unavailable_bytes);
+// room for garbage down to a protected part, which stays for the overwrites of its complete copies. Their owners can
+// write concurrently, and a mirror cannot refuse a write, so each is offered an equal part.
+std::uint64_t get_overwrite_bytes(const StoreUsage& usage, const CopyState& copy, std::size_t new_mirror_count) {
+  if (!lacks_old_data(copy)) return usage.overwrite_bytes;
+  const auto protected_bytes = static_cast<std::uint64_t>(kProtectedCapacityFraction * usage.capacity_bytes);
+  std::uint64_t byte_count = (usage.overwrite_bytes - std::min(usage.overwrite_bytes, protected_bytes)) /
+                             std::max<std::size_t>(new_mirror_count, 1);
+  for (const Mutation& mutation : copy.tail) byte_count -= std::min(byte_count, get_payload_size(mutation.operations));
+  return byte_count;
 }
 
 }  // namespace
@@ -60,7 +66,7 @@ ReplicateReply MirrorRole::make_reply() const {
   return {.is_complete = volume_.is_complete(),
           .free_bytes = usage.free_bytes,
           .has_active_neighbour = node_.neighbours.has_active_neighbour(volume_.get_configuration().volume),
-          .overwrite_bytes = get_overwrite_bytes(usage, volume_.get_copy()),
+          .overwrite_bytes = get_overwrite_bytes(usage, volume_.get_copy(), node_.new_mirror_count),
           .is_reserve_exhausted = usage.is_reserve_exhausted};
 }
 
@@ -90,12 +96,18 @@ Task<> MirrorRole::run_owner_check() {
   is_checking_owner_ = false;
 }
 
-Task<> MirrorRole::run_backfill() {
+Task<> MirrorRole::fill_copy() {
+  const ScopedAmount counted(node_.new_mirror_count, lacks_old_data(volume_.get_copy()) ? 1 : 0,
+                             volume_.get_change_signal());
   // A gap that does not start at 0 is a resynchronization, which is cheap enough to start at once.
-  while (volume_.get_copy().gaps.front().after == 0 && get_time() < volume_.get_backfill().get_grace_end()) {
+  while (lacks_old_data(volume_.get_copy()) && get_time() < volume_.get_backfill().get_grace_end()) {
     co_await volume_.get_change_signal().wait_until(volume_.get_backfill().get_grace_end());
   }
   co_await volume_.get_backfill().fill_gaps();
+}
+
+Task<> MirrorRole::run_backfill() {
+  co_await fill_copy();
   log_message(LogLevel::info, "volume '{}': the mirror is complete", volume_.get_name());
   const Member& owner = volume_.get_other_copy();
   ExchangeRequest request = volume_.get_peers().make_exchange(owner, Action::notify);

@@ -22,6 +22,7 @@ class MirrorRole {
   ReplicateReply make_reply() const;
   Task<> run_owner_watch();
   Task<> run_owner_check();
+  Task<> fill_copy();
   Task<> run_backfill();
 
   Volume& volume_;

@@ -1,5 +1,6 @@
 // Nodes without free space: what they refuse, and what must still succeed.
 
+#include "base/try.h"
 #include "damage_fixture.h"
 
 namespace fhv {
@@ -66,6 +67,51 @@ TEST_F(FullNode, FullNewMirrorLendsAPartOfItsRoomForGarbage) {
   const Result<IoReply> reply = caller->run_task(execute_command(block::Write{}, data));
   ASSERT_FALSE(reply) << "a write of " << data.size() << " bytes exceeds a quarter of " << kGarbageBytes;
   EXPECT_EQ(reply.error().code, ErrorCode::no_space);
+}
+
+TEST_F(FullNode, ConcurrentWritesToNewMirrorsShareTheLentRoom) {
+  constexpr std::uint64_t kCapacity = 20 * kMiB, kGarbageBytes = kCapacity / 20, kLentBytes = kGarbageBytes / 4;
+  constexpr std::uint64_t kVolumeCount = 8;
+  stop_node(configuration.witness);
+  MemoryStoreOptions& options = cluster->get_host(configuration.witness.name).store_options;
+  options.capacity_bytes = kCapacity;
+  options.overwrite_bytes = kGarbageBytes;
+  start_node(configuration.witness);
+  for (const SimulatedHost& host : cluster->hosts) {
+    if (!has_copy_on(configuration, host.get_name()) && host.get_name() != configuration.witness.name)
+      start_drain({.name = host.get_name()});
+  }
+  cluster->simulator.run_for(1min);
+  const auto write_volume = [this](std::string name, std::uint64_t length) -> Task<Status> {
+    const std::unique_ptr<Client> client = create_client(get_transport(), {10s});
+    FHV_TRY_VALUE(co_return, volume, co_await client->open_volume(name));
+    FHV_TRY(co_return, co_await volume->execute(
+                           {encode(block::Command{block::Write{}}), Bytes::copy_from(std::string(length, 'x')), true}));
+    co_return Status();
+  };
+  const auto count_concurrent_writes = [&](std::uint64_t length) -> Task<std::uint64_t> {
+    TaskScope scope;
+    std::vector<Future<Status>> writes;
+    writes.reserve(specs.size());
+    for (const VolumeSpec& spec : specs)
+      writes.push_back(start_task(scope, write_volume(spec.properties.name, length)));
+    std::uint64_t success_count = 0;
+    for (const Future<Status>& write : writes) success_count += (co_await write).has_value();
+    co_return success_count;
+  };
+  while (specs.size() < kVolumeCount) {
+    VolumeSpec& spec = specs.emplace_back(make_spec(fmt::format("v{}", specs.size())));
+    spec.owner_name = configuration.owner.name;
+    spec.mirror_name = configuration.mirror.name;
+    ASSERT_TRUE(caller->run_task(create_volume(get_transport(), spec, "test")));
+  }
+  ASSERT_EQ(caller->run_task(count_concurrent_writes(kLentBytes)), kVolumeCount);
+  cluster->simulator.run_for(10s);
+  stop_node(configuration.mirror);
+  get_store(configuration.witness).set_full(true);
+  ASSERT_EQ(caller->run_task(count_concurrent_writes(kBlockSize)), kVolumeCount);
+  ASSERT_EQ(get_view().configuration.mirror.id, configuration.witness.id);
+  EXPECT_LE(caller->run_task(count_concurrent_writes(kLentBytes / 2)), 2);
 }
 
 TEST_F(FullNode, OwnerThatCannotRepairABlockHandsTheReadToTheMirror) {
