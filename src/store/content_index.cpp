@@ -12,6 +12,7 @@ constexpr std::size_t kTombstonesPerStep = 64;
 constexpr std::size_t kExaminedExtentsPerStep = 512;
 // Listing these takes about 2 ms.
 constexpr std::size_t kMaxListedExtents = 65536;
+constexpr std::uint64_t kMaxCompleteListingLength = kMiB;  // A bucket checks a whole chunk with one listing.
 // A seek costs about as much as the lookups of this many keys.
 constexpr std::size_t kMinJoinedKeys = 4;
 
@@ -345,7 +346,7 @@ Result<std::vector<ExtentRange>> ContentIndex::list_extents(CopyId copy, const D
     return true;
   };
   const DeferredPunches selected = punches.select_range(range);
-  std::size_t budget = range.length > kMaxMutationSize ? kMaxListedExtents : SIZE_MAX;
+  std::size_t budget = range.length > kMaxCompleteListingLength ? kMaxListedExtents : SIZE_MAX;
   visit_extents(extent_table_, &extents_.get_cache(), copy, range, [&](const Extent& extent) {
     if (budget-- == 0) {
       result.push_back({range.object, extent.range.offset, 0});

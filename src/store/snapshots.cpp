@@ -9,8 +9,7 @@ namespace {
 // A scan of keys starts with this many bytes per requested key, and doubles that while it needs more.
 constexpr std::size_t kScanBytesPerKey = 256;
 constexpr std::size_t kMaxScanBytes = kMiB;
-// Bounds the time of listing a range that is longer than kMaxCompleteListingLength.
-constexpr std::uint64_t kMaxCompleteListingLength = kMiB;
+// Bounds the time of one listing of extents.
 constexpr int kMaxListingScanCount = 4;
 
 }  // namespace
@@ -82,7 +81,7 @@ Result<std::vector<ExtentRange>> list_changed_extents(Store& store, ContentView 
                         {Address::Space::extents, {}, range.object, range.offset + range.length},
                         /*is_flattened=*/true};
   for (int scan_count = 0; selection.start < selection.end; ++scan_count) {
-    if (range.length > kMaxCompleteListingLength && scan_count == kMaxListingScanCount) {
+    if (scan_count == kMaxListingScanCount) {
       ranges.push_back({range.object, selection.start.offset, 0});
       break;
     }

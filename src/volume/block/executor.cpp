@@ -265,8 +265,10 @@ class Executor {
     std::uint64_t end = command.offset, allocated_bytes = 0;
     const std::uint64_t limit =
         command.offset + std::min(command.length, transaction_.is_punching() ? kMapWindowSize : kMaxMapLength);
-    while (end < limit && allocated_bytes < kMapWindowSize && ranges.size() < max_count) {
-      const std::uint64_t start = std::exchange(end, std::min(limit, (end / kMapWindowSize + 1) * kMapWindowSize));
+    // A window with few allocated bytes can have very many extents. The size doubles, so that the listings are few.
+    for (std::uint64_t window_size = kMapWindowSize;
+         end < limit && allocated_bytes < kMapWindowSize && ranges.size() < max_count; window_size *= 2) {
+      const std::uint64_t start = std::exchange(end, std::min(limit, (end / window_size + 1) * window_size));
       for (const ExtentRange& range :
            transaction_.list_extents({kDiskObject, start, end - start}, max_count - ranges.size())) {
         allocated_bytes += ranges.emplace_back(range).length;

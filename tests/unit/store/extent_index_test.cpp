@@ -185,11 +185,16 @@ TEST_F(IndexSizeTest, ListingOfALongRunStopsWithAMarker) {
   for (std::uint64_t offset = 0; offset < kExtentCount; ++offset)
     operations.push_back(make_write(offset, make_random_bytes(1)));
   commit(operations);
-  const std::vector<ExtentRange> prefix = store_->list_extents(kVolume, {0, 0, kTiB}, 1).value();
-  ASSERT_EQ(prefix.size(), 2U);
-  EXPECT_LT(prefix[0].length, kExtentCount);
-  EXPECT_EQ(std::pair(prefix[1].offset, prefix[1].length), std::pair(prefix[0].length, std::uint64_t{0}));
-  const std::vector<ExtentRange> whole = store_->list_extents(kVolume, {0, 0, kMaxMutationSize}, 1).value();
+  for (const std::uint64_t length : {kTiB, kMiB + 1}) {
+    const std::vector<ExtentRange> prefix = store_->list_extents(kVolume, {0, 0, length}, 1).value();
+    ASSERT_EQ(prefix.size(), 2U);
+    EXPECT_LT(prefix[0].length, kExtentCount);
+    EXPECT_EQ(std::pair(prefix[1].offset, prefix[1].length), std::pair(prefix[0].length, std::uint64_t{0}));
+    const std::vector<ExtentRange> suffix = store_->list_extents(kVolume, {0, prefix[1].offset, length}, 1).value();
+    ASSERT_EQ(suffix.size(), 1U);
+    EXPECT_EQ(prefix[0].length + suffix[0].length, kExtentCount);
+  }
+  const std::vector<ExtentRange> whole = store_->list_extents(kVolume, {0, 0, kMiB}, 1).value();
   ASSERT_EQ(whole.size(), 1U);
   EXPECT_EQ(whole[0].length, kExtentCount);
 }

@@ -29,12 +29,30 @@ class RequestWork : public DiskStoreTest {
     scope_.spawn(count_passes());
   }
 
+  // Maps the first `length` bytes, and expects all of them to be allocated.
+  int count_block_status_requests(std::uint64_t length, bool reads_snapshot) {
+    start_pipeline();
+    int request_count = 0;
+    for (std::uint64_t offset = 0; offset < length; ++request_count) {
+      const Bytes command =
+          encode(block::Command{block::MapExtents{.offset = offset, .length = length - offset, .max_count = 4}});
+      const auto reply =
+          reads_snapshot ? start_request({.snapshot_command = snapshot::encode_command(snapshot::ReadAt{1, command})})
+                         : start_request({.command = command});
+      const auto extents = decode<std::vector<block::Extent>>(wait_for_result(reply).value().result).value();
+      EXPECT_EQ(extents.size(), 1);
+      EXPECT_TRUE(extents.at(0).is_allocated);
+      offset += extents.at(0).length;
+    }
+    return request_count;
+  }
+
   // Writes `data` as extents of `extent_size` bytes, which divides its size.
-  void write_fragments(const Bytes& data, std::size_t extent_size = 1) {
+  void write_fragments(const Bytes& data, std::size_t extent_size = 1, std::uint64_t start_offset = 0) {
     for (const std::size_t first_index : {0, 1}) {
       std::vector<Operation> operations;
       for (std::size_t offset = first_index * extent_size; offset < data.size(); offset += 2 * extent_size)
-        operations.push_back(make_write(offset, data.slice(offset, extent_size)));
+        operations.push_back(make_write(start_offset + offset, data.slice(offset, extent_size)));
       commit(std::move(operations));
     }
     sync_store();
@@ -125,18 +143,20 @@ TEST_F(RequestWork, BlockStatusOfAFragmentedSnapshotStopsEarlyAndReportsNoDataAs
   constexpr std::uint64_t kExtentSize = 100, kLength = kExtentSize * kFragmentedSize;
   write_fragments(make_random_bytes(kLength), kExtentSize);
   add_snapshot();
-  start_pipeline();
-  int request_count = 0;
-  for (std::uint64_t offset = 0; offset < kLength; ++request_count) {
-    const block::Command command = block::MapExtents{.offset = offset, .length = kLength - offset, .max_count = 4};
-    const auto reply =
-        start_request({.snapshot_command = snapshot::encode_command(snapshot::ReadAt{1, encode(command)})});
-    const auto extents = decode<std::vector<block::Extent>>(wait_for_result(reply).value().result).value();
-    ASSERT_EQ(extents.size(), 1);
-    ASSERT_TRUE(extents.front().is_allocated);
-    offset += extents.front().length;
-  }
-  EXPECT_GE(request_count, 4);
+  EXPECT_GE(count_block_status_requests(kLength, /*reads_snapshot=*/true), 4);
+}
+
+TEST_F(RequestWork, BlockStatusOfAShortFragmentedRangeOfASnapshotStopsEarly) {
+  write_fragments(make_random_bytes(kFragmentedSize));
+  add_snapshot();
+  EXPECT_GE(count_block_status_requests(kFragmentedSize, /*reads_snapshot=*/true), 4);
+}
+
+TEST_F(RequestWork, BlockStatusOfAFragmentedHeadStopsEarlyAndReportsNoDataAsAHole) {
+  constexpr std::uint64_t kLength = kMiB + kFragmentedSize;
+  for (std::uint64_t offset = 0; offset < kLength; offset += kFragmentedSize)
+    write_fragments(make_random_bytes(kFragmentedSize), 1, offset);
+  EXPECT_GE(count_block_status_requests(kLength, /*reads_snapshot=*/false), 2);
 }
 
 TEST_F(RequestWork, ScanOfASnapshotWithManyDeletedKeysTakesManyPassesOfTheEventLoop) {

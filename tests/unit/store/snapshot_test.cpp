@@ -280,9 +280,14 @@ class RandomSnapshotTest : public SnapshotTest, public testing::WithParamInterfa
       const auto& [snapshot, content] =
           *std::next(earlier, 1 + random_() % (std::distance(earlier, contents_.end()) - 1));
       std::string bytes = earlier->second.bytes;
-      for (const ExtentRange& range :
-           list_changed_extents(*store_, {kVolume, snapshot}, {0, 0, kSize}, earlier->first, SIZE_MAX).value())
-        bytes.replace(range.offset, range.length, content.bytes, range.offset, range.length);
+      for (std::uint64_t offset = 0; offset < kSize;) {
+        const std::vector<ExtentRange> ranges =
+            list_changed_extents(*store_, {kVolume, snapshot}, {0, offset, kSize - offset}, earlier->first, SIZE_MAX)
+                .value();
+        for (const ExtentRange& range : ranges)
+          bytes.replace(range.offset, range.length, content.bytes, range.offset, range.length);
+        offset = !ranges.empty() && ranges.back().length == 0 ? ranges.back().offset : kSize;
+      }
       ASSERT_TRUE(bytes == content.bytes);
     }
   }

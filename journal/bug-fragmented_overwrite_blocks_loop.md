@@ -1,0 +1,18 @@
+# Overwriting fragmented content blocks the event loop
+
+**Status:** open.
+
+**Found by:** a review of the work per request.
+
+**Symptom:** A tenant writes every other byte of a range separately, and then overwrites the range. Both copies' nodes
+stall for 0.1 s per MiB, or 0.4 s if a snapshot keeps the range. Each MiB takes half a million writes to prepare, for
+one stall.
+
+**Cause:** `Store::apply` replaces all the extents that a write covers in one step, and a write has up to 32 MiB.
+
+**Fix:** None was attempted. It needs writes that are deferred like punches, which every read, scan and checkpoint would
+have to overlay, or an owner that extends small writes to whole sectors.
+
+**Cost:** None.
+
+**Test:** `fragmented_overwrite_blocks_loop.py` in `tests/known_bugs`.
