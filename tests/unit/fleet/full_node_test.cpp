@@ -15,6 +15,26 @@ class FullNode : public DamageFixture {
     return caller->run_task(execute_command(block::Write{.offset = index * kBlockSize}, data));
   }
 
+  Task<Status> write_volume(std::string name, std::uint64_t length) {
+    const std::unique_ptr<Client> client = create_client(get_transport(), {10s});
+    FHV_TRY_VALUE(co_return, volume, co_await client->open_volume(name));
+    FHV_TRY(co_return, co_await volume->execute(
+                           {encode(block::Command{block::Write{}}), Bytes::copy_from(std::string(length, 'x')), true}));
+    co_return Status();
+  }
+
+  // Writes to all volumes at once, and yields the number of successes.
+  Task<std::uint64_t> count_concurrent_writes(std::uint64_t length) {
+    TaskScope scope;
+    std::vector<Future<Status>> writes;
+    writes.reserve(specs.size());
+    for (const VolumeSpec& spec : specs)
+      writes.push_back(start_task(scope, write_volume(spec.properties.name, length)));
+    std::uint64_t success_count = 0;
+    for (const Future<Status>& write : writes) success_count += (co_await write).has_value();
+    co_return success_count;
+  }
+
   Task<Result<IoReply>> discard_blocks(std::uint64_t first_index, std::uint64_t count) {
     const std::unique_ptr<Client> client = create_client(get_transport(), {10s});
     const block::Command command = block::Zero{.offset = first_index * kBlockSize, .length = count * kBlockSize};
@@ -82,23 +102,6 @@ TEST_F(FullNode, ConcurrentWritesToNewMirrorsShareTheLentRoom) {
       start_drain({.name = host.get_name()});
   }
   cluster->simulator.run_for(1min);
-  const auto write_volume = [this](std::string name, std::uint64_t length) -> Task<Status> {
-    const std::unique_ptr<Client> client = create_client(get_transport(), {10s});
-    FHV_TRY_VALUE(co_return, volume, co_await client->open_volume(name));
-    FHV_TRY(co_return, co_await volume->execute(
-                           {encode(block::Command{block::Write{}}), Bytes::copy_from(std::string(length, 'x')), true}));
-    co_return Status();
-  };
-  const auto count_concurrent_writes = [&](std::uint64_t length) -> Task<std::uint64_t> {
-    TaskScope scope;
-    std::vector<Future<Status>> writes;
-    writes.reserve(specs.size());
-    for (const VolumeSpec& spec : specs)
-      writes.push_back(start_task(scope, write_volume(spec.properties.name, length)));
-    std::uint64_t success_count = 0;
-    for (const Future<Status>& write : writes) success_count += (co_await write).has_value();
-    co_return success_count;
-  };
   while (specs.size() < kVolumeCount) {
     VolumeSpec& spec = specs.emplace_back(make_spec(fmt::format("v{}", specs.size())));
     spec.owner_name = configuration.owner.name;
