@@ -10,7 +10,7 @@
 of equal size.
 
 **Fix:** It is the start of the multipart upload, or of the put, which had the same race. The gateway sends a duration,
-so its clock does not matter. The time still advances past the second of the replaced object, which `If-Modified-Since`
+and [its own time](bug-delayed_put_hides_changed_file.md). The time still advances past the second of the replaced object, which `If-Modified-Since`
 needs.
 
 **Cost:** `PutObject` has the appended field `elapsed_ms`.

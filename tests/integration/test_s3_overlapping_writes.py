@@ -7,6 +7,7 @@ import time
 import pytest
 
 from harness.environment import wait_until
+from harness.files import send_verb
 from harness.s3 import S3Endpoint
 
 MEBIBYTE = 1 << 20
@@ -93,6 +94,24 @@ def test_object_is_newer_than_a_copy_that_was_made_during_its_upload(endpoint, i
     time.sleep(1.1)
     client.complete_multipart_upload(**upload, MultipartUpload={"Parts": [part]})
     assert client.head_object(**source)["LastModified"] > client.head_object(**copy)["LastModified"]
+
+
+def test_time_of_an_object_excludes_the_wait_for_its_bucket(cluster):
+    endpoint = S3Endpoint(cluster, "--retry-timeout", "60s")
+    key = endpoint.create_bucket("delayed")
+    client = endpoint.create_client(key)
+    headers = {**endpoint.sign_request(key, "PUT", "/delayed/a")[0].headers,
+               "Content-Length": "1", "Expect": "100-continue"}
+    with contextlib.closing(endpoint.connect()) as connection:
+        connection.request("PUT", "/delayed/a", None, headers)
+        assert connection.sock.recv(100).startswith(b"HTTP/1.1 100")
+        start_time = time.time()
+        send_verb(cluster, "detach", "delayed")
+        connection.send(b"a")
+        time.sleep(3)
+        send_verb(cluster, "attach", "delayed")
+        assert connection.getresponse().status == 200
+    assert start_time - 60 < get_modification_time(client, "delayed") < start_time + 1
 
 
 def test_object_has_the_time_at_which_its_put_began(endpoint):

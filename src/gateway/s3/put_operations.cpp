@@ -57,6 +57,7 @@ Task<S3Result<Stored>> store_object(Context& context, Content content, std::vect
   FHV_TRY_VALUE(co_return, stored, co_await write_and_verify(writer, content, {key, content.size, 0, condition}));
   bucket::PutObject command{key, {stored.etag, std::move(headers), stored.checksum}, condition, writer.get_blob()};
   command.elapsed_ms = (get_time() - context.start_time) / 1ms;
+  command.start_unix_ms = get_unix_milliseconds() - command.elapsed_ms;
   co_return co_await publish_content(context, writer, std::move(command), std::move(stored));
 }
 

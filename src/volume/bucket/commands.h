@@ -186,6 +186,8 @@ struct PutObject {
   Condition condition;
   BlobId blob = 0;
   std::uint64_t elapsed_ms = 0;  // Since the writer began to send the content.
+  // That moment by the writer's wall clock, which also covers this command's own delay.
+  std::optional<std::uint64_t> start_unix_ms;
 };
 
 // An HTTP byte range. Without `first`, `last` is the length of a suffix.

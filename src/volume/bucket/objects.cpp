@@ -57,7 +57,8 @@ std::uint64_t choose_modification_time(Bucket& bucket, std::uint64_t start_ms,
 
 std::uint64_t get_start_time(Bucket& bucket, const PutObject& command) {
   const std::uint64_t now_ms = bucket.get_time_ms();
-  return now_ms - std::min(now_ms, command.elapsed_ms);
+  // A time that is too early costs a sync one more upload, and one that is too late hides a change.
+  return std::min(now_ms - std::min(now_ms, command.elapsed_ms), command.start_unix_ms.value_or(now_ms));
 }
 
 Handled<StoredReply> put_staged_object(Bucket& bucket, PutObject& command, const std::optional<ObjectInfo>& replaced) {
