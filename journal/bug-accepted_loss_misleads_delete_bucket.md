@@ -9,8 +9,8 @@ bytes around, after which every put exceeded the quota.
 
 **Cause:** An accepted loss can omit a mutation and keep later ones, whose totals include it.
 
-**Fix:** `CloseBucket` looks for an object in the index, and the totals stop at 0. They can still differ from the index by the
-lost writes, which is part of the accepted loss.
+**Fix:** `CloseBucket` looks for an object in the index, and the totals stop at 0. A [recount](bug-upgrade_leaks_bucket_quota.md)
+then corrects them.
 
 **Failed attempts:** None.
 

@@ -15,6 +15,6 @@ none stores much more than twice its own. Objects from earlier releases keep the
 **Failed attempts:** None.
 
 **Cost:** Small objects with over 1 KiB of key and headers use more quota. An owner of 0.3 that deletes one during an upgrade
-does not return the difference.
+leaves the difference to a [recount](bug-upgrade_leaks_bucket_quota.md).
 
 **Test:** `BucketTest.KeyAndHeadersAreChargedIfTheyExceedTheData`.

@@ -168,8 +168,10 @@ Task<S3Status> head_bucket(Context& context) {
   FHV_TRY_VALUE(co_return, result, co_await context.bucket.execute(bucket::GetBucket{}));
   HttpResponse response = context.create_response();
   response.headers.push_back({"x-amz-bucket-region", std::string(context.authentication.signer.get_region())});
-  response.headers.push_back({"x-fhv-object-count", std::to_string(result.reply.object_count)});
-  response.headers.push_back({"x-fhv-used-bytes", std::to_string(result.reply.used_bytes)});
+  if (!result.reply.may_include_lost_writes) {
+    response.headers.push_back({"x-fhv-object-count", std::to_string(result.reply.object_count)});
+    response.headers.push_back({"x-fhv-used-bytes", std::to_string(result.reply.used_bytes)});
+  }
   co_return co_await context.send_response(std::move(response));
 }
 

@@ -15,6 +15,15 @@ void erase_expiration(Bucket& bucket, BlobId id, const BlobRecord& blob) {
   if (blob.expiry_ms != 0) bucket.get_transaction().delete_key(make_key(Table::expirations, blob.expiry_ms, id));
 }
 
+// Call it before the record of blob `id` gets `charged_bytes`.
+void update_recount(Bucket& bucket, BlobId id, std::uint64_t charged_bytes) {
+  const std::string key = make_key(Table::blobs, id);
+  if (Recount* recount = find_recount(bucket, key)) {
+    recount->used_bytes += charged_bytes;
+    recount->used_bytes -= bucket.load<BlobRecord>(key).value_or(BlobRecord{}).charged_bytes;
+  }
+}
+
 // Takes the next free range of the upload's extents.
 Handled<ExtentRange> allocate_part_range(Bucket& bucket, const StageBlob& command, BlobRecord& upload) {
   const ExtentRange range{command.upload, upload.range.length, command.size};
@@ -93,6 +102,7 @@ void store_blob(Bucket& bucket, BlobId id, BlobRecord& blob, std::uint64_t expir
     if (next_expiry_ms == 0 || expiry_ms < next_expiry_ms) next_expiry_ms = expiry_ms;
   }
   blob.expiry_ms = expiry_ms;
+  update_recount(bucket, id, blob.charged_bytes);
   bucket.store(make_key(Table::blobs, id), blob);
 }
 
@@ -103,6 +113,7 @@ void store_leased_blob(Bucket& bucket, BlobId id, BlobRecord& blob, std::uint64_
 
 void erase_blob(Bucket& bucket, BlobId id, const BlobRecord& blob) {
   erase_expiration(bucket, id, blob);
+  update_recount(bucket, id, 0);
   bucket.get_transaction().delete_key(make_key(Table::blobs, id));
 }
 

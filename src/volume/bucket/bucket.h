@@ -27,7 +27,8 @@ class Bucket {
 
   // Loaded on first use; save_state writes it if it changed.
   StateRecord& get_state() {
-    if (!state_) state_ = loaded_state_ = load<StateRecord>(make_key(Table::state)).value_or(StateRecord{});
+    if (!state_)
+      state_ = loaded_state_ = load<StateRecord>(make_key(Table::state)).value_or(StateRecord{.counted_generation = 0});
     return *state_;
   }
   void save_state() {
@@ -185,6 +186,13 @@ Handled<NoReply> handle_command(Bucket& bucket, FreeShardBlobs& command);
 
 // reclamation.cpp
 void reclaim_expired_blobs(Bucket& bucket);
+
+// recount.cpp
+bool needs_recount(Bucket& bucket);
+// Returns the recount in progress if it has passed the stored key `key`. Whoever changes that record updates its
+// totals.
+Recount* find_recount(Bucket& bucket, std::string_view key);
+void advance_recount(Bucket& bucket);
 
 // allowances.cpp
 Handled<SettleAllowance::Reply> handle_command(Bucket& bucket, SettleAllowance& command);

@@ -157,8 +157,9 @@ struct NoReply {};
 
 struct BucketInfo {
   std::uint64_t object_count = 0;
-  std::uint64_t used_bytes = 0;    // What counts against the quota.
-  std::uint64_t tenant_quota = 0;  // Of a key volume; 0 is unlimited.
+  std::uint64_t used_bytes = 0;          // What counts against the quota.
+  std::uint64_t tenant_quota = 0;        // Of a key volume; 0 is unlimited.
+  bool may_include_lost_writes = false;  // ReclaimSpace has yet to correct the totals after an accepted loss.
 };
 
 struct GetBucket {
@@ -350,7 +351,8 @@ struct DiscardBlob {
   BlobId blob = 0;
 };
 
-// Reclaims a bounded amount of expired data. Every other mutation does that too.
+// Reclaims a bounded amount of expired data. Every other mutation does that too. Only this one advances a recount of
+// the totals.
 struct ReclaimSpace {
   static constexpr bool kIsMutation = true;
   using Reply = NoReply;

@@ -8,7 +8,8 @@ template <typename Operation, typename... Candidates>
 constexpr bool kIsOneOf = (std::is_same_v<Operation, Candidates> || ...);
 
 Handled<BucketInfo> handle_command(Bucket& bucket, GetBucket&) {
-  return BucketInfo{bucket.get_state().object_count, bucket.get_state().used_bytes, bucket.get_state().tenant_quota};
+  return BucketInfo{bucket.get_state().object_count, bucket.get_state().used_bytes, bucket.get_state().tenant_quota,
+                    bucket.get_transaction().get_loss_generation() != 0 && needs_recount(bucket)};
 }
 
 Handled<NoReply> handle_command(Bucket& bucket, CloseBucket&) {
@@ -20,7 +21,10 @@ Handled<NoReply> handle_command(Bucket& bucket, CloseBucket&) {
   return {};
 }
 
-Handled<NoReply> handle_command(Bucket&, ReclaimSpace&) { return {}; }
+Handled<NoReply> handle_command(Bucket& bucket, ReclaimSpace&) {
+  advance_recount(bucket);
+  return {};
+}
 
 template <typename Operation>
 Handled<typename Operation::Reply> authorize_and_handle(Bucket& bucket, std::optional<KeyId> key,
@@ -66,7 +70,7 @@ Result<Bytes> execute_operation(Bucket& bucket, std::optional<KeyId> key, Operat
     result.missing_bytes = bucket.get_missing_bytes();
   }
   if (handled && Operation::kIsMutation) {
-    if (bucket.has_grown() && bucket.get_transaction().get_free_bytes() == 0) {
+    if (!kIsOneOf<Operation, ReclaimSpace> && bucket.has_grown() && bucket.get_transaction().get_free_bytes() == 0) {
       return make_error(ErrorCode::no_space, "a copy of bucket '{}' has no free space",
                         bucket.get_transaction().get_properties().name);
     }
@@ -76,6 +80,7 @@ Result<Bytes> execute_operation(Bucket& bucket, std::optional<KeyId> key, Operat
   if (handled ? Operation::kIsMutation || kIsOneOf<Operation, GetBucket> : is_quota_refusal(result.outcome)) {
     const std::uint64_t expiry_ms = bucket.get_state().next_expiry_ms;
     if (expiry_ms != 0) result.reclaim_delay_ms = expiry_ms - std::min(expiry_ms, bucket.get_time_ms());
+    if (needs_recount(bucket)) result.reclaim_delay_ms = 0;
     result.has_releases = bucket.get_state().release_count != 0;
   }
   if (bucket.get_error()) return std::unexpected(*bucket.get_error());

@@ -13,6 +13,10 @@ constexpr std::uint64_t kMaxClockLeadMs = 86'400'000;
 void free_object(Bucket& bucket, std::string_view key, const ObjectInfo& info) {
   if (bucket.get_state().object_count != 0) bucket.get_state().object_count -= 1;
   bucket.release_quota(get_charge(key, info));
+  if (Recount* recount = find_recount(bucket, make_key(Table::objects, key))) {
+    recount->object_count -= 1;
+    recount->used_bytes -= get_charge(key, info);
+  }
   if (has_blob_record(info)) {
     retire_blob(bucket, info);
   } else if (info.blob != 0) {
@@ -171,6 +175,10 @@ StoredReply publish_object(Bucket& bucket, std::string_view key, ObjectRecord re
       bucket, start_ms, replaced ? bucket.load<ObjectRecord>(make_key(Table::objects, key)) : std::nullopt);
   record.info.published_unix_ms = bucket.get_state().object_clock.time_ms;
   bucket.get_state().used_bytes += get_charge(key, record.info);
+  if (Recount* recount = find_recount(bucket, make_key(Table::objects, key))) {
+    recount->object_count += 1;
+    recount->used_bytes += get_charge(key, record.info);
+  }
   bucket.store(make_key(Table::objects, key), record);
   return {record.info.modified_unix_ms};
 }

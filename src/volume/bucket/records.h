@@ -77,7 +77,16 @@ struct ObjectClock {
   bool operator==(const ObjectClock&) const = default;
 };
 
-// An empty volume has no StateRecord, which equals the default one.
+// A count of the blobs and objects in progress.
+struct Recount {
+  Generation loss_generation = 0;
+  std::string cursor;  // The totals cover the lower keys.
+  std::uint64_t object_count = 0;
+  std::uint64_t used_bytes = 0;
+  bool operator==(const Recount&) const = default;
+};
+
+// An empty volume has no StateRecord, which equals the default one with a counted_generation of 0.
 struct StateRecord {
   std::uint8_t version = kFormatVersion;
   bool is_closed = false;
@@ -100,6 +109,9 @@ struct StateRecord {
   std::uint64_t creation_debt_ms = 0;               // kCreationIntervalMs per creation, less the time since.
   std::uint64_t last_creation_ms = 0;
   ObjectClock object_clock;
+  // The loss generation for which object_count and used_bytes are exact. An owner before release 0.4 drops it.
+  std::optional<Generation> counted_generation;
+  std::optional<Recount> recount;
   bool operator==(const StateRecord&) const = default;
 };
 

@@ -71,6 +71,36 @@ TEST_F(BucketLoss, BucketWhoseCountedObjectIsLostCanBeClosed) {
   EXPECT_EQ(get_outcome(CloseBucket{}), Outcome::ok);
 }
 
+TEST_F(BucketLoss, RecountIsExactBesideWritesOnBothSidesOfItsCursor) {
+  for (int index = 1000; index < 1600; ++index) execute_ok(PutObject{std::to_string(index)});
+  const BlobId discarded_blob = stage_blob(2 * kChunkSize, 'a');
+  const BlobId upload = execute_ok(CreateUpload{"key"}).reply.blob;
+  bucket_.apply_operation({.type = Operation::Type::delete_key, .key = make_key(Table::objects, "1001")});
+  Configuration& configuration = bucket_.edit_configuration();
+  configuration.reported_loss.accepted_generation = ++configuration.generation;
+  EXPECT_EQ(execute_ok(ReclaimSpace{}).reclaim_delay_ms, 0U);
+  EXPECT_TRUE(execute_ok(GetBucket{}).reply.may_include_lost_writes);
+
+  execute_ok(DeleteObjects{{"1000", "1255", "1256", "1599"}});
+  for (const char* key : {"0", "1002", "2"}) execute_ok(PutObject{key});
+  execute_ok(DiscardBlob{discarded_blob});
+  put_part(upload, 1, kChunkSize, 'a');
+  reclaim_after(0);
+  const BucketInfo info = execute_ok(GetBucket{}).reply;
+  EXPECT_FALSE(info.may_include_lost_writes);
+  EXPECT_EQ(info.object_count, 597U);
+  EXPECT_EQ(info.used_bytes, 598 * kMinimumCharge + kChunkSize);
+}
+
+TEST_F(BucketLoss, RecountReturnsTheQuotaThatAnEarlierReleaseHasKept) {
+  bucket_.apply_operation({.type = Operation::Type::put_key,
+                           .key = make_key(Table::state),
+                           .data = encode(StateRecord{.used_bytes = kQuota})});
+  EXPECT_EQ(execute(PutObject{"key"}).value().reclaim_delay_ms, 0U);
+  reclaim_after(0);
+  expect_empty();
+}
+
 TEST_F(BucketLoss, DataShardRefusesToReadAHole) {
   Configuration& configuration = bucket_.edit_configuration();
   append_shard_group(configuration, 2, 1);

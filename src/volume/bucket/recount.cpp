@@ -1,0 +1,60 @@
+// Counts a bucket's totals again, in bounded steps. An accepted loss can omit a mutation and keep later totals that
+// include it, and an owner before release 0.4 returns only a part of an object's charge.
+
+#include "volume/bucket/bucket.h"
+
+namespace fhv::bucket {
+namespace {
+
+constexpr std::size_t kMaxRecordsPerStep = 256;
+
+void count_record(Recount& recount, std::string_view, const BlobRecord& blob) {
+  recount.used_bytes += blob.charged_bytes;
+}
+
+void count_record(Recount& recount, std::string_view key, const ObjectRecord& object) {
+  recount.object_count += 1;
+  recount.used_bytes += get_charge(key.substr(1), object.info);
+}
+
+// Returns true once the cursor has passed `table`.
+template <typename Record>
+bool count_table(Bucket& bucket, Recount& recount, Table table) {
+  const std::string end = get_prefix_end(make_key(table));
+  if (recount.cursor >= end) return true;
+  const std::vector<KeyValue> rows =
+      bucket.get_transaction().scan_keys(std::max(recount.cursor, make_key(table)), end, kMaxRecordsPerStep);
+  for (const KeyValue& row : rows) {
+    if (const auto record = bucket.parse<Record>(row.value)) count_record(recount, row.key, *record);
+  }
+  recount.cursor = rows.size() < kMaxRecordsPerStep ? end : rows.back().key + '\0';
+  return recount.cursor == end;
+}
+
+}  // namespace
+
+bool needs_recount(Bucket& bucket) {
+  return bucket.get_state().counted_generation != bucket.get_transaction().get_loss_generation();
+}
+
+Recount* find_recount(Bucket& bucket, std::string_view key) {
+  std::optional<Recount>& recount = bucket.get_state().recount;
+  return recount && key < recount->cursor ? &*recount : nullptr;
+}
+
+void advance_recount(Bucket& bucket) {
+  if (!needs_recount(bucket)) return;
+  StateRecord& state = bucket.get_state();
+  const Generation loss_generation = bucket.get_transaction().get_loss_generation();
+  if (!state.recount || state.recount->loss_generation != loss_generation) state.recount = Recount{loss_generation};
+  Recount& recount = *state.recount;
+  if (!count_table<BlobRecord>(bucket, recount, Table::blobs) ||
+      !count_table<ObjectRecord>(bucket, recount, Table::objects))
+    return;
+  state.object_count = recount.object_count;
+  state.used_bytes = recount.used_bytes;
+  state.counted_generation = loss_generation;
+  state.recount.reset();
+}
+
+}  // namespace fhv::bucket
