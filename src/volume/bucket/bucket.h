@@ -115,9 +115,11 @@ Handled<void> check_attributes(Bucket& bucket, const Attributes& attributes);
 // Returns the object that a write of `key` under `condition` replaces, if there is one.
 Handled<std::optional<ObjectInfo>> find_replaced_object(Bucket& bucket, std::string_view key,
                                                         const Condition& condition);
-// Stores `record`, whose upload began at `start_ms`, charges it, and frees `replaced`.
+// Stores `record`, whose upload began at `start_ms`, charges it, and frees `replaced`. `copied_ms` is as in
+// UploadRecord.
 StoredReply publish_object(Bucket& bucket, std::string_view key, ObjectRecord record,
-                           const std::optional<ObjectInfo>& replaced, std::uint64_t start_ms);
+                           const std::optional<ObjectInfo>& replaced, std::uint64_t start_ms,
+                           std::uint64_t copied_ms = 0);
 Handled<StoredReply> handle_command(Bucket& bucket, PutObject& command);
 Handled<ObjectReply> handle_command(Bucket& bucket, GetObject& command);
 Handled<CheckVersions::Reply> handle_command(Bucket& bucket, CheckVersions& command);
@@ -155,6 +157,8 @@ Handled<NoReply> handle_command(Bucket& bucket, DiscardBlob& command);
 
 // uploads.cpp
 Handled<BlobRecord> load_upload(Bucket& bucket, std::string_view key, BlobId upload);
+// Passes the time of the latest copy of the object `key` on to the open uploads of that key.
+void preserve_copy_time(Bucket& bucket, std::string_view key);
 void abort_upload(Bucket& bucket, BlobId id, BlobRecord& upload);
 Handled<BlobReply> handle_command(Bucket& bucket, CreateUpload& command);
 Handled<StoredReply> handle_command(Bucket& bucket, PutPart& command);

@@ -51,10 +51,11 @@ const ObjectClock& advance_object_clock(Bucket& bucket) {
 // An object has the time at which its upload began, so a source file that changes during the upload is newer. HTTP
 // dates have whole seconds, so the time advances past the second of `replaced` and of its latest copy, as far as the
 // clock has.
-std::uint64_t choose_modification_time(Bucket& bucket, std::uint64_t start_ms,
+std::uint64_t choose_modification_time(Bucket& bucket, std::uint64_t start_ms, std::uint64_t copied_ms,
                                        const std::optional<ObjectRecord>& replaced) {
-  const std::uint64_t earliest_ms =
-      replaced ? get_next_second(std::max(replaced->info.modified_unix_ms, replaced->copied_unix_ms)) : 0;
+  const std::uint64_t latest_ms =
+      replaced ? std::max({replaced->info.modified_unix_ms, replaced->copied_unix_ms, copied_ms}) : copied_ms;
+  const std::uint64_t earliest_ms = latest_ms != 0 ? get_next_second(latest_ms) : 0;
   const ObjectClock& clock = advance_object_clock(bucket);
   return std::min(clock.time_ms, std::max(start_ms + clock.lead_ms, earliest_ms));
 }
@@ -168,11 +169,11 @@ Handled<std::optional<ObjectInfo>> find_replaced_object(Bucket& bucket, std::str
 }
 
 StoredReply publish_object(Bucket& bucket, std::string_view key, ObjectRecord record,
-                           const std::optional<ObjectInfo>& replaced, std::uint64_t start_ms) {
+                           const std::optional<ObjectInfo>& replaced, std::uint64_t start_ms, std::uint64_t copied_ms) {
   if (replaced) free_object(bucket, key, *replaced);
   bucket.get_state().object_count += 1;
   record.info.modified_unix_ms = choose_modification_time(
-      bucket, start_ms, replaced ? bucket.load<ObjectRecord>(make_key(Table::objects, key)) : std::nullopt);
+      bucket, start_ms, copied_ms, replaced ? bucket.load<ObjectRecord>(make_key(Table::objects, key)) : std::nullopt);
   record.info.published_unix_ms = bucket.get_state().object_clock.time_ms;
   bucket.get_state().used_bytes += get_charge(key, record.info);
   if (Recount* recount = find_recount(bucket, make_key(Table::objects, key))) {
@@ -278,6 +279,7 @@ Handled<NoReply> handle_command(Bucket& bucket, DeleteObjects& command) {
     const auto deleted = find_replaced_object(bucket, key, command.condition);
     if (!deleted) return std::unexpected(deleted.error());
     if (!*deleted) continue;  // compute_footprint covers the key without a tombstone.
+    preserve_copy_time(bucket, key);
     free_object(bucket, key, **deleted);
     bucket.delete_named_key(make_key(Table::objects, key));
   }

@@ -176,6 +176,7 @@ struct UploadRecord {
   std::uint8_t version = kFormatVersion;
   Attributes attributes;
   std::uint64_t created_unix_ms = 0;
+  std::uint64_t copied_unix_ms = 0;  // Of an object of its key that was deleted since.
 };
 
 struct PartRecord {

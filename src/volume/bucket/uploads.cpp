@@ -5,6 +5,9 @@ namespace {
 
 using State = BlobRecord::State;
 
+// Bounds the size of a mutation that deletes kMaxDeleteCount objects.
+constexpr std::size_t kMaxUpdatedUploadCount = 8;
+
 // Queues `range` for reclamation under this mutation's own id, so a command can call it once.
 void queue_reclamation(Bucket& bucket, State state, ExtentRange range) {
   BlobRecord blob{.state = state, .range = range};
@@ -17,6 +20,19 @@ Handled<BlobRecord> load_upload(Bucket& bucket, std::string_view key, BlobId upl
   auto blob = load_blob(bucket, upload, State::upload);
   if (!blob || blob->object_key != key) return std::unexpected(Outcome::no_such_upload);
   return std::move(*blob);
+}
+
+void preserve_copy_time(Bucket& bucket, std::string_view key) {
+  const auto object = bucket.load<ObjectRecord>(make_key(Table::objects, key));
+  // A deletion must work on a full node.
+  if (!object || object->copied_unix_ms == 0 || bucket.get_transaction().get_free_bytes() == 0) return;
+  const std::string prefix = make_key(Table::uploads, key) + '\0';
+  for (KeyValue& stored : bucket.get_transaction().scan_keys(prefix, get_prefix_end(prefix), kMaxUpdatedUploadCount)) {
+    auto upload = bucket.parse<UploadRecord>(stored.value);
+    if (!upload) return;
+    upload->copied_unix_ms = object->copied_unix_ms;
+    bucket.store(std::move(stored.key), *upload);
+  }
 }
 
 void abort_upload(Bucket& bucket, BlobId id, BlobRecord& upload) {
@@ -122,7 +138,8 @@ Handled<StoredReply> handle_command(Bucket& bucket, CompleteUpload& command) {
                   .blob = command.upload,
                   .part_count = static_cast<std::uint32_t>(command.segments.size())};
   bucket.store(make_key(Table::manifests, command.upload), ManifestRecord{.segments = std::move(command.segments)});
-  return publish_object(bucket, command.key, {.info = std::move(info)}, *replaced, start_ms);
+  return publish_object(bucket, command.key, {.info = std::move(info)}, *replaced, start_ms,
+                        record ? record->copied_unix_ms : 0);
 }
 
 Handled<NoReply> handle_command(Bucket& bucket, AbortUpload& command) {

@@ -41,5 +41,17 @@ TEST_F(BucketClock, ModificationTimesAdvanceOnASlowerOwnerAndConverge) {
   EXPECT_EQ(put_after(1h), start_ms + (1h + 5s) / 1ms);
 }
 
+TEST_F(BucketClock, UploadIsDatedAfterTheCopyOfADeletedPredecessor) {
+  put_after(0s);
+  const BlobId upload = execute_ok(CreateUpload{"key"}).reply.blob;
+  put_part(upload, 1, 100, 'a');
+  scheduler_.advance_time(5s);
+  execute_ok(RecordCopy{"key"});
+  const std::uint64_t copy_ms = execute_ok(PutObject{"copy"}).reply.modified_unix_ms;
+  execute_ok(DeleteObjects{{"key"}});
+  scheduler_.advance_time(5s);
+  EXPECT_EQ(execute_ok(CompleteUpload{"key", upload, 1, {{0, 100}}}).reply.modified_unix_ms / 1000, copy_ms / 1000 + 1);
+}
+
 }  // namespace
 }  // namespace fhv::bucket
