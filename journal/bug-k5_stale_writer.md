@@ -25,6 +25,8 @@ to ask. NBD has no message from the server for that.
 - Closing the connection after an overlap, so that only a live client resends: clients that do not reconnect would fail
   whenever two connections write one block in turn.
 
+Raising the epoch before each write, as in bug-k34.md, does not help: the gateway resends for a connection that appears open.
+
 **Cost:** A fenced address excludes new clients with that address until the reset.
 
 **Test:** `tests/integration/test_unclosed_writers.py`.

@@ -283,6 +283,7 @@ Task<Status> DiskClient::remove_writer(std::function<bool()> is_closed) {
 
 Task<Status> DiskClient::attach_writer() {
   is_attaching_ = true;
+  ++attach_count_;
   const auto finish_attach = [](DiskClient* disk) {
     disk->is_attaching_ = false;
     disk->attach_finished_.notify_all();
@@ -300,6 +301,7 @@ Task<Status> DiskClient::attach_writer() {
     FHV_TRY(co_return, co_await spread_attachment());
   }
   is_attached_ = true;
+  completed_attach_number_ = attach_count_;
   co_return Status{};
 }
 
@@ -384,10 +386,14 @@ template <typename Modification>
 Task<Status> DiskClient::execute_modification(std::uint32_t index, Modification command, Bytes data) {
   FHV_TRY(co_return, co_await open_shard(index));
   Shard& shard = shards_[index];
+  // An owner of version 0.2 rejects the delayed write of a closed connection only for its epoch, so this modification
+  // needs an epoch that is raised after its arrival (R11). A holder's Attach there would undo a release.
+  const bool needs_new_epoch = !does_owner_check_bases_ && holder_.empty();
+  const std::uint64_t min_attach_number = needs_new_epoch ? attach_count_ + 1 : 0;
   while (true) {
     while (is_attaching_) co_await attach_finished_.wait();
     if (!is_writable()) co_return make_fenced_error();
-    if (!is_attached_) {
+    if (!is_attached_ || completed_attach_number_ < min_attach_number) {
       if (Status status = co_await attach_writer(); !status) co_return status;
     }
 
@@ -398,6 +404,7 @@ Task<Status> DiskClient::execute_modification(std::uint32_t index, Modification 
     Result<IoReply> reply = co_await shard.volume->execute(
         {.command = encode(Command{command}), .data = data, .is_mutation = true, .connection = connection_});
     if (!reply) co_return std::unexpected(std::move(reply.error()));
+    does_owner_check_bases_ = reply->checks_bases;
     shard.epoch = command.epoch;
     if (reply->result.empty()) co_return Status{};
     FHV_TRY_VALUE(co_return, attachment, decode<Attachment>(reply->result));

@@ -120,6 +120,9 @@ class DiskClient {
   std::uint64_t open_epoch_;   // For writing. Each successful attach renews it.
   const std::uint64_t reader_epoch_;
   WriterIdentity identity_;
+  bool does_owner_check_bases_ = description_.tracks_admission;  // As of the latest modification.
+  std::uint64_t attach_count_ = 0;                               // Of the calls of attach_writer.
+  std::uint64_t completed_attach_number_ = 0;                    // That count at the latest call that succeeded.
   bool is_attached_ = false;
   bool is_attaching_ = false;
   Signal attach_finished_;

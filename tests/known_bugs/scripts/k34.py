@@ -1,4 +1,4 @@
-"""With an owner of release 0.2.0, a write from a closed connection overwrites a later acknowledged write.
+"""With an owner of release 0.2.0, a write from a holder's closed connection overwrites a later acknowledged write.
 
 The nodes run FHV_PREVIOUS_BINARY, and the gateways FHV_BINARY. With --control, the nodes run FHV_BINARY too.
 """
@@ -16,7 +16,8 @@ def run_scenario(is_control):
     with cluster:
         cluster.run_command("volume", "create", "disk", "--kind", "block", "--size", "1M")
         cluster.binary = os.environ["FHV_BINARY"]
-        old_client, new_client = (NbdClient(cluster.add_gateway(name, "--retry-timeout", "30s"), "disk")
+        options = ("--retry-timeout", "30s", "--exclusive", "host17")
+        old_client, new_client = (NbdClient(cluster.add_gateway(name, *options), "disk")
                                   for name in ("paused", "running"))
         for client in [old_client, new_client] * 2:  # Both connections then have the current attachment epoch.
             assert client.write_data(0, b"...") == 0
