@@ -174,6 +174,32 @@ def test_mount_that_cannot_probe_fails_msync_unless_a_truncating_call_has_ended(
         assert os.pread(other, 1, size - 1) == b"s"
 
 
+@needs_shared_mappings
+@pytest.mark.parametrize("open_flags", [os.O_RDONLY, os.O_PATH], ids=["open", "closed"])
+def test_msync_succeeds_beside_a_busy_process_that_applied_a_truncation_before_the_mapping(mounts, open_flags):
+    size, has_returned = 2 * mmap.PAGESIZE, mmap.mmap(-1, 1)
+    local_path, other_path = (mount / "file" for mount in mounts[:2])
+    other_path.write_bytes(bytes(size))
+    reader = os.open(local_path, open_flags)
+    os.truncate(other_path, 1)
+
+    def apply_truncation():
+        os.fstat(reader)
+        has_returned[0] = 1
+        while True:
+            pass
+
+    with repeat_in_processes(apply_truncation):
+        os.close(reader)
+        wait_until(lambda: has_returned[0], "the fstat to return")
+        os.truncate(other_path, size)
+        with open(local_path, "r+b", 0) as file, mmap.mmap(file.fileno(), size) as mapping:
+            mapping[-1:] = b"s"
+            os.fstat(file.fileno())
+            mapping.flush()
+    assert other_path.read_bytes()[-1:] == b"s"
+
+
 @pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGKILL], ids=["SIGTERM", "SIGKILL"])
 def test_mount_exits_after_a_signal_during_refreshes(shared_cluster, signal_number):
     name = create_tree(shared_cluster)

@@ -10,6 +10,8 @@ namespace {
 
 constexpr Duration kTruncatingCallerTimeout = 10s;
 constexpr Duration kTruncatingCallerPollInterval = 1ms;
+// Truncating an almost empty page cache takes microseconds of CPU time, however long its thread is preempted.
+constexpr Duration kMaxShortTruncationCpuTime = 20ms;
 
 // Returns the inode whose probe has sent `request`, or 0.
 InodeNumber find_probed_inode(const FuseRequest& request) {
@@ -117,6 +119,7 @@ Task<> wait_for_truncating_callers(MountState& mount, Attributes file) {
     return zeroings;
   };
   const Instant deadline = get_time() + kTruncatingCallerTimeout;
+  std::map<std::uint64_t, Duration> first_cpu_times;  // By PendingZeroing::id.
   while (mount.may_have_stores(file.inode) && !list_truncations().empty()) {
     if (get_time() >= deadline) {
       log_message(LogLevel::error,
@@ -128,6 +131,14 @@ Task<> wait_for_truncating_callers(MountState& mount, Attributes file) {
       co_return;
     }
     co_await remove_finished_zeroings(mount, file.inode, file.size);
+    for (const PendingZeroing& zeroing : list_truncations()) {
+      const Duration cpu_time = zeroing.precedes_mapping ? read_cpu_time(zeroing.thread) : 0s;
+      if (cpu_time == 0s) continue;
+      const Duration first_cpu_time = first_cpu_times.try_emplace(zeroing.id, cpu_time).first->second;
+      if (cpu_time - first_cpu_time > kMaxShortTruncationCpuTime) {
+        mount.kernel_sizes.remove_zeroing(file.inode, zeroing.id);
+      }
+    }
     co_await sleep_for(kTruncatingCallerPollInterval);
   }
 }

@@ -28,13 +28,6 @@ bool is_proc_of_own_namespace() {
   return read_small_file("/proc/self/status", 64 * kKiB).value_or("").contains(fmt::format("NSpid:\t{}\n", ::getpid()));
 }
 
-Duration read_cpu_time(pid_t thread) {
-  const std::string text = read_small_file(fmt::format("/proc/{}/schedstat", thread), kKiB).value_or("");
-  Duration::rep nanoseconds = 0;
-  std::from_chars(text.data(), text.data() + text.size(), nanoseconds);
-  return Duration(nanoseconds);
-}
-
 // Returns the native number of a 32-bit program's call, if the mount needs to identify that call.
 long convert_32_bit_number([[maybe_unused]] long number) {
 #ifdef __x86_64__
@@ -115,6 +108,13 @@ SystemCall parse_system_call(std::string_view text) {
   // /proc does not name the ABI. A 64-bit thread whose stack and code are both so low makes unknown calls.
   if (std::ranges::max(values) <= UINT32_MAX) call.number = convert_32_bit_number(call.number);
   return call;
+}
+
+Duration read_cpu_time(pid_t thread) {
+  const std::string text = read_small_file(fmt::format("/proc/{}/schedstat", thread), kKiB).value_or("");
+  Duration::rep nanoseconds = 0;
+  std::from_chars(text.data(), text.data() + text.size(), nanoseconds);
+  return Duration(nanoseconds);
 }
 
 CallInspector::CallInspector() : has_own_proc_(is_proc_of_own_namespace()) {}

@@ -37,6 +37,9 @@ struct SystemCall {
 // `text` is the content of a /proc/TID/syscall.
 SystemCall parse_system_call(std::string_view text);
 
+// Returns 0 if `thread` has ended, or if the kernel reports no CPU time.
+Duration read_cpu_time(pid_t thread);
+
 // Finds the system call behind a FUSE request, which the request does not name. That needs ptrace access to the thread;
 // without it, every call is unknown.
 class CallInspector {

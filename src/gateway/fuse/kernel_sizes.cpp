@@ -241,7 +241,7 @@ bool KernelSizes::may_be_append_offset(InodeNumber inode, std::uint64_t offset) 
   return std::ranges::binary_search(offsets, offset);
 }
 
-void KernelSizes::record_possible_zeroing(const Attributes& file, pid_t thread) {
+void KernelSizes::record_possible_zeroing(const Attributes& file, pid_t thread, bool precedes_mapping) {
   File* state = find_file(file.inode);
   if (state == nullptr) return;
   // Every extension of a closed file has been applied.
@@ -255,7 +255,11 @@ void KernelSizes::record_possible_zeroing(const Attributes& file, pid_t thread) 
   std::erase_if(zeroings, [&](const PendingZeroing& zeroing) {
     return zeroing.thread == thread && zeroing.offsets == offsets && !zeroing.holds_inode_lock;
   });
-  zeroings.push_back({.thread = thread, .offsets = offsets, .id = ++last_zeroing_id_, .is_awaited = has_shrunk(file)});
+  zeroings.push_back({.thread = thread,
+                      .offsets = offsets,
+                      .id = ++last_zeroing_id_,
+                      .is_awaited = has_shrunk(file),
+                      .precedes_mapping = precedes_mapping});
   if (zeroings.size() <= kMaxZeroingCount) return;
   const auto oldest = std::ranges::find_if_not(zeroings, &PendingZeroing::holds_inode_lock);
   const auto next = std::ranges::find_if_not(oldest + 1, zeroings.end(), &PendingZeroing::holds_inode_lock);

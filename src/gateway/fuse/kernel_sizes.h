@@ -23,6 +23,8 @@ struct PendingZeroing {
   bool holds_inode_lock = false;
   std::uint64_t id = 0;
   bool is_awaited = false;  // The reply passes on another client's truncation, so a growth must wait for it.
+  // The cache was emptied between the reply and the first possible store, so the thread has few pages to drop.
+  bool precedes_mapping = false;
 };
 
 // Tracks the values that the kernel's copy of each regular file's size can have. It cannot be known exactly, since the
@@ -88,7 +90,7 @@ class KernelSizes {
   bool may_be_append_offset(InodeNumber inode, std::uint64_t offset) const;
 
   // Call it before record_size, for a reply to `thread` that the kernel may apply.
-  void record_possible_zeroing(const Attributes& file, pid_t thread);
+  void record_possible_zeroing(const Attributes& file, pid_t thread, bool precedes_mapping = false);
   // A request of `thread` shows that it has processed its earlier replies.
   void record_request(InodeNumber inode, pid_t thread);
   // A request that holds the inode's lock shows the same for every setattr.

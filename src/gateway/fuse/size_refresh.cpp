@@ -169,7 +169,7 @@ void prepare_attribute_reply(MountState& mount, const Attributes& file, pid_t th
   if (sizes.has_grown_since(file) || (may_raise_size && !must_apply_reply(mount, file))) {
     invalidate_replies(mount, file.inode);
   } else {
-    sizes.record_possible_zeroing(file, thread);
+    sizes.record_possible_zeroing(file, thread, /*precedes_mapping=*/!mount.may_have_stores(file.inode));
     mount.page_snapshots.record_possible_zeroing(file.inode, file.size);
   }
 }
