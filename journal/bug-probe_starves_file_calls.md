@@ -1,26 +1,25 @@
-# `fstat` and `truncate` of a mapped file stall for 20 s while another mount changes it
+# `fstat` and `truncate` of a mapped file stalled for 20 s while another mount changed it
 
-**Status:** open.
+**Status:** fixed.
 
-**Found by:** model-run testing of the FUSE mount.
+**Found by:** model-run testing of the FUSE mount. No release had the bug.
 
-**Promise:** Liveness only (FIL-2, FIL-8); no promise states a latency, and the script checks no data. Regression since 0.3.0.
+**Symptom:** On one mount, three processes loop over stores to a shared mapping, `fstat` and `truncate` of one file. A second mount
+loops over appends and `fchmod`. Single calls took 20 to 25 s of a 30 s run.
 
-**Trigger:** No fault. On one root mount, three processes loop over stores to a shared mapping, `fstat` and `truncate` of one file.
-A second mount loops over appends and `fchmod`.
+**Cause:** After it has applied a reply with a new modification time, the kernel writes back the dirty pages, one at a time.
 
-**Effect:** Single `fstat` and `truncate` calls take 20 to 25 s of a 30 s run, which has 28 to 40 `fstat` calls in total.
-Release 0.3.0 makes 18,989 with a maximum of 0.17 s. Without the `fchmod`, 15 s have 69 `fstat` calls with a maximum of 1.6 s;
-0.3.0 has 12,448 and 0.10 s. Without the stores, the maximum is 0.05 s.
+- Page reads raised the kernel's size meanwhile. The [probe](file-attribute-probe.md) took the larger size for an ignored reply, and
+  started again, up to 62 times in a trace.
+- A page with over 16 runs of stores tried 16 merges, which all failed beside the appender and took 250 ms.
 
-**Probable cause (from the code, not traced):** Page reads do not wait for a refresh. While the file grows, their
-`raise_kernel_size` and `suppress_outdated_size`, and the `has_grown_since` branch of `answer_probe`, cancel the probe's replies.
-`fetch_until_applied` backs off to 20 ms and has no retry limit, and the other requests for the inode wait for it.
-1ee8caa removed only the starvation by `fallocate`.
+**Fix:** The probe accepts the size of a raise that began after its reply, since that size is no older than the reply. Each failed
+merge admits 16 more runs that are written by themselves.
 
-**Frequency:** 4 of 4 runs at f4d5996 (10 s in a 15 s run).
+**Failed attempts:** Fewer merges alone left calls of 10 s.
 
-**Controls:** `--control` (the second mount is idle) passes with a maximum of 0.16 s. It and 0.3.0 ran concurrently with the
-failing runs, which excludes machine load.
+**Cost:** A contended page is more often written as small extents. Under this load, the slowest call takes about 1 s, and 30 s have 156
+`fstat` calls, since each waits for the writebacks. 0.3.0, which did not wait, made 18,989 with a maximum of 0.17 s.
 
-**Test:** tests/known_bugs/scripts/probe_starves_file_calls.py, an expected failure.
+**Test:** `tests/integration/test_file_attribute_refresh.py`:
+`test_fstat_after_a_chmod_returns_while_page_reads_raise_the_size_during_writebacks`. No test counts the merges.

@@ -60,7 +60,7 @@ The kernel sends whole pages, cut at its file size, and does not say which bytes
 | Remember only where the file ended | Rejected: it keeps appends, and still undoes every other write to the page |
 | Keep a copy of each page, and always write the differing runs | Rejected: new random data differs from zeros in 16 runs per page, and an array of small integers in 1,024 |
 | Always read, merge and write if the change time is the same | Rejected: a mount's own parallel writebacks would conflict with each other |
-| Write the whole pages if only this session's writebacks have changed the file since they were read; otherwise merge | **Chosen.** One writer costs no further round trip. Up to 16 runs are written by themselves, as is any number after 16 failed merges, so a busy appender cannot starve it |
+| Write the whole pages if only this session's writebacks have changed the file since they were read; otherwise merge | **Chosen.** One writer costs no further round trip. Up to 16 runs are written by themselves, 16 more after each failed merge, and any number after 16 of those, so a busy appender cannot starve it |
 
 The kernel reports no eviction. Bounding the copies by invalidating pages has the exit hazard above, so beyond 256 MiB
 only a hash is kept, and a true conflict on such a page fails with `EIO`.

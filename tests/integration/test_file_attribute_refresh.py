@@ -72,6 +72,38 @@ def test_access_follows_each_chmod_of_a_growing_mapped_file(mounts, local_call):
         os.close(directory)
 
 
+@needs_shared_mappings
+def test_fstat_after_a_chmod_returns_while_page_reads_raise_the_size_during_writebacks(mounts):
+    """The kernel writes the dirty pages back after each reply that it applies."""
+    dirty_size, modes = 64 * mmap.PAGESIZE, [0o600, 0o640] * 4
+
+    def dirty_pages():
+        mapping[:dirty_size] = b"s" * dirty_size
+        time.sleep(0.001)
+
+    with (open_on_mounts(mounts, bytes(2 * dirty_size)) as (mapper, other), mmap.mmap(mapper, 0) as mapping,
+          concurrent.futures.ThreadPoolExecutor(1) as executor):
+        os.ftruncate(mapper, dirty_size + 1)
+        mapping.madvise(mmap.MADV_RANDOM)
+        dirty_pages()
+        os.fchmod(other, 0o604)
+        os.utime(other)
+        with repeat_in_processes(dirty_pages):
+            status, expected_mode = executor.submit(os.fstat, mapper), 0o604
+            for next_mode in modes:
+                while get_cached_mode_and_size(mapper)[0] != expected_mode and not status.done():
+                    time.sleep(0.001)
+                if status.done():
+                    break
+                size = get_cached_mode_and_size(mapper)[1]
+                os.ftruncate(other, size + mmap.PAGESIZE)
+                os.fchmod(other, expected_mode := next_mode)
+                assert mapping[size - 1] == 0
+            else:
+                pytest.fail(f"fstat still waits after the kernel has applied {len(modes)} replies")
+        status.result()
+
+
 def test_kernel_has_the_size_from_each_fstat_after_a_chmod(mounts):
     """A mapping gives SIGBUS beyond the kernel's size."""
     with open_on_mounts(mounts, b"a") as (reader, other):

@@ -33,7 +33,7 @@ Timestamp get_change_time(const struct statx& status) {
 }
 
 // The functions below return 0 or an errno value.
-int fetch_until_applied(int descriptor) {
+int fetch_until_applied(int descriptor, const std::atomic<std::uint64_t>& raised_size) {
   std::optional<Timestamp> first_time;
   auto delay = kMinRetryDelay;
   for (int fetch_count = 0; fetch_count < kMaxFetchCount; ++fetch_count) {
@@ -45,8 +45,10 @@ int fetch_until_applied(int descriptor) {
     }
     // An accepted loss can lower the change time.
     if (!first_time || get_change_time(fetched) < *first_time) first_time = get_change_time(fetched);
-    if (get_change_time(cached) >= *first_time && cached.stx_size <= fetched.stx_size &&
-        cached.stx_mode == fetched.stx_mode && cached.stx_uid == fetched.stx_uid && cached.stx_gid == fetched.stx_gid) {
+    // The kernel writes the dirty pages back after it has applied a reply, and page reads raise its size meanwhile.
+    const auto max_size = std::max<std::uint64_t>(fetched.stx_size, raised_size);
+    if (get_change_time(cached) >= *first_time && cached.stx_size <= max_size && cached.stx_mode == fetched.stx_mode &&
+        cached.stx_uid == fetched.stx_uid && cached.stx_gid == fetched.stx_gid) {
       return 0;
     }
     std::this_thread::sleep_for(delay);
@@ -61,15 +63,19 @@ int take_inode_lock(int descriptor) {
 }
 
 // It opens and closes by raw system calls, because the sanitizers assume one descriptor table per process.
-int probe_inode(AttributeProbe::Action action, const std::string& mountpoint, const FuseFileHandle& handle) {
+int probe_inode(AttributeProbe::Action action, const std::string& mountpoint, const FuseFileHandle& handle,
+                const std::atomic<std::uint64_t>& raised_size) {
   // A thread that waits for a reply cannot be killed. If it shared /dev/fuse, a killed mount would never close that.
   if (::syscall(SYS_close_range, STDERR_FILENO + 1, ~0U, CLOSE_RANGE_UNSHARE) != 0 || ::unshare(CLONE_FS) != 0 ||
       ::chdir(mountpoint.c_str()) != 0) {
     return errno;
   }
   const auto descriptor = static_cast<int>(::syscall(SYS_open_by_handle_at, AT_FDCWD, &handle, O_PATH | O_CLOEXEC));
-  const auto run_action = action == AttributeProbe::Action::fetch_attributes ? fetch_until_applied : take_inode_lock;
-  const int error_number = descriptor < 0 ? errno : run_action(descriptor);
+  const auto run_action = [&] {
+    return action == AttributeProbe::Action::fetch_attributes ? fetch_until_applied(descriptor, raised_size)
+                                                              : take_inode_lock(descriptor);
+  };
+  const int error_number = descriptor < 0 ? errno : run_action();
   if (descriptor >= 0) ::syscall(SYS_close, descriptor);
   std::ignore = ::chdir("/");
   return error_number;
@@ -85,7 +91,7 @@ std::shared_ptr<AttributeProbe> AttributeProbe::start(Action action, std::string
   auto probe = std::make_shared<AttributeProbe>();
   std::thread([probe, action, handle, path = std::move(mountpoint)] {
     probe->thread_ = ::gettid();
-    probe->error_number_ = probe_inode(action, path, handle);
+    probe->error_number_ = probe_inode(action, path, handle, probe->raised_size_);
   }).detach();
   return probe;
 }

@@ -2,6 +2,7 @@
 
 #include <sys/types.h>
 
+#include <algorithm>
 #include <atomic>
 #include <memory>
 #include <string>
@@ -16,7 +17,8 @@ class AttributeProbe {
  public:
   enum class Action : std::uint8_t {
     // Calls statx until the kernel has applied attributes that are no older than the probe, has the mode and owner of
-    // the last reply, and has no larger size. Fails with ETIMEDOUT if the kernel keeps ignoring the replies.
+    // the last reply, and has no larger size than that reply or a later raise. Fails with ETIMEDOUT if the kernel keeps
+    // ignoring the replies.
     fetch_attributes,
     // Removes an unsupported extended attribute. That request holds the inode's lock, and changes nothing.
     take_inode_lock,
@@ -33,7 +35,13 @@ class AttributeProbe {
   // 0, or the errno value of the system call that has failed.
   int get_error_number() const { return error_number_; }
 
+  // Call it before each reply to the probe.
+  void clear_raised_size() { raised_size_ = 0; }
+  // Call it, from the same thread, before the kernel's size of the inode is raised to `size`.
+  void record_raised_size(std::uint64_t size) { raised_size_ = std::max(raised_size_.load(), size); }
+
  private:
+  std::atomic<std::uint64_t> raised_size_ = 0;
   std::atomic<pid_t> thread_ = 0;
   std::atomic<int> error_number_ = -1;
 };

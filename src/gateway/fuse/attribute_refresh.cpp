@@ -149,6 +149,7 @@ Task<> answer_probe(FuseRequest request, InodeNumber inode) {
   MountState& mount = request.mount;
   KernelSizes& sizes = mount.kernel_sizes;
   const InodeNumber probed_inode = find_probed_inode(request);
+  const std::shared_ptr<AttributeProbe> probe = mount.attribute_refreshes.at(probed_inode).probe;
   const auto reply = co_await fetch_current_state(mount, GetAttributes{inode});
   FileResult<Attributes>& last_reply = mount.attribute_refreshes.at(probed_inode).last_reply;
   if (!reply) {
@@ -174,6 +175,7 @@ Task<> answer_probe(FuseRequest request, InodeNumber inode) {
   }
   sizes.record_size(file);
   mount.kernel_permissions.record_attributes(file);
+  probe->clear_raised_size();
   fuse_reply_attr(request.release(), &status, /*attr_timeout=*/0);
 }
 

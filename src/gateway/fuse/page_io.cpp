@@ -10,7 +10,7 @@ namespace {
 constexpr Duration kMinRetryDelay = 2ms;
 constexpr Duration kMaxRetryDelay = 200ms;
 // Writing each run of stored bytes by itself cannot conflict, but fragments the file. It is used for few runs, and when
-// other writers change the file too often for a merge.
+// other writers change the file too often for a merge. Each failed merge admits this many more runs.
 constexpr std::size_t kMaxPreferredRunCount = 16;
 constexpr int kMaxMergeCount = 16;
 constexpr std::size_t kMaxConcurrentWriteCount = 256;
@@ -87,7 +87,7 @@ class Writeback {
       const auto current = co_await read_pages(mount_, inode_, offset_, snapshots_.size() * get_page_size());
       if (!current) co_return std::unexpected(current.error());
       const std::vector<Run> runs = find_stored_runs(*current);
-      if (runs.size() <= kMaxPreferredRunCount || merge_count == kMaxMergeCount) {
+      if (runs.size() <= kMaxPreferredRunCount * (merge_count + 1) || merge_count == kMaxMergeCount) {
         written = co_await write_runs(runs);
         break;
       }

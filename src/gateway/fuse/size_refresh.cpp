@@ -143,6 +143,9 @@ Task<> raise_kernel_size(MountState& mount, Attributes file, CachedPages cached_
   const bool must_lower_size = follows_truncation(mount.kernel_sizes, file);
   const std::optional<std::uint64_t> size = mount.kernel_sizes.begin_raise(file, trusts_extensions);
   if (!size) co_return;
+  if (const auto refresh = mount.attribute_refreshes.find(file.inode); refresh != mount.attribute_refreshes.end()) {
+    refresh->second.probe->record_raised_size(*size);
+  }
   // While the kernel has yet to apply a smaller size, the store would change nothing, and that size would follow it.
   // The invalidation also cancels this request's reply, and only a reply can lower the size.
   if (!must_lower_size && mount.kernel_sizes.take_pending_shrink(file.inode)) invalidate_replies(mount, file.inode);
