@@ -205,7 +205,8 @@ Task<Result<OpenLeaseReply>> handle_lease_check(HandlerContext& context, OpenLea
   Status status = co_await run_cached_read(store, [&] {
     if (properties.kind == VolumeKind::block) return block::check_no_writers(store, request.volume, properties.name);
     const bool checks_mounts = properties.kind == VolumeKind::file && request.includes_nfs_mounts;
-    return checks_mounts ? file::check_no_nfs_mounts(store, request.volume, properties.name) : Status();
+    return checks_mounts ? file::check_no_nfs_mounts(store, request.volume, properties.name, request.is_name_reused)
+                         : Status();
   });
   if (!status) co_return volume->attach_status(std::move(status.error()));
   co_return reply;

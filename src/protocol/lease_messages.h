@@ -46,6 +46,7 @@ struct CheckOpenLeasesRequest {
   bool is_for_owner = false;
   // With is_for_owner and the default scope, it also fails with `busy` if an NFS client has not unmounted the tree.
   bool includes_nfs_mounts = false;
+  bool is_name_reused = false;  // A deleted tree had the same name, so no unmount counts.
 };
 
 }  // namespace fhv

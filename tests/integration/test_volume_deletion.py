@@ -126,6 +126,19 @@ def test_tree_that_was_mounted_on_a_full_node_is_deleted_only_by_force(cluster):
         subprocess.run(["umount", "--lazy", directory], check=True)
 
 
+def test_unmount_of_a_deleted_tree_does_not_release_the_next_one_of_its_name(cluster):
+    name = create_tree(cluster)
+    client = nfs_client.NfsClient(cluster.start_gateway("nfs"))
+    client.mount(name)
+    cluster.run("volume", "delete", name, "--force")
+    cluster.create_volume(name, kind="file")
+    cluster.run("volume", "delete", name)  # Nothing has mounted this one.
+    cluster.create_volume(name, kind="file")
+    client.mount(name)
+    client.unmount(name)
+    assert "deleted tree of that name" in expect_refusal(cluster, name)
+
+
 def test_nfs_client_that_is_not_admitted_does_not_keep_a_tree(cluster):
     name = create_tree(cluster)
     cluster.run("export", "set", name, "--none")

@@ -89,8 +89,14 @@ void count_nfs_writer(Tree& tree) { add_address(tree, load_mounts(tree), tree.ca
 
 bool records_uncounted_mount(const Operation& operation) { return operation.key == make_uncounted_mount_key(); }
 
-Status check_no_nfs_mounts(Store& store, VolumeId volume, const std::string& volume_name) {
+Status check_no_nfs_mounts(Store& store, VolumeId volume, const std::string& volume_name, bool is_name_reused) {
   FHV_TRY_VALUE(return, record, read_record<std::vector<NfsMounts>>(store, volume, volume_name, make_mounts_key()));
+  if (is_name_reused && record && record->empty()) {
+    return make_error(ErrorCode::busy,
+                      "file tree '{}' has been mounted over NFS, and cannot tell its unmounts from those of a deleted "
+                      "tree of that name; keep it while an NFS client may have it mounted",
+                      volume_name);
+  }
   if (!record || record->empty()) return check_mounts_counted(store, volume, volume_name);
   const std::vector<NfsMounts>& entries = *record;
   const std::string& address = entries.front().address;

@@ -17,6 +17,7 @@ bool records_uncounted_mount(const Operation& operation);
 
 // Fails with `busy` if an NFS client has mounted the tree more often than it has unmounted it, or may have
 // mounted it while mounts were not counted.
-Status check_no_nfs_mounts(Store& store, VolumeId volume, const std::string& volume_name);
+// With `is_name_reused` it fails after any mount, since an unmount may have been that of a deleted tree.
+Status check_no_nfs_mounts(Store& store, VolumeId volume, const std::string& volume_name, bool is_name_reused);
 
 }  // namespace fhv::file
