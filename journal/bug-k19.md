@@ -1,6 +1,6 @@
 # A short partition or a clock jump cut a get short
 
-**Status:** fixed.
+**Status:** open. It remains for a partition or a stall that begins in a get's first second.
 
 **Found by:** a model-run review of the source.
 
@@ -14,9 +14,12 @@ wall-clock time.
 only when the owner finds the first one expired. It thus outlasts the 15 s for which a gateway retries, and a clock jump
 of less than the one-hour limit.
 
+**Failed attempts:** None was built for the remainder, which the client sees as a closed connection.
+
 **Cost:** Such a get writes once per 3 s, and replaced data stays 20 s after it, not 10 s. A partition that begins in a
 get's first second still has only the grace period: a lease from the start would make every get of over 1 MiB a write,
 and keep every version that was read.
 
 **Test:** `GetKeepsAVersionThatIsDeletedDuringAPartition` in `tests/unit/bucket/gateway_fault_test.cpp`, and
-`ReaderLeaseOutlastsAPartitionAndAClockJump` in `tests/unit/bucket/overhead_test.cpp`.
+`ReaderLeaseOutlastsAPartitionAndAClockJump` in `tests/unit/bucket/overhead_test.cpp`. For the remainder, `k19.py` in
+`tests/known_bugs`.
