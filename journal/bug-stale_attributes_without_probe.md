@@ -5,7 +5,8 @@
 **Found by:** model-run review of the fixes for 0.4.0.
 
 **Symptom:** On a mount without `CAP_DAC_READ_SEARCH`, such as an ordinary user's, or one whose mount point no longer leads
-to it, these bugs remain: [bug-k1.md](bug-k1.md), [bug-seek_end_misses_truncation.md](bug-seek_end_misses_truncation.md),
+to it, these bugs remain if neither the caller nor an opener has a descriptor of the file that the mount may inspect:
+[bug-k1.md](bug-k1.md), [bug-seek_end_misses_truncation.md](bug-seek_end_misses_truncation.md),
 [bug-open_misses_chmod_of_mapped_file.md](bug-open_misses_chmod_of_mapped_file.md) and
 [bug-chmod_breaks_later_mappings.md](bug-chmod_breaks_later_mappings.md). On any mount, the rollback of
 [bug-uninspectable_rollback_truncates_file.md](bug-uninspectable_rollback_truncates_file.md) extends a file that another client
@@ -14,10 +15,10 @@ has truncated with zeros. No data is lost.
 **Cause:** The [probe](file-attribute-probe.md) needs `open_by_handle_at`. During a rollback the kernel ignores all other
 replies (`FUSE_I_SIZE_UNSTABLE`), so its size cannot be lowered, and a refusal of the identical `ftruncate` would never end.
 
-**Fix:** None. The mount logs a warning when the kernel first denies the probe.
+**Fix:** Partial: the probe [uses the caller's descriptor](bug-probe_misses_covered_mount.md). The mount logs a warning when the kernel first denies the probe.
 
-**Failed attempts:** A path to the inode needs a lookup, which can deadlock on the directory's lock. `/proc/TID/fd` reaches it
-only for an identified call with a descriptor; that was not built.
+**Failed attempts:** A path to the inode needs a lookup, which can deadlock on the directory's lock. A refusal would never
+end, since only a descriptor shows the mount whether the kernel has applied a reply.
 
 **Cost:** None.
 

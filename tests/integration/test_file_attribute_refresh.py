@@ -154,11 +154,12 @@ def test_possible_append_after_a_truncation_is_refused_once(mounts, write_data, 
 
 
 @pytest.fixture
-def restricted_mounts(shared_cluster):
-    """Two mounts of one tree, of which the first cannot run a probe."""
+def restricted_mounts(shared_cluster, request):
+    """Two mounts of one tree. The first lacks the capabilities of the parameter, and by default cannot run a probe."""
+    capabilities = getattr(request, "param", "-dac_read_search,-sys_ptrace")
     name = create_tree(shared_cluster)
     (path := shared_cluster.root / f"mount-restricted-{name}").mkdir()
-    command = ["setpriv", "--bounding-set", "-dac_read_search", shared_cluster.binary, "mount", name, path]
+    command = ["setpriv", "--bounding-set", capabilities, shared_cluster.binary, "mount", name, path]
     with subprocess.Popen(command, env=shared_cluster.environment,
                           process_group=shared_cluster.cleanup_process.pid) as process:
         try:
@@ -166,6 +167,39 @@ def restricted_mounts(shared_cluster):
             yield [path, shared_cluster.mount(name)]
         finally:
             process.terminate()
+
+
+def check_append_after_truncation(writer, other):
+    os.ftruncate(other, 0)
+    assert [write_with_io_submit(writer, b"new", 0, os.RWF_APPEND) for _ in range(2)] == [-errno.EINTR, 3]
+    assert os.pread(other, 100, 0) == b"new"
+
+
+@needs_system_call_numbers
+@pytest.mark.parametrize("restricted_mounts", ["-dac_read_search"], indirect=True)
+def test_mount_that_cannot_open_handles_probes_through_its_caller(restricted_mounts):
+    with open_on_mounts(restricted_mounts, b"first") as (writer, other):
+        check_append_after_truncation(writer, other)
+
+
+@pytest.mark.parametrize("restricted_mounts", ["-dac_read_search"], indirect=True)
+def test_mount_that_cannot_open_handles_probes_through_the_opener(restricted_mounts):
+    with open_on_mounts(restricted_mounts, b"a") as (writer, other):
+        with repeat_in_processes(*[lambda: os.pwrite(writer, b"a", 0)] * 8):
+            for mode in [0o600, 0o644] * 50:
+                os.fchmod(other, mode)
+                subprocess.run(["test", "-e", restricted_mounts[0] / "file"], check=True)
+                assert get_cached_mode_and_size(writer)[0] == mode
+
+
+@needs_system_call_numbers
+def test_covered_mount_probes_through_its_caller(mounts):
+    with open_on_mounts(mounts, b"first") as (writer, other):
+        subprocess.run(["mount", "-t", "tmpfs", "tmpfs", mounts[0]], check=True)
+        try:
+            check_append_after_truncation(writer, other)
+        finally:
+            subprocess.run(["umount", mounts[0]], check=True)
 
 
 @needs_system_call_numbers

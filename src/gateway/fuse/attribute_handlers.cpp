@@ -85,8 +85,9 @@ Task<> get_attributes(FuseRequest request, InodeNumber inode, fuse_file_info fil
   // Only SEEK_END names a handle. It uses the kernel's size even if the kernel ignores this reply.
   const bool is_seek = file.fh != 0;
   const bool must_lower_size = is_seek && may_exceed_size(mount.kernel_sizes, current.attributes, previous_upper_bound);
-  const auto refreshed = co_await (must_lower_size ? lower_kernel_size(mount, inode)
-                                                   : refresh_outdated_attributes(mount, current.attributes));
+  const auto refreshed =
+      co_await (must_lower_size ? lower_kernel_size(mount, inode, request.get_thread())
+                                : refresh_outdated_attributes(mount, current.attributes, request.get_thread()));
   if (refreshed) current.attributes = *refreshed;
   if (!refreshed && refreshed.error() != EOPNOTSUPP && !created) co_return request.reply_status(refreshed);
   if (is_seek) {
@@ -95,7 +96,7 @@ Task<> get_attributes(FuseRequest request, InodeNumber inode, fuse_file_info fil
     mount.kernel_sizes.discard_earlier_sizes(current.attributes);
   } else if (mount.kernel_sizes.is_open(inode) && !mount.kernel_sizes.has_shrunk(current.attributes)) {
     if (mount.kernel_sizes.may_have_pages_before(inode, current.attributes.change_time)) {
-      co_await drop_outdated_pages(mount, inode);
+      co_await drop_outdated_pages(mount, inode, request.get_thread());
     }
     // The caller may map this size, and a page beyond the kernel's gives SIGBUS.
     if (!must_apply_reply(mount, current.attributes)) {
@@ -105,7 +106,9 @@ Task<> get_attributes(FuseRequest request, InodeNumber inode, fuse_file_info fil
       // The permission check of another call can hold the inode's lock.
       const SystemCall call =
           co_await mount.call_inspector.wait_for_call(request.get_thread(), /*is_synchronous=*/true);
-      if (call.is_stat() || call.number == SYS_fstat) co_await wait_for_setattr(mount, current.attributes);
+      if (call.is_stat() || call.number == SYS_fstat) {
+        co_await wait_for_setattr(mount, current.attributes, request.get_thread());
+      }
     }
   }
   if (mount.may_have_stores(inode)) co_await wait_for_truncating_callers(mount, current.attributes);
@@ -165,7 +168,7 @@ Task<> set_attributes(FuseRequest request, InodeNumber inode, struct stat status
     co_return request.reply_status(co_await prepare_truncation_retry(mount, inode));
   }
   if (!reply) co_return request.reply_status(reply);
-  if (!changes.size) co_await apply_truncation(mount, *reply);
+  if (!changes.size) co_await apply_truncation(mount, *reply, request.get_thread());
   std::uint64_t previous_size = changes.size ? kMaxFileSize : reply->size;  // An owner of version 0.3 reports none.
   if (!previous.empty()) previous_size = previous.front().size;
   const Attributes result = co_await complete_attribute_change(mount, *reply, request.get_thread(), previous_size);

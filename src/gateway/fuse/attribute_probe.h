@@ -11,8 +11,12 @@
 
 namespace fhv::file {
 
+// Returns the st_dev of `path`, or 0 after an error. It sends no FUSE request for the last component.
+dev_t find_file_system(const std::string& path);
+
 // A thread of the mount that makes system calls on one of the mount's own inodes. It reaches the inode by
-// open_by_handle_at, which takes no inode lock, and which needs CAP_DAC_READ_SEARCH.
+// open_by_handle_at, which needs CAP_DAC_READ_SEARCH and a mount point that leads to the mount, or else through a
+// caller's descriptor. Neither takes an inode lock.
 class AttributeProbe {
  public:
   enum class Action : std::uint8_t {
@@ -24,9 +28,15 @@ class AttributeProbe {
     take_inode_lock,
   };
 
-  // The kernel must hold `inode` with `generation`.
-  static std::shared_ptr<AttributeProbe> start(Action action, std::string mountpoint, InodeNumber inode,
-                                               std::uint32_t generation);
+  struct Target {
+    std::string mountpoint;
+    dev_t file_system = 0;
+    InodeNumber inode = 0;  // The kernel must hold it with `generation`.
+    std::uint32_t generation = 0;
+    std::vector<pid_t> threads;  // Each may have a descriptor of the inode.
+  };
+
+  static std::shared_ptr<AttributeProbe> start(Action action, Target target);
 
   // These are thread-safe.
   pid_t get_thread() const { return thread_; }  // 0 until the thread runs.

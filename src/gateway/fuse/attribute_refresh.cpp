@@ -12,6 +12,7 @@ constexpr Duration kTruncatingCallerTimeout = 10s;
 constexpr Duration kTruncatingCallerPollInterval = 1ms;
 // Truncating an almost empty page cache takes microseconds of CPU time, however long its thread is preempted.
 constexpr Duration kMaxShortTruncationCpuTime = 20ms;
+constexpr std::size_t kMaxSearchedThreadCount = 8;
 
 // Returns the inode whose probe has sent `request`, or 0.
 InodeNumber find_probed_inode(const FuseRequest& request) {
@@ -27,14 +28,34 @@ bool would_truncate_stores(const MountState& mount, const Attributes& file) {
   return mount.may_have_stores(file.inode) && mount.kernel_sizes.has_shrunk(file);
 }
 
-std::shared_ptr<AttributeProbe> start_probe(const MountState& mount, AttributeProbe::Action action, InodeNumber inode) {
-  return AttributeProbe::start(action, mount.options.mountpoint, inode, mount.kernel_inodes.get_generation(inode));
+// Returns `caller` and the threads that have opened `inode`, as far as they are identified.
+std::vector<pid_t> list_descriptor_holders(const MountState& mount, InodeNumber inode, pid_t caller) {
+  std::vector<pid_t> threads;
+  const auto add_thread = [&](pid_t thread) {
+    if (mount.call_inspector.can_identify(thread) && std::ranges::count(threads, thread) == 0) {
+      threads.push_back(thread);
+    }
+  };
+  if (mount.kernel_sizes.is_open(inode)) add_thread(caller);
+  const auto end = mount.opening_threads.lower_bound({inode + 1, 0});
+  auto entry = mount.opening_threads.lower_bound({inode, 0});
+  for (; entry != end && threads.size() < kMaxSearchedThreadCount; ++entry) add_thread(entry->second);
+  return threads;
+}
+
+// Returns null if no probe can reach `inode`.
+std::shared_ptr<AttributeProbe> start_probe(const MountState& mount, AttributeProbe::Action action, InodeNumber inode,
+                                            pid_t caller) {
+  std::vector<pid_t> threads = list_descriptor_holders(mount, inode, caller);
+  if (!mount.may_open_by_handle && threads.empty()) return nullptr;
+  return AttributeProbe::start(action, {mount.options.mountpoint, mount.file_system, inode,
+                                        mount.kernel_inodes.get_generation(inode), std::move(threads)});
 }
 
 Task<> wait_for_probe(MountState& mount, std::shared_ptr<AttributeProbe> probe) {
   co_await poll_until([&] { return probe->is_done(); });
   const int error_number = probe->get_error_number();
-  if ((error_number == EPERM || error_number == ENOSYS) && std::exchange(mount.may_probe_attributes, false)) {
+  if ((error_number == EPERM || error_number == ENOSYS) && std::exchange(mount.may_open_by_handle, false)) {
     log_message(LogLevel::warning,
                 "the mount may not call open_by_handle_at, so concurrent calls can miss another client's truncation "
                 "or chmod; run it with CAP_DAC_READ_SEARCH");
@@ -42,9 +63,10 @@ Task<> wait_for_probe(MountState& mount, std::shared_ptr<AttributeProbe> probe) 
 }
 
 // No refresh of `inode` may be in progress.
-Task<FileResult<Attributes>> refresh_kernel_attributes(MountState& mount, InodeNumber inode) {
-  if (!mount.may_probe_attributes) co_return std::unexpected(EOPNOTSUPP);
-  const std::shared_ptr<AttributeProbe> probe = start_probe(mount, AttributeProbe::Action::fetch_attributes, inode);
+Task<FileResult<Attributes>> refresh_kernel_attributes(MountState& mount, InodeNumber inode, pid_t caller) {
+  const std::shared_ptr<AttributeProbe> probe =
+      start_probe(mount, AttributeProbe::Action::fetch_attributes, inode, caller);
+  if (!probe) co_return std::unexpected(EOPNOTSUPP);
   mount.attribute_refreshes[inode].probe = probe;
   co_await wait_for_probe(mount, probe);
   const FileResult<Attributes> file = mount.attribute_refreshes.extract(inode).mapped().last_reply;
@@ -72,7 +94,7 @@ Task<> wait_for_refresh(MountState& mount, InodeNumber inode) {
   });
 }
 
-Task<FileResult<Attributes>> refresh_outdated_attributes(MountState& mount, Attributes file) {
+Task<FileResult<Attributes>> refresh_outdated_attributes(MountState& mount, Attributes file, pid_t caller) {
   do {
     co_await wait_for_refresh(mount, file.inode);
     const bool overtakes_truncation =
@@ -82,30 +104,32 @@ Task<FileResult<Attributes>> refresh_outdated_attributes(MountState& mount, Attr
       co_return file;
     }
   } while (mount.attribute_refreshes.contains(file.inode));
-  const FileResult<Attributes> refreshed = co_await refresh_kernel_attributes(mount, file.inode);
+  const FileResult<Attributes> refreshed = co_await refresh_kernel_attributes(mount, file.inode, caller);
   if (refreshed) mount.kernel_sizes.confirm_truncation(file);
   co_return refreshed;
 }
 
-Task<> apply_truncation(MountState& mount, Attributes file) {
-  if (would_truncate_stores(mount, file)) std::ignore = co_await refresh_outdated_attributes(mount, file);
+Task<> apply_truncation(MountState& mount, Attributes file, pid_t caller) {
+  if (would_truncate_stores(mount, file)) std::ignore = co_await refresh_outdated_attributes(mount, file, caller);
   co_await wait_for_refresh(mount, file.inode);
 }
 
-Task<FileResult<Attributes>> lower_kernel_size(MountState& mount, InodeNumber inode) {
+Task<FileResult<Attributes>> lower_kernel_size(MountState& mount, InodeNumber inode, pid_t caller) {
   while (mount.attribute_refreshes.contains(inode)) co_await wait_for_refresh(mount, inode);
   const std::uint64_t growth_count = mount.kernel_sizes.get_growth_count(inode);
-  const FileResult<Attributes> file = co_await refresh_kernel_attributes(mount, inode);
+  const FileResult<Attributes> file = co_await refresh_kernel_attributes(mount, inode, caller);
   if (file) mount.kernel_sizes.confirm_upper_bound(*file, growth_count);
   co_return file;
 }
 
 bool may_overtake_setattr(const MountState& mount, const Attributes& file) {
-  return mount.may_probe_attributes && mount.may_have_stores(file.inode) && mount.kernel_sizes.overtakes_setattr(file);
+  return mount.may_have_stores(file.inode) && mount.kernel_sizes.overtakes_setattr(file);
 }
 
-Task<> wait_for_setattr(MountState& mount, Attributes file) {
-  co_await wait_for_probe(mount, start_probe(mount, AttributeProbe::Action::take_inode_lock, file.inode));
+Task<> wait_for_setattr(MountState& mount, Attributes file, pid_t caller) {
+  const auto probe = start_probe(mount, AttributeProbe::Action::take_inode_lock, file.inode, caller);
+  if (!probe) co_return;
+  co_await wait_for_probe(mount, probe);
   co_await raise_kernel_size(mount, file, CachedPages::invalidate);
 }
 

@@ -5,7 +5,7 @@
 // AttributeProbe fetches the attributes until it sees that the kernel has applied them, while other requests wait.
 //
 // The functions that yield attributes fail with EOPNOTSUPP if the probe cannot reach the inode. Only the reply to the
-// caller's own request can then pass the change on (see must_apply_reply).
+// caller's own request can then pass the change on (see must_apply_reply). `caller` is that request's thread.
 //
 // The probe can wait for page reads, writebacks, truncations, fallocate and copy_file_range, whose handlers therefore
 // must not call these functions.
@@ -19,22 +19,22 @@ Task<> wait_for_refresh(MountState& mount, InodeNumber inode);
 
 // Call it before a getattr or a lock is answered. Yields `file` or later attributes, once the kernel has their
 // permissions, and has dropped the mapped pages that a truncation has removed.
-Task<FileResult<Attributes>> refresh_outdated_attributes(MountState& mount, Attributes file);
+Task<FileResult<Attributes>> refresh_outdated_attributes(MountState& mount, Attributes file, pid_t caller);
 
 // Call it before the reply to a lookup, or to a setattr without a size. That reply then neither disturbs a refresh nor
 // applies another client's truncation to mapped pages itself.
-Task<> apply_truncation(MountState& mount, Attributes file);
+Task<> apply_truncation(MountState& mount, Attributes file, pid_t caller);
 
 // For a request that holds the inode's lock. Yields the current attributes, once the kernel's size does not exceed
 // theirs.
-Task<FileResult<Attributes>> lower_kernel_size(MountState& mount, InodeNumber inode);
+Task<FileResult<Attributes>> lower_kernel_size(MountState& mount, InodeNumber inode, pid_t caller);
 
 // True if the kernel may have yet to apply a setattr whose size is below that of the mapped `file`. It would then drop
 // the stores beyond that size.
 bool may_overtake_setattr(const MountState& mount, const Attributes& file);
 // Yields once every answered setattr has ended, and the kernel has the size of `file` again. Call it after
 // raise_kernel_size, so that no later setattr has a smaller size. The request must not hold the inode's lock.
-Task<> wait_for_setattr(MountState& mount, Attributes file);
+Task<> wait_for_setattr(MountState& mount, Attributes file, pid_t caller);
 
 // Where no probe can run, a caller's own thread applies a truncation. Yields once no such thread can drop a page of the
 // mapped `file`. If that is unconfirmed after a timeout, the file's next msync fails instead. Call it after

@@ -103,10 +103,10 @@ Task<int> apply_write(const FuseRequest& request, InodeNumber inode, WritePart p
   }
   // The kernel turns the error of any part but a call's first into a short count, which denies that the part ran.
   const bool awaits_outcome = !call.is_write_of_size(data.size());
-  command.must_not_leave_hole = command.must_not_overwrite && mount.may_probe_attributes;
+  command.must_not_leave_hole = command.must_not_overwrite;
   auto reply = co_await execute_write(request, command, data, part.keeps_privilege_bits, awaits_outcome);
   if (!reply && reply.error() == kWouldLeaveHole) {
-    const auto lowered = co_await lower_kernel_size(mount, inode);
+    const auto lowered = co_await lower_kernel_size(mount, inode, request.get_thread());
     if (lowered) co_return co_await prepare_write_retry(mount, inode);
     if (lowered.error() != EOPNOTSUPP) co_return lowered.error();
     command.must_not_leave_hole = false;  // The kernel keeps its size, so every repetition would be refused too.

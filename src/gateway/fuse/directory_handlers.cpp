@@ -41,7 +41,7 @@ Task<> look_up_entry(FuseRequest request, InodeNumber directory, std::string nam
   if (reply) {
     const FileResult<void> checked = co_await check_rename_source(request, command.entry, inode);
     if (!checked) co_return request.reply_status(checked);
-    co_await apply_truncation(mount, reply->attributes);
+    co_await apply_truncation(mount, reply->attributes, request.get_thread());
   }
   mount.kernel_names.record_step(request.get_thread(), {inode, command.entry});
   if (!reply) co_return request.reply_status(reply);

@@ -21,8 +21,10 @@ std::uint32_t get_access_mask(int flags) {
 }
 
 // The caller must reply with `file` before it suspends.
-void assign_handle(MountState& mount, InodeNumber inode, fuse_file_info& file) {
+void assign_handle(const FuseRequest& request, InodeNumber inode, fuse_file_info& file) {
+  MountState& mount = request.mount;
   file.fh = ++mount.last_handle;
+  mount.opening_threads[{inode, file.fh}] = request.get_thread();
   mount.kernel_sizes.add_handle(inode);
   if ((file.flags & O_ACCMODE) == O_RDWR) mount.page_snapshots.add_handle(inode, file.fh);
   file.direct_io = 1;
@@ -30,6 +32,7 @@ void assign_handle(MountState& mount, InodeNumber inode, fuse_file_info& file) {
 }
 
 void discard_handle(MountState& mount, InodeNumber inode, const fuse_file_info& file) {
+  mount.opening_threads.erase({inode, file.fh});
   mount.kernel_sizes.remove_handle(inode);
   mount.page_snapshots.remove_handle(inode, file.fh);
   if (mount.kernel_sizes.is_open(inode)) return;
@@ -45,7 +48,7 @@ Task<> open_file(FuseRequest request, InodeNumber inode, fuse_file_info file) {
   request.mount.kernel_inodes.add_reference(inode);
   if (const auto attributes = co_await check_open(request, inode, get_access_mask(file.flags)); attributes) {
     co_await raise_kernel_size(request.mount, *attributes, CachedPages::ignore);
-    assign_handle(request.mount, inode, file);
+    assign_handle(request, inode, file);
     if (fuse_reply_open(request.release(), &file) == 0) co_return;
     discard_handle(request.mount, inode, file);
   } else {
@@ -67,7 +70,7 @@ Task<> create_file(FuseRequest request, InodeNumber directory, std::string name,
   if (!reply) co_return request.reply_status(reply.error() == EEXIST && !is_exclusive ? ESTALE : reply.error());
 
   const fuse_entry_param entry = issue_entry(request, reply->attributes);
-  assign_handle(request.mount, entry.ino, file);
+  assign_handle(request, entry.ino, file);
   if (request.mount.options.cache_timeout == 0s) {
     request.mount.created_files[{entry.ino, request.get_thread()}] = reply->attributes;
   }
@@ -123,8 +126,11 @@ Task<> acquire_lock(FuseRequest request, LockOwner owner, std::uint64_t handle, 
     if (conflict && !*conflict) conflict = co_await locks.set_lock(owner, handle, lock);
   }
   if (conflict && !*conflict && lock.type != Lock::Type::unlocked) {
-    const std::optional<Attributes> file = co_await drop_outdated_pages(request.mount, owner.inode);
-    if (file && may_overtake_setattr(request.mount, *file)) co_await wait_for_setattr(request.mount, *file);
+    const std::optional<Attributes> file =
+        co_await drop_outdated_pages(request.mount, owner.inode, request.get_thread());
+    if (file && may_overtake_setattr(request.mount, *file)) {
+      co_await wait_for_setattr(request.mount, *file, request.get_thread());
+    }
     if (file) co_await wait_for_truncating_callers(request.mount, *file);
   }
   request.reply_status(!conflict ? conflict.error() : *conflict ? EAGAIN : 0);

@@ -112,6 +112,7 @@ class KernelMount final : public FuseMount {
     }
     const int descriptor = fuse_session_fd(session_);
     state_.device = descriptor;
+    state_.file_system = find_file_system(path);
     state_.reply_router.emplace(descriptor, count_available_cpus(), PollPolicy::create());
     const fuse_custom_io custom_io{.writev = write_reply, .read = read_request};
     if (fuse_session_custom_io(session_, &custom_io, descriptor) != 0 ||

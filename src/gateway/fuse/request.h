@@ -52,8 +52,10 @@ struct MountState {
   CleanupProcess cleanup_process;
   std::map<int, std::size_t> notification_counts;  // Of those in progress, by FUSE_NOTIFY_ code.
   std::unordered_map<InodeNumber, AttributeRefresh> attribute_refreshes;
-  bool may_probe_attributes = true;  // False once the kernel has denied an AttributeProbe.
+  bool may_open_by_handle = true;  // False once an AttributeProbe has failed because the kernel denies that.
+  dev_t file_system = 0;           // The st_dev of the mount's files.
   std::uint64_t last_handle = 0;
+  std::map<std::pair<InodeNumber, std::uint64_t>, pid_t> opening_threads;   // By inode and handle.
   std::unordered_map<std::uint64_t, ListDirectory::Reply> directory_pages;  // The latest page of each handle.
   // FIFOs, directories and the like that this mount has removed, and that the kernel may still have open.
   std::unordered_map<InodeNumber, Attributes> removed_special_files;

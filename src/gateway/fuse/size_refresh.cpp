@@ -187,10 +187,10 @@ Task<> remove_finished_zeroings(MountState& mount, InodeNumber inode, std::uint6
   }
 }
 
-Task<std::optional<Attributes>> drop_outdated_pages(MountState& mount, InodeNumber inode) {
+Task<std::optional<Attributes>> drop_outdated_pages(MountState& mount, InodeNumber inode, pid_t caller) {
   if (!mount.kernel_sizes.may_have_cached_pages(inode)) co_return std::nullopt;
   const auto current = co_await fetch_current_state(mount, Read{inode, 0, 0, DataAccess::opened});
-  if (current) std::ignore = co_await refresh_outdated_attributes(mount, current->attributes);
+  if (current) std::ignore = co_await refresh_outdated_attributes(mount, current->attributes, caller);
   if (!current || mount.kernel_sizes.may_have_pages_before(
                       inode, std::min(current->foreign_change_time, current->attributes.change_time))) {
     co_await notify_kernel(mount, FUSE_NOTIFY_INVAL_INODE, inode);

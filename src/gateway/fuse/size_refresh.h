@@ -53,7 +53,7 @@ Task<> remove_finished_zeroings(MountState& mount, InodeNumber inode, std::uint6
 
 // Yields once no cached page lacks an earlier change of another client. As for CachedPages::invalidate, the request
 // must hold no page lock, and must not block writebacks. Yields the attributes, if it has fetched them.
-Task<std::optional<Attributes>> drop_outdated_pages(MountState& mount, InodeNumber inode);
+Task<std::optional<Attributes>> drop_outdated_pages(MountState& mount, InodeNumber inode, pid_t caller);
 
 // Call it before the reply to a write, a copy or a fallocate. `file` is its result, and the kernel extends its size to
 // `end`.

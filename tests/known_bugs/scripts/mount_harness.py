@@ -18,7 +18,7 @@ BINARY = os.path.abspath(os.environ.get("FHV_BINARY", "build/fhv"))
 KIB, MIB = 1 << 10, 1 << 20
 MNT_FORCE = 1
 # A command prefix under which a mount may not call open_by_handle_at, as that of an ordinary user may not.
-WITHOUT_PROBE = ["setpriv", "--bounding-set", "-dac_read_search"]
+WITHOUT_PROBE = ["setpriv", "--bounding-set", "-dac_read_search,-sys_ptrace"]
 
 
 class HarnessError(Exception):

@@ -1,4 +1,4 @@
-"""FIL-5: on a mount without CAP_DAC_READ_SEARCH, RWF_APPEND through io_submit leaves a hole after a truncation.
+"""FIL-5: on a mount that cannot run a probe, RWF_APPEND through io_submit leaves a hole after a truncation.
 
 --rollback: a failed io_submit write of an uninspectable caller extends the truncated file, on any mount.
 --control: the same mount truncates the file.
