@@ -24,8 +24,9 @@ constexpr Duration kClaimResolutionTimeout = 20s;
 constexpr Duration kRelayedIntentTimeout = 3s;
 constexpr std::ptrdiff_t kMaxEndedPeerDrainCount = 64;  // They are part of every status.
 
+// Each volume that needs a new member sends this request, so thousands can arrive together.
 Task<Result<NodeStatus>> handle_get_node(HandlerContext& context, GetNodeRequest) {
-  co_return context.volumes.get_node_status();
+  co_return co_await context.volumes.fetch_node_status();
 }
 
 // Never evicts the end of the drain of `own_name`, which overrides any holder that has missed it.

@@ -160,6 +160,18 @@ NodeStatus VolumeTable::get_node_status() const {
   return status;
 }
 
+Task<NodeStatus> VolumeTable::fetch_node_status() {
+  if (deferred_status_.is_ready()) deferred_status_ = start_task(scope_, compute_deferred_status());
+  const Future<NodeStatus> status = deferred_status_;
+  co_await status.wait_until(Instant::max());
+  co_return status.get_value();
+}
+
+Task<NodeStatus> VolumeTable::compute_deferred_status() const {
+  co_await defer_until_idle();
+  co_return get_node_status();
+}
+
 VolumeTable::SeedCapacity VolumeTable::get_seed_capacity() {
   std::erase_if(node_.seeded_volumes, [&](VolumeId id) {
     const auto entry = volumes_.find(id);

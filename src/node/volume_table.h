@@ -37,7 +37,10 @@ class VolumeTable {
   const std::map<VolumeId, std::unique_ptr<Volume>>& get_volumes() const { return volumes_; }
   std::vector<VolumeId> list_archived_ids() const;
 
+  // Visits every volume.
   NodeStatus get_node_status() const;
+  // The same at an instant after this call. All calls in one pass of the event loop share one visit.
+  Task<NodeStatus> fetch_node_status();
   // These fields of get_node_status, without a visit of every volume.
   struct SeedCapacity {
     std::uint32_t incoming_move_count = 0;
@@ -55,6 +58,7 @@ class VolumeTable {
   std::uint64_t measure_foreground_rate(std::uint64_t received_bytes) const;
   Volume& add_volume(Record record);
   Task<> run_archiving();
+  Task<NodeStatus> compute_deferred_status() const;
 
   NodeContext& node_;
   std::map<VolumeId, std::unique_ptr<Volume>> volumes_;
@@ -64,6 +68,7 @@ class VolumeTable {
   // Each status request takes a sample, so an idle node needs no timer.
   mutable TrafficSample older_sample_{get_time()};
   mutable TrafficSample newer_sample_{get_time()};
+  Future<NodeStatus> deferred_status_ = Future<NodeStatus>::make_ready({});
   TaskScope scope_;
 };
 

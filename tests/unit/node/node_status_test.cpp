@@ -1,0 +1,31 @@
+// A node's status costs a visit of every volume, and a drain requests it once per volume.
+
+#include "volume_fixture.h"
+
+namespace fhv {
+namespace {
+
+using NodeStatusRequests = VolumeFixture;
+
+TEST_F(NodeStatusRequests, ShareOneStatusThatFollowsTheirArrival) {
+  const SetIntentRequest cordon{.is_cordoned = true};
+  ASSERT_TRUE(caller->call_node("n5", GetNodeRequest{}));
+  SimulatedProcess& process = cluster->get_host("n5").get_process();
+  process.freeze(false);
+  int cordoned_count = 0;
+  const auto request_status = [&]() -> Task<> {
+    const Result<NodeStatus> status = co_await get_transport().call("n5", GetNodeRequest{});
+    cordoned_count += status.value().intent.is_cordoned ? 1 : 0;
+  };
+  const auto request_cordon = [&]() -> Task<> { co_await set_intent(get_transport(), get_entries("n5"), cordon); };
+  caller->spawn(request_status());
+  caller->spawn(request_cordon());
+  caller->spawn(request_status());
+  run_for(100ms);
+  process.resume();
+  run_for(1s);
+  EXPECT_EQ(cordoned_count, 2);
+}
+
+}  // namespace
+}  // namespace fhv
