@@ -1,22 +1,20 @@
-# An owner that receives only small packets is never failed over
+# An owner that received only small packets was never failed over
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by:** model-run testing of the core under faults.
 
-**Symptom:** Packets above 1,500 bytes to one node are dropped, as by a switch port with a wrong MTU. If that node is the owner,
-large writes hang, and `fhv status` shows no risk. If it is the mirror, they resume after about 80 s. No data is lost.
+**Symptom:** Packets above 1,500 bytes to the owner were dropped, as by a switch port with a wrong MTU. Large writes hung, and
+`fhv status` showed no risk.
 
-**Cause:** Probes, echoes and ballots are small, so the node counts as responsive. Only the limit of ten failed streams replaces
-a mirror.
+**Cause:** Probes, echoes and ballots are small, so the node counted as responsive.
 
-**Fix:** None.
+**Fix:** A mirror that gets a report also sends the owner a probe of 9 KiB, on the data and bulk connections. If that is
+unanswered for 30 s and the witness answers one, the mirror forces a failover, after which the old owner does not take its role
+back. The mirror needs version 0.4. A faulty mirror is replaced as before, after about 80 s.
 
-**Failed attempts:** Probes were padded to 9,000 bytes. The faulty owner was then replaced after 41 s. With a faulty mirror,
-however, the owner's ballots waited behind its probe, so the mirror replaced the healthy owner, and the write was still
-unanswered after 60 s. A padded probe needs a connection of its own, and its failure must exclude the node from a ballot that
-it answers.
+**Failed attempts:** Padding every probe blocked the connection of the ballots, so a faulty mirror replaced a healthy owner.
 
-**Cost:** None.
+**Cost:** One such probe per pair of nodes and 5 s, while clients report an owner.
 
-**Test:** `dropped_large_packets_stop_io.py` in `tests/known_bugs`.
+**Test:** `DroppedLargePackets.OwnerIsReplacedForGood`. `FaultyMirrorDoesNotReplaceAReportedOwner` covers the failed attempt.

@@ -142,6 +142,7 @@ SubscribeRequest Destination::make_subscription() const {
   SubscribeRequest request{
       {configuration.volume, configuration.owner.id, configuration.generation}, node_.self, *get_move_status()};
   request.stream_action = get_stream_action();
+  request.is_catching_up = job_.is_catching_up;
   return request;
 }
 

@@ -82,6 +82,27 @@ Task<> MirrorRole::run_owner_watch() {
 
 void MirrorRole::check_owner() {
   if (!std::exchange(is_checking_owner_, true)) volume_.spawn(run_owner_check());
+  if (!std::exchange(is_checking_packet_size_, true)) volume_.spawn(run_packet_size_check());
+}
+
+bool MirrorRole::can_take_over() const {
+  return volume_.is_active_copy() && (volume_.is_complete() || volume_.holds_every_commit());
+}
+
+// The witness's answer shows that this node's own link is not the one that drops the packets.
+Task<> MirrorRole::run_packet_size_check() {
+  const Configuration& configuration = volume_.get_configuration();
+  const Result<ProbeReply> owner = co_await node_.monitor.probe_with_padding(configuration.owner.name);
+  if (!owner && owner.error().code == ErrorCode::timeout) {
+    const Result<ProbeReply> witness = co_await node_.monitor.probe_with_padding(configuration.witness.name);
+    if (witness && can_take_over()) {
+      log_message(LogLevel::warning, "volume '{}': replacing the owner: {}; check the MTU of its link",
+                  volume_.get_name(), owner.error().message);
+      // The node must not take its role back, which small packets can suffice for.
+      volume_.get_proposer()->force_failover(node_.self.name, /*is_planned=*/false);
+    }
+  }
+  is_checking_packet_size_ = false;
 }
 
 // A sealed owner runs ballots, which would seal this copy too. Its replies show that they are not merely delayed.
@@ -89,8 +110,7 @@ Task<> MirrorRole::run_owner_check() {
   for (int sealed_count = 0; volume_.is_active_copy(); co_await sleep_for(kOwnerCheckInterval)) {
     const Result<ExchangeReply> owner = co_await volume_.get_peers().notify_peer(volume_.get_other_copy());
     if (!owner || owner->promise.round == 0) break;
-    const bool can_take_over = volume_.is_active_copy() && (volume_.is_complete() || volume_.holds_every_commit());
-    if (++sealed_count >= kOwnerCheckCount && can_take_over)
+    if (++sealed_count >= kOwnerCheckCount && can_take_over())
       volume_.get_proposer()->displace_other_copy("it answers, but its own requests do not arrive");
   }
   is_checking_owner_ = false;

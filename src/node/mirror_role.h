@@ -12,7 +12,8 @@ class MirrorRole {
 
   void start();
   bool is_started() const { return is_started_; }
-  // Called when a client or an orchestrator reports the owner. Replaces one that answers, but reaches no other member.
+  // Called when a client or an orchestrator reports the owner. Replaces one that answers, but reaches no other member
+  // or receives only small packets.
   void check_owner();
 
   Result<ReplicateReply> handle_start(const StreamStart& start);
@@ -23,12 +24,15 @@ class MirrorRole {
   Task<> run_owner_watch();
   Task<> run_owner_check();
   Task<> fill_copy();
+  Task<> run_packet_size_check();
+  bool can_take_over() const;
   Task<> run_backfill();
 
   Volume& volume_;
   NodeContext& node_;
   bool is_started_ = false;
   bool is_checking_owner_ = false;
+  bool is_checking_packet_size_ = false;
 };
 
 }  // namespace fhv

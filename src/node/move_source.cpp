@@ -88,6 +88,15 @@ Result<SubscribeReply> MoveSource::handle_subscribe(const SubscribeRequest& requ
     return volume_.refuse(ErrorCode::not_found, "move {:016x} of volume '{}' has ended", plan.id.value,
                           volume_.get_name());
   }
+  if (const SeedStream* stream = pipeline_.get_seed_stream();
+      stream != nullptr && stream->is_destination_too_slow() && machine_.has_move(plan.id)) {
+    if (can_start_operation()) {
+      log_message(LogLevel::warning, "volume '{}': aborting the move, because {} stores writes too slowly",
+                  volume_.get_name(), plan.destination_name);
+      changer_.spawn_operation(run_abort(plan.id, changer_.make_provenance(Cause::rollback)));
+    }
+    return volume_.refuse_in_state("seed");
+  }
   // The destination has checked this too, but a failover or an edit of the inventory can change it. `not_found` ends
   // the move.
   const Configuration& configuration = volume_.get_configuration();
@@ -134,7 +143,8 @@ void MoveSource::apply_effects(const SubscriptionEffects& effects, const Subscri
     volume_.spawn(run_move_watch(move));
   }
   if (effects.stream_action == StreamAction::suspend) pipeline_.get_seed_stream()->suspend();
-  if (effects.stream_action == StreamAction::restart) pipeline_.start_seed_stream(request.destination, move);
+  if (effects.stream_action == StreamAction::restart)
+    pipeline_.start_seed_stream(request.destination, move, request.is_catching_up);
   if (effects.detaches) {
     changer_.spawn_operation(
         changer_.run_detach(DetachingMove{move, request.destination.id}, [this] { start_detach_watch(); }));

@@ -17,13 +17,19 @@ constexpr Duration kSyncStallLimit = 3s;
 // An overloaded disk stalls for seconds too. A failover adds to its load, and gains nothing while no client waits.
 constexpr Duration kIdleSyncStallLimit = 10s;
 constexpr int kMaxSendCount = 4;
+constexpr std::size_t kPaddingSize = 9216;  // The largest common jumbo frame.
+constexpr Duration kPaddedTickInterval = 1s;
+constexpr int kPaddedTickLimit = 30, kPaddedBulkProbeTick = 5;
+constexpr Duration kPaddedAnswerLifetime = 5s;
 
-Task<> send_probe(Transport& transport, std::string node_name, Channel channel, Future<Result<ProbeReply>> answer) {
+Task<> send_probe(Transport& transport, std::string node_name, Channel channel, Future<Result<ProbeReply>> answer,
+                  std::size_t padding_size = 0) {
+  const ProbeRequest request{.padding = std::string(padding_size, '\0')};
   // A reset during the handshake fails like a refused connection, but only once.
   bool was_refused = false;
   for (int attempt = 0; attempt < kMaxSendCount; ++attempt) {
     const Instant send_time = get_time();
-    Result<ProbeReply> reply = co_await transport.call(node_name, ProbeRequest{}, {channel, 1min});
+    Result<ProbeReply> reply = co_await transport.call(node_name, request, {channel, 1min});
     if (reply || (!is_transient_failure(reply.error(), get_time() - send_time) && std::exchange(was_refused, true))) {
       co_return answer.set_value(std::move(reply));
     }
@@ -49,6 +55,32 @@ Task<> PeerMonitor::run_check(Member peer) {
   sync_stall_limits_.erase(peer.id);
   if (!boot) log_message(LogLevel::debug, "node {} is unresponsive", peer.name);
   on_result_(peer.id, boot);
+}
+
+Task<Result<ProbeReply>> PeerMonitor::probe_with_padding(std::string node_name) {
+  const auto [entry, is_new] = padded_probes_.try_emplace(node_name);
+  const Future<Result<ProbeReply>> answer = entry->second;
+  if (is_new) scope_.spawn(run_padded_probe(std::move(node_name), answer));
+  co_await answer.wait_until(Instant::max());
+  co_return answer.get_value();
+}
+
+// A dropped packet blocks its connection, so Channel::control, which carries the ballots, is not used. Channel::bulk
+// bypasses a backlog of mutations.
+Task<> PeerMonitor::run_padded_probe(std::string node_name, Future<Result<ProbeReply>> answer) {
+  TaskScope data_probe, bulk_probe;
+  for (int tick_count = 0; tick_count < kPaddedTickLimit && !answer.is_ready(); ++tick_count) {
+    if (data_probe.is_empty()) data_probe.spawn(send_probe(transport_, node_name, Channel::data, answer, kPaddingSize));
+    if (bulk_probe.is_empty() && tick_count >= kPaddedBulkProbeTick)
+      bulk_probe.spawn(send_probe(transport_, node_name, Channel::bulk, answer, kPaddingSize));
+    co_await answer.wait_for(kPaddedTickInterval);
+  }
+  if (answer.is_ready()) {
+    co_await sleep_for(kPaddedAnswerLifetime);
+  } else {
+    answer.set_value(make_error(ErrorCode::timeout, "node {} answers no probe of {} bytes", node_name, kPaddingSize));
+  }
+  padded_probes_.erase(node_name);
 }
 
 // Only the probe's reply names the peer's boot and the state of its log. An echo merely restarts the timeout.

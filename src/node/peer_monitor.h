@@ -27,7 +27,12 @@ class PeerMonitor {
   // `has_waiting_client` shortens the time for which the peer's log may stall.
   void suspect_peer(const Member& peer, bool has_waiting_client = false);
 
+  // Sends a probe that fills a packet of any MTU. Fails with `timeout` if it stays unanswered for well over
+  // kSlowPeerTimeout. Concurrent calls share one probe, and an answer is reused for some seconds.
+  Task<Result<ProbeReply>> probe_with_padding(std::string node_name);
+
  private:
+  Task<> run_padded_probe(std::string node_name, Future<Result<ProbeReply>> answer);
   Task<> run_check(Member peer);
   Task<std::optional<BootId>> probe_peer(const Member& peer);
   Task<> wait_for_probe(const Member& peer, Future<Result<ProbeReply>> answer);
@@ -36,6 +41,7 @@ class PeerMonitor {
   Transport& transport_;
   ResultHandler on_result_;
   std::map<NodeId, Duration> sync_stall_limits_;  // Of the checks in progress.
+  std::map<std::string, Future<Result<ProbeReply>>> padded_probes_;
   TaskScope scope_;
 };
 

@@ -26,6 +26,7 @@ struct ProbeRequest {
   using Reply = ProbeReply;
   MoveId active_move;  // A move off the receiver that is transferring data and shares its drain rate limit.
   std::vector<std::string> relayed_names;  // The receiver first probes these nodes, for up to a second.
+  std::string padding;                     // Ignored. It tests the path with packets of full size.
 };
 
 enum class Action : std::uint8_t {
@@ -164,6 +165,7 @@ struct SubscribeRequest {
   Member destination;
   MoveStatus move;
   StreamAction stream_action = StreamAction::keep;
+  bool is_catching_up = false;  // The destination has the old data, and pulls only what its streams have missed.
 };
 
 // Committed mutations from the owner to a destination, on Channel::data.

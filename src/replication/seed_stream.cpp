@@ -14,24 +14,35 @@ constexpr Duration kSlowReplyTime = 250ms;
 constexpr Duration kStallCheckInterval = 250ms;
 // Writers wait during a congested stall, so it is cut short.
 constexpr Duration kCongestedStallLimit = 750ms;
+constexpr Duration kMaxCongestedStallLimit = 3s;  // A copy that stalls for longer is failed over.
 constexpr Duration kStallLimit = 15s;
+constexpr Duration kEarlyStallWindow = 30s;  // From the start of a stream.
 constexpr CallOptions kForwardOptions{Channel::data, Duration::max()};
 
 }  // namespace
 
 SeedStream::SeedStream(Transport& transport, Target target, Member destination, MoveId move, StreamStart start,
-                       Signal& progress, const SeedStream* predecessor)
+                       Signal& progress, const SeedStream* predecessor, bool is_catching_up)
     : transport_(transport),
       target_(target),
       destination_(std::move(destination)),
       move_(move),
       progress_(progress),
       backlog_limit_(predecessor != nullptr ? predecessor->backlog_limit_ : kBacklogLimit),
+      congested_stall_limit_(predecessor != nullptr && is_catching_up ? predecessor->get_next_stall_limit()
+                                                                      : kCongestedStallLimit),
       last_progress_(get_time()) {
   ForwardRequest request = make_request();
   request.start = start;
   scope_.spawn(track_request(transport_.start_request(destination_.name, request, kForwardOptions), 0));
 }
+
+// Each stall leaves a gap, so a destination whose flushes exceed a fixed limit would never catch up.
+Duration SeedStream::get_next_stall_limit() const {
+  return has_stalled_early_ ? 2 * congested_stall_limit_ : kCongestedStallLimit;
+}
+
+bool SeedStream::is_destination_too_slow() const { return get_next_stall_limit() > kMaxCongestedStallLimit; }
 
 void SeedStream::forward_mutation(const Mutation& mutation) {
   if (is_broken()) return;
@@ -97,9 +108,10 @@ Task<> SeedStream::track_request(Future<Result<Bytes>> reply, std::size_t byte_c
   // One large mutation takes long on a slow link even while the destination is healthy.
   const Duration transmission_allowance = 1s * (byte_count / kMiB);
   while (!is_broken() && !co_await reply.wait_for(kStallCheckInterval)) {
-    const Duration stall_limit = (is_congested() ? kCongestedStallLimit : kStallLimit) + transmission_allowance;
+    const Duration stall_limit = (is_congested() ? congested_stall_limit_ : kStallLimit) + transmission_allowance;
     if (get_time() - last_progress_ <= stall_limit) continue;
     error_ = Error{ErrorCode::timeout};
+    has_stalled_early_ = get_time() - start_time_ < kEarlyStallWindow;
     backlog_limit_ = kMinBacklogLimit;
   }
   if (!is_broken() && !reply.get_value()) error_ = reply.get_value().error();

@@ -14,8 +14,9 @@ class SeedStream {
  public:
   // Notifies `progress` whenever the backlog shrinks or the stream breaks. `predecessor` is the stream that this one
   // replaces, or nullptr. Its backlog may still occupy the connection, so this one starts with its backlog limit.
+  // `is_catching_up` is as in SubscribeRequest.
   SeedStream(Transport& transport, Target target, Member destination, MoveId move, StreamStart start, Signal& progress,
-             const SeedStream* predecessor);
+             const SeedStream* predecessor, bool is_catching_up = false);
 
   void forward_mutation(const Mutation& mutation);
   // Breaks the stream at the destination's request.
@@ -29,12 +30,15 @@ class SeedStream {
   bool is_broken() const { return error_.has_value(); }
   // True if the destination answered that it has no such move.
   bool is_rejected() const { return error_ && error_->code == ErrorCode::not_found; }
+  // True if the stream has stalled even with the highest limit. It must then have no successor.
+  bool is_destination_too_slow() const;
 
   // Sends the remaining mutations, and yields once the destination holds `final_sequence` on stable storage.
   Task<Result<EmptyReply>> prepare_destination(Sequence final_sequence, Duration timeout);
 
  private:
   ForwardRequest make_request() const;
+  Duration get_next_stall_limit() const;
   void adjust_backlog_limit(Duration reply_time, std::size_t byte_count);
   void send_queued();
   Task<> run_flush();
@@ -48,10 +52,13 @@ class SeedStream {
   std::deque<Mutation> queued_;
   std::size_t backlog_bytes_ = 0;
   std::size_t backlog_limit_;
+  Duration congested_stall_limit_;
+  Instant start_time_ = get_time();
   Instant last_progress_;
   Duration last_reply_time_{};
   bool is_flush_scheduled_ = false;
   bool is_converging_ = false;
+  bool has_stalled_early_ = false;
   std::optional<Error> error_;
   TaskScope scope_;
 };

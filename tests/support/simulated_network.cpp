@@ -133,6 +133,10 @@ void SimulatedNetwork::deliver_message(const std::shared_ptr<Connection>& connec
     return;
   }
   std::deque<Message>& queue = connection->in_transit[direction];
+  if (!max_message_sizes_.empty() && queue.front().body) {
+    const auto limit = max_message_sizes_.find({from, to});
+    if (limit != max_message_sizes_.end() && queue.front().body->size() > limit->second) return;
+  }
   if (!connection->is_reset && simulator_.draw_chance(options_.reset_probability)) {
     log_message(LogLevel::debug, "network resets a connection from {} to {}", connection->client_name,
                 connection->server_name);

@@ -70,6 +70,10 @@ class SimulatedNetwork {
   // Links have a direction. Blocks nest: each needs its own unblock_link.
   void block_link(const std::string& from, const std::string& to) { blocked_links_.emplace(from, to); }
   void unblock_link(const std::string& from, const std::string& to);
+  // A larger message from `from` to `to` blocks its connection for good, as does a hop with too small an MTU.
+  void limit_message_size(const std::string& from, const std::string& to, std::size_t max_size) {
+    max_message_sizes_[{from, to}] = max_size;
+  }
   void set_powered(const std::string& host, bool is_powered);
   std::uint64_t get_request_count() const { return request_count_; }
   std::uint64_t get_byte_count() const { return byte_count_; }
@@ -115,6 +119,7 @@ class SimulatedNetwork {
   bool has_link_rates_ = false;
   std::map<std::string, SimulatedTransport*> listeners_;
   std::multiset<std::pair<std::string, std::string>> blocked_links_;
+  std::map<std::pair<std::string, std::string>, std::size_t> max_message_sizes_;
   std::set<std::string> unpowered_hosts_;
   std::vector<std::pair<std::shared_ptr<Connection>, Direction>> blocked_deliveries_;
   std::uint64_t request_count_ = 0;

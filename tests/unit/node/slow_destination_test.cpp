@@ -14,21 +14,21 @@ class SlowDestination : public VolumeFixture {
     run_for(1min);
   }
 
-  std::unique_ptr<SimulatedCaller> start_writer() {
+  std::unique_ptr<SimulatedCaller> start_writer(const std::string& data = "data") {
     auto writer = cluster->create_caller("writer");
-    writer->spawn([](Transport& transport) -> Task<> {
+    writer->spawn([](Transport& transport, Bytes payload) -> Task<> {
       const std::unique_ptr<Client> client = create_client(transport, {30s});
       const auto volume = co_await client->open_volume("v0");
       for (const block::Command write = block::Write{.offset = kDataSize};; co_await sleep_for(20ms))
-        co_await (*volume)->execute({encode(write), Bytes::copy_from("data"), true});
-    }(writer->get_transport()));
+        co_await (*volume)->execute({encode(write), payload, true});
+    }(writer->get_transport(), Bytes::copy_from(data)));
     return writer;
   }
 
   // Moves the owner's copy to n3 under a writer. Returns the number of handoffs, the rolled back ones included.
-  std::uint64_t move_under_load(Duration sync_latency) {
+  std::uint64_t move_under_load(Duration sync_latency, const std::string& data = "data") {
     restart_destination(sync_latency);
-    const auto writer = start_writer();
+    const auto writer = start_writer(data);
     const Configuration first = get_configuration();
     const MovePlan plan{.id = parse_move_id("slow"),
                         .source = first.owner.id,
@@ -68,6 +68,17 @@ TEST_F(SlowDestination, DrainChoosesAnotherNodeAfterTheAbort) {
   run_for(3min);
   EXPECT_EQ(get_configuration().owner.name, "n4");
   EXPECT_EQ(get_configuration().generation, 5);  // After three rollbacks and one move.
+}
+
+TEST_F(SlowDestination, MoveUnderLargeWritesCommits) {
+  move_under_load(2s, std::string(256 * kKiB, 'd'));
+  EXPECT_EQ(get_configuration().owner.name, "n3");
+}
+
+TEST_F(SlowDestination, MoveUnderLargeWritesIsAbortedIfNoLimitSuffices) {
+  move_under_load(8s, std::string(256 * kKiB, 'd'));
+  EXPECT_EQ(get_configuration().owner.name, "n0");
+  expect_redundant_data();
 }
 
 }  // namespace

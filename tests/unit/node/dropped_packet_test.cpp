@@ -1,0 +1,53 @@
+// A link that drops only large packets.
+
+#include "volume_fixture.h"
+
+namespace fhv {
+namespace {
+
+class DroppedLargePackets : public VolumeFixture {
+ protected:
+  void drop_large_packets(const std::string& node_name, bool is_symmetric) {
+    for (const char* peer : {"n0", "n1", "n2", "n3", "n4", "n5", "operator"}) {
+      cluster->network.limit_message_size(peer, node_name, kMtu);
+      if (is_symmetric) cluster->network.limit_message_size(node_name, peer, kMtu);
+    }
+  }
+
+  // Returns true if a write is acknowledged within `timeout`.
+  bool write_within(Duration timeout) {
+    bool is_acknowledged = false;
+    caller->spawn(repeat_write(is_acknowledged));
+    cluster->simulator.run_until([&] { return is_acknowledged; }, timeout);
+    caller->cancel_tasks();
+    return is_acknowledged;
+  }
+
+  Task<> repeat_write(bool& is_acknowledged) {
+    while (!is_acknowledged) is_acknowledged = co_await access_volumes(true) == 1;
+  }
+
+  static constexpr std::size_t kMtu = 1500;
+};
+
+TEST_F(DroppedLargePackets, OwnerIsReplacedForGood) {
+  drop_large_packets("n0", /*is_symmetric=*/false);
+  ASSERT_TRUE(write_within(40s));
+  run_for(2min);
+  EXPECT_EQ(format_members(), "n1 n2 n0");
+  EXPECT_TRUE(has_expected_data());
+}
+
+TEST_F(DroppedLargePackets, FaultyMirrorDoesNotReplaceAReportedOwner) {
+  const Configuration configuration = get_configuration();
+  drop_large_packets("n1", /*is_symmetric=*/true);
+  const Target mirror{volume_id, configuration.mirror.id, configuration.generation};
+  ASSERT_TRUE(caller->call_node("n1", ReportUnresponsiveRequest{mirror}));
+  run_for(2min);
+  EXPECT_EQ(format_members(), "n0 n1 n2");
+  ASSERT_TRUE(write_within(10min));
+  EXPECT_EQ(get_configuration().owner.name, "n0");
+}
+
+}  // namespace
+}  // namespace fhv
