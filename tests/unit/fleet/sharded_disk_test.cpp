@@ -15,8 +15,18 @@ namespace {
 // The root's copies are on n0 and n1, and those of the two further shards on n2 to n5.
 class ShardedDisk : public ShardFixture {
  protected:
+  // The placement draws the root's witness. Tests stop or erase that node, so it must hold no other shard's copy.
   void SetUp() override {
+    const std::set<std::string> copy_names{"n2", "n3", "n4", "n5"};
+    int skipped_draw_count = 0;
+    do {
+      start_cluster_with_disk(skipped_draw_count++);
+    } while (copy_names.contains(get_shard(0).witness.name));
+  }
+
+  void start_cluster_with_disk(int skipped_draw_count) {
     start_cluster(12, 12, 0);
+    for (int index = 0; index < skipped_draw_count; ++index) cluster->simulator.draw_random();
     VolumeSpec spec = make_sharded_spec(3 * kShardSize);
     spec.shard_nodes = {{"n0", "n1"}, {"n2", "n3"}, {"n4", "n5"}};
     ASSERT_TRUE(create_disk(spec));

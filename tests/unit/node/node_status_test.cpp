@@ -5,19 +5,21 @@
 namespace fhv {
 namespace {
 
-using NodeStatusRequests = VolumeFixture;
+class NodeStatusRequests : public VolumeFixture {
+ protected:
+  Task<> request_status() {
+    const Result<NodeStatus> status = co_await get_transport().call("n5", GetNodeRequest{});
+    cordoned_count += status.value().intent.is_cordoned ? 1 : 0;
+  }
+  Task<> request_cordon() { co_await set_intent(get_transport(), get_entries("n5"), {.is_cordoned = true}); }
+
+  int cordoned_count = 0;
+};
 
 TEST_F(NodeStatusRequests, ShareOneStatusThatFollowsTheirArrival) {
-  const SetIntentRequest cordon{.is_cordoned = true};
   ASSERT_TRUE(caller->call_node("n5", GetNodeRequest{}));
   SimulatedProcess& process = cluster->get_host("n5").get_process();
   process.freeze(false);
-  int cordoned_count = 0;
-  const auto request_status = [&]() -> Task<> {
-    const Result<NodeStatus> status = co_await get_transport().call("n5", GetNodeRequest{});
-    cordoned_count += status.value().intent.is_cordoned ? 1 : 0;
-  };
-  const auto request_cordon = [&]() -> Task<> { co_await set_intent(get_transport(), get_entries("n5"), cordon); };
   caller->spawn(request_status());
   caller->spawn(request_cordon());
   caller->spawn(request_status());
