@@ -14,10 +14,10 @@ until an orchestrator ran.
 **Fix:** Unless both other members are in their listed boots, a restarted member asks every node once. The volumes of a
 node share those requests. A deletion that a member misses is sent to a spare.
 
-**Failed attempts:** No fix exists for the rest within the other promises. With three nodes, all three disks then equal
-those after a power loss before the deletion, from which the volume must resume; only refusing deletions while a member
-is down would differ. Waiting for unresponsive nodes would stop every volume after a power loss that a few hosts do not
-survive.
+**Failed attempts:** With three nodes, all three disks equal those after a power loss before the deletion, from which the volume
+must resume, so no rule at the restart can help. An owner was therefore made to refuse a deletion that no third node can store. That
+prevents the revival, but was undone: one stopped node then blocks every deletion, which is the remedy for a full disk. The revival
+needs two rollbacks as well, and cannot duplicate the name, since no volume is created while one of three nodes is down.
 
 **Cost:** After a restart of two members, I/O resumes 20 ms later, or up to 4 s later if some node does not answer.
 

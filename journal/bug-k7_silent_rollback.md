@@ -10,8 +10,12 @@
 
 **Fix:** The owner sends the report before the write's reply, or 10 ms after the reply to its previous report. The
 witness keeps it in memory, and saves it at once or 5 s after its previous save. A loss stays silent if all lost writes
-fall into those 10 ms and one round trip, or the witness is unreachable or crashes before its save. Closing that would
-make I/O wait for the witness.
+fall into those 10 ms and one round trip, or the witness is unreachable or crashes before its save.
+
+**No fix exists for the rest.** Take three nodes, of which the witness is down. In one run both copies lose power. In another they
+first acknowledge a write, as they must with one member down, and then return with images from before it. If the gateway
+restarts too, every disk and process is the same in both runs. The first must resume by itself, so the second does. Reports to a
+fourth node would only narrow the case further, and were not tried.
 
 **Cost:** Up to 100 small requests per second for each volume that is written; their effect on throughput was not
 measured. The witness writes its disk no more often. An earlier witness, which syncs each report, gets one per 5 s.

@@ -12,9 +12,10 @@ back, and the other six and every node with a record of the volume unresponsive,
 
 **Fix:** None. docs/guarantees.md has always limited the promise to one old disk between rebuilds.
 
-**Failed attempts:** `has_quorum` cannot tell a rollback from a restart. Any rule that refuses those eight answers therefore
-also stops creation with six dead hosts and two restarts, which is promised to work. Only more registrars would raise the
-limit.
+**Failed attempts:** A quorum with restarted registrars was made to share three with every other. The name was still given twice,
+because the creator then rebuilt the index from a scan. Making that rebuild wait for every node removed the bug, but four
+hosts then refused every creation after a power loss that one did not survive, which is promised to work. No rule can separate
+the two cases: the three nodes that answer have the same disks in both.
 
 **Cost:** None.
 
