@@ -52,6 +52,12 @@ Task<Result<bool>> start_move(Transport& transport, const LocatedVolume& located
                                        get_role_name(find_role(configuration, source->id)), name));
   }
   const bool is_swap = is_copy(find_role(configuration, destination->node.id));
+  // The destination and the owner can both have missed a drain that other nodes store.
+  if (!is_swap && destination->intent.is_cordoned) {
+    co_return make_refusal(
+        ErrorCode::wrong_state, located.get_volume(),
+        fmt::format("destination {0} is cordoned; 'fhv node uncordon {0}' ends that", request.destination_name));
+  }
   Result<VolumeStatus> reply;
   if (is_swap) {
     const VerbRequest swap{.target = target,

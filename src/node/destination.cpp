@@ -9,6 +9,7 @@
 #include "node/fleet_query.h"
 #include "node/lost_tail.h"
 #include "node/move_machine.h"
+#include "protocol/peer_drain.h"
 #include "replication/change_checksum.h"
 #include "replication/copy.h"
 #include "replication/index_comparison.h"
@@ -143,6 +144,7 @@ SubscribeRequest Destination::make_subscription() const {
       {configuration.volume, configuration.owner.id, configuration.generation}, node_.self, *get_move_status()};
   request.stream_action = get_stream_action();
   request.is_catching_up = job_.is_catching_up;
+  if (const PeerDrain* drain = find_peer_drain(node_.intent, node_.self.name)) request.own_drain = *drain;
   return request;
 }
 

@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "placement/topology.h"
+#include "protocol/peer_drain.h"
 
 namespace fhv {
 namespace {
@@ -82,6 +83,12 @@ Result<SubscribeReply> MoveSource::handle_subscribe(const SubscribeRequest& requ
   const MovePlan& plan = request.move.plan;
   if (!pipeline_.is_active() || is_copy(find_role(volume_.get_configuration(), request.destination.id))) {
     return volume_.refuse_in_state("seed");
+  }
+  // A node that was unresponsive during its drain is not cordoned. That drain waits for the current move, or aborts it.
+  if (!machine_.has_move(plan.id) &&
+      is_peer_drained(node_.intent, request.destination, request.own_drain ? &*request.own_drain : nullptr)) {
+    return volume_.refuse(ErrorCode::not_found, "destination {0} is drained; 'fhv node uncordon {0}' ends that",
+                          request.destination.name);
   }
   if (has_move_ended(volume_.get_record(), plan.id) ||
       (!machine_.has_move(plan.id) && is_move_obsolete(request.move, volume_.get_configuration()))) {

@@ -90,8 +90,7 @@ Task<std::optional<Member>> find_spare(NodeContext& node, Configuration current,
     if (!status || node.is_banned(status->node.id) || find_role(current, status->node.id) != Role::none) continue;
     if (status->node.name != nodes[index].entry.name) continue;  // Another node has that address now.
     if (!supports_volume(node, current, *status)) continue;
-    const PeerDrain* drain = find_peer_drain(node.intent, status->node.name);
-    if (drain != nullptr && is_requested_for(*drain, *status)) continue;
+    if (is_peer_drained(node.intent, *status)) continue;
     nodes[index].status = std::move(*status);
     Placement placement(nodes);
     if (const Candidate* best = choose_spare(placement, request, current.witness)) {
@@ -115,7 +114,8 @@ Task<Status> reserve_role(Volume& volume, Member candidate) {
   if (!status) co_return refuse(ErrorCode::unreachable, status.error().message);
   if (status->node != candidate) co_return refuse(ErrorCode::unreachable, "it has restarted");
   const NodeIntent& intent = status->intent;
-  if (intent.is_cordoned || intent.is_draining) co_return refuse(ErrorCode::wrong_state, "it is cordoned");
+  if (intent.is_cordoned || intent.is_draining || is_peer_drained(node.intent, *status))
+    co_return refuse(ErrorCode::wrong_state, "it is cordoned");
   if (!supports_volume(node, volume.get_configuration(), *status))
     co_return refuse(ErrorCode::wrong_state, "its version lacks a feature that the volume uses; upgrade it");
   co_return Status();

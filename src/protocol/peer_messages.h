@@ -165,7 +165,8 @@ struct SubscribeRequest {
   Member destination;
   MoveStatus move;
   StreamAction stream_action = StreamAction::keep;
-  bool is_catching_up = false;  // The destination has the old data, and pulls only what its streams have missed.
+  bool is_catching_up = false;         // The destination has the old data, and pulls only what its streams have missed.
+  std::optional<PeerDrain> own_drain;  // The version of its own drain that the destination stores.
 };
 
 // Committed mutations from the owner to a destination, on Channel::data.

@@ -34,3 +34,9 @@ def test_returned_nodes_are_no_spares_until_they_are_uncordoned(cluster, is_unco
     cluster.run("verb", "failover", "disk", "--node", "n1", "--generation", str(generation))
     history = cluster.run_json("volume", "history", "disk")["history"]
     assert any(entry["mirror"] in NAMES for entry in history) == is_uncordoned
+
+
+def test_returned_node_gets_no_move_until_it_is_uncordoned(cluster):
+    cluster.run("move", "disk", "--to", "n4", expected_status=3)
+    cluster.run("node", "uncordon", "n4")
+    cluster.run("move", "disk", "--to", "n4")

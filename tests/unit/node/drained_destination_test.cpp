@@ -1,0 +1,63 @@
+// A node that was stopped during its drain gets no role after its return.
+
+#include "volume_fixture.h"
+
+namespace fhv {
+namespace {
+
+// The drained node is n3.
+class DrainedDestination : public VolumeFixture {
+ protected:
+  void drain_stopped_node() {
+    ASSERT_TRUE(caller->run_task(drain_nodes(get_transport(), get_entries("n3"), {}, {})));
+    start_node("n3");
+    run_for(1min);
+  }
+
+  void store_drain(const std::string& holder_name, std::uint64_t version, PeerDrain::State state) {
+    set_node_intent(holder_name, {.draining_peers = {{"n3", version, state}}});
+  }
+};
+
+TEST_F(DrainedDestination, OwnerRefusesASeed) {
+  stop_node("n3");
+  drain_stopped_node();
+  EXPECT_FALSE(send_verb({.verb = "seed", .node_name = "n3"}));
+  EXPECT_EQ(scan().nodes.get_status("n3")->incoming_move_count, 0);
+}
+
+TEST_F(DrainedDestination, OwnerRefusesItAsWitness) {
+  stop_node("n3");
+  drain_stopped_node();
+  const VerbRequest request{
+      .target = get_owner_target(get_configuration()), .verb = Verb::replace_witness, .node_name = "n3"};
+  EXPECT_EQ(get_error_code(caller->call_node("n0", request)), ErrorCode::wrong_state);
+  EXPECT_EQ(format_members(), "n0 n1 n2");
+}
+
+TEST_F(DrainedDestination, MoveThatTheOwnerHasForgottenDoesNotResume) {
+  start_slow_move();
+  stop_node("n3");
+  stop_node("n0");
+  start_node("n0");
+  run_for(30s);
+  drain_stopped_node();
+  EXPECT_FALSE(has_copy_on(get_configuration(), "n3"));
+  EXPECT_EQ(scan().nodes.get_status("n3")->incoming_move_count, 0);
+}
+
+TEST_F(DrainedDestination, CommandRefusesAMoveIfTheOwnerHasMissedTheDrain) {
+  for (const char* name : {"n1", "n2", "n4", "n5"}) store_drain(name, 1, PeerDrain::State::requested);
+  EXPECT_FALSE(caller->run_task(move_volume(get_transport(), {"v0", "n3"})));
+  EXPECT_EQ(format_members(), "n0 n1 n2");
+}
+
+TEST_F(DrainedDestination, OwnerThatHasMissedTheCancellationAcceptsAMove) {
+  store_drain("n0", 1, PeerDrain::State::requested);
+  store_drain("n3", 2, PeerDrain::State::cancelled);
+  move_copy("n1", "n3");
+  EXPECT_EQ(format_members(), "n0 n3 n2");
+}
+
+}  // namespace
+}  // namespace fhv
