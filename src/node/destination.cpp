@@ -30,6 +30,8 @@ constexpr Duration kReturnSpaceTimeout = 30s;
 constexpr Duration kMinLimitUpdateInterval = 50ms;
 constexpr Duration kLimitUpdateInterval = 2s;
 constexpr Duration kLimitTimeout = 300ms;
+// A fault that persists renews its error within this time, unless the transfer waits in the queue.
+constexpr Duration kErrorRetention = 10s;
 constexpr Duration kComparisonInterval = 50ms;
 constexpr std::uint64_t kComparisonStepBytes = 16 * kMiB;
 
@@ -93,6 +95,7 @@ void Destination::begin_move(const MovePlan& plan, std::uint64_t total_bytes) {
   failure_.reset();
   disconnection_time_.reset();
   last_error_.clear();
+  subscription_error_.clear();
   forwarded_bytes_ = 0;
   compared_end_ = {};
   if (!retained_sequence_) retained_sequence_ = find_retained_sequence(volume_);
@@ -186,13 +189,14 @@ std::optional<MoveStatus> Destination::get_move_status() const {
   const MovePhase waiting_phase = job_.is_running ? MovePhase::seeding : MovePhase::queued;
   // The stored bytes include those of an earlier boot and of live writes.
   const std::uint64_t stored_bytes = std::min(volume_.get_copy().allocated_bytes, job_.total_bytes);
+  const std::string& error = subscription_error_.empty() ? last_error_ : subscription_error_;
   return MoveStatus{
       .plan = *plan,
       .phase = can_hand_off() ? MovePhase::ready : waiting_phase,
       .copied_bytes = is_ready() ? job_.total_bytes : stored_bytes,
       .total_bytes = job_.total_bytes,
       .idle_ms = static_cast<std::uint64_t>(get_idle_time() / 1ms),
-      .last_error = node_.is_cordoned() ? "the destination is cordoned or in maintenance" : last_error_,
+      .last_error = node_.is_cordoned() ? "the destination is cordoned or in maintenance" : error,
       .disconnected_ms = static_cast<std::uint64_t>((get_time() - disconnection_time_.value_or(get_time())) / 1ms)};
 }
 
@@ -264,7 +268,7 @@ Task<> Destination::run_move() {
               : !reply.error().detail.empty() && !is_move_obsolete(request.move, volume_.get_configuration());
     disconnection_time_ = is_connected ? std::nullopt : std::optional(disconnection_time_.value_or(get_time()));
     if (!reply) {
-      last_error_ = reply.error().message;
+      subscription_error_ = reply.error().message;
       co_await find_later_generation();
       const Duration disconnected_duration = get_time() - disconnection_time_.value_or(get_time());
       if (disconnected_duration >= kMinSearchInterval && get_time() >= next_search_time) {
@@ -277,6 +281,8 @@ Task<> Destination::run_move() {
     job_.total_bytes = reply->allocated_bytes;
     has_limits_from_owner_ = reply->source.has_value();
     if (reply->source) apply_limits(*reply->source);
+    subscription_error_.clear();
+    if (is_error_obsolete()) last_error_.clear();
     // During a rolling upgrade, the owner may have ignored the suspension.
     const bool is_restart = request.stream_action == StreamAction::restart && stream_state_ == StreamState::restarting;
     if (is_restart && !reply->has_new_stream) follow_stream();
@@ -314,7 +320,7 @@ Task<> Destination::send_verb(Verb verb) {
                             .initiator = plan.initiator};
   const Result<VolumeStatus> reply =
       co_await node_.transport.call(configuration.owner.name, request, {.timeout = kHandoffTimeout});
-  if (!reply) last_error_ = reply.error().message;
+  if (!reply) record_error(reply.error());
   co_await volume_.get_peers().notify_peer(configuration.owner);
 }
 
@@ -405,7 +411,7 @@ Task<> Destination::compare_with_sources() {
       last_error_.clear();
       continue;
     }
-    last_error_ = next.error().message;
+    record_error(next.error());
     if (next.error().code == ErrorCode::corrupt && !std::exchange(has_restarted_seed_, true)) {
       log_message(LogLevel::error, "volume '{}': {}; the seed restarts", volume_.get_name(), last_error_);
       quarantine_copy(node_.store, configuration.volume);
@@ -418,11 +424,27 @@ Task<> Destination::compare_with_sources() {
   }
 }
 
+void Destination::record_error(const Error& error) {
+  last_error_ = error.message;
+  last_error_time_ = get_time();
+}
+
+// The owner aborts an idle offline move that reports an error. A queued transfer makes no attempt, so the progress of
+// the others shows the end of its fault.
+bool Destination::is_error_obsolete() const {
+  const Instant expiry_time = last_error_time_ + kErrorRetention;
+  if (last_error_.empty() || get_time() < expiry_time || volume_.get_copy().gaps.empty()) return false;
+  if (job_.is_paused) return true;
+  if (job_.is_running) return !is_failure_current() && job_.last_progress > last_error_time_;
+  return node_.transfers.has_progressed_since(expiry_time);
+}
+
 void Destination::record_transfer_failure(const Error& error) {
   const bool is_repeated = is_failure_current();
   if (!is_repeated) failure_ = {volume_.get_copy().gaps, job_.last_progress};
   // An attempt that only finds its sources in their retry delay fails with `wrong_state`, which would hide the cause.
-  if (!is_repeated || error.code != ErrorCode::wrong_state) last_error_ = error.message;
+  if (!is_repeated || error.code != ErrorCode::wrong_state || last_error_.empty()) last_error_ = error.message;
+  last_error_time_ = get_time();
   has_return_failed_ |= is_displaced(volume_.get_configuration(), node_.self.id) && error.code == ErrorCode::no_space &&
                         get_idle_time() > kReturnSpaceTimeout;
 }

@@ -52,6 +52,8 @@ class Destination {
   Task<> fill_gaps(const MovePlan& plan);
   Task<> compare_behind_cursor();
   Task<> compare_with_sources();
+  void record_error(const Error& error);
+  bool is_error_obsolete() const;
   void record_transfer_failure(const Error& error);
   bool is_failure_current() const;
   Duration get_idle_time() const;
@@ -69,7 +71,9 @@ class Destination {
   Volume& volume_;
   NodeContext& node_;
   TransferJob job_;
-  std::string last_error_;
+  std::string subscription_error_;  // Empty if the last subscription succeeded.
+  std::string last_error_;          // Of the transfer, the comparison or a verb.
+  Instant last_error_time_;
   std::optional<Instant> disconnection_time_;  // Since then, the owner has not answered or its stream has not arrived.
   std::optional<TransferFailure> failure_;
   Address compared_end_;  // Up to here, the seed is known to equal a source.

@@ -85,6 +85,11 @@ bool TransferEngine::is_backfilling(VolumeId volume) const {
   });
 }
 
+bool TransferEngine::has_progressed_since(Instant time) const {
+  return std::ranges::any_of(jobs_,
+                             [&](const TransferJob* job) { return job->is_running && job->last_progress > time; });
+}
+
 void TransferEngine::add_handlers(Dispatcher& dispatcher) {
   dispatcher.add_handler<FetchFragmentRequest>(
       Identity::Role::administrator,

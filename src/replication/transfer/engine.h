@@ -60,6 +60,8 @@ class TransferEngine {
 
   // True if a repair of this node's copy of `volume` is making progress.
   bool is_backfilling(VolumeId volume) const;
+  // True if a running transfer has received data after `time`.
+  bool has_progressed_since(Instant time) const;
   // `observer` is called with the ranges that a transfer has stored as lost, before their gap's cursor passes them.
   using LossObserver = std::function<void(VolumeId, const std::vector<AddressRange>&)>;
   void set_loss_observer(LossObserver observer) { loss_observer_ = std::move(observer); }
