@@ -57,7 +57,7 @@ Task<Status> create_key(const Arguments& arguments, Transport& transport) {
 Task<Status> list_keys(const Arguments& arguments, Transport& transport) {
   FHV_TRY_VALUE(co_return, scope, parse_scope(arguments));
   const std::unique_ptr<Client> client = create_client(transport, kClientOptions);
-  FHV_TRY_VALUE(co_return, entries, co_await s3::list_access_keys(transport, *client, s3::get_home_volume(scope)));
+  FHV_TRY_VALUE(co_return, entries, co_await s3::list_access_keys(transport, *client, scope));
   Json keys = Json::array();
   std::vector<TableRow> rows;
   for (const bucket::KeyEntry& entry : entries) {
@@ -96,7 +96,7 @@ Task<Status> resume_key(const Arguments& arguments, Transport& transport) {
   const std::string access_key = arguments.get_text("ACCESS_KEY");
   FHV_TRY_VALUE(co_return, key, parse_key_argument(access_key));
   const std::unique_ptr<Client> client = create_client(transport, kClientOptions);
-  FHV_TRY(co_return, co_await s3::resume_access_key(*client, key));
+  FHV_TRY(co_return, co_await s3::resume_access_key(transport, *client, key));
   print_result(arguments.is_json, {{"access_key", access_key}, {"state", "active"}}, "Resumed " + access_key);
   co_return Status();
 }

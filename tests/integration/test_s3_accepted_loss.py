@@ -1,10 +1,10 @@
-"""An accepted loss of a bucket's or a key volume's writes never revives a revoked access key."""
+"""An accepted loss of a bucket's or a key volume's writes never revives a revoked access key, or hides a valid one."""
 
 import botocore.exceptions
 import pytest
 
 from harness.accepted_loss import lose_writes
-from harness.s3 import S3Endpoint
+from harness.s3 import S3Endpoint, expect_s3_error
 
 
 def is_key_accepted(endpoint, key):
@@ -31,3 +31,34 @@ def test_keys_are_suspended_until_the_operator_resumes_them(cluster, scope, volu
     cluster.run("key", "revoke", revoked_key["access_key"])
     assert "is revoked" in cluster.run("key", "resume", revoked_key["access_key"], expected_status=None).stderr
     assert is_key_accepted(endpoint, kept_key) and not is_key_accepted(endpoint, revoked_key)
+
+
+def test_key_that_only_buckets_have_recorded_is_listed_and_can_be_resumed_or_revoked(cluster):
+    def list_states(*arguments):
+        return {key["access_key"]: key["state"] for key in cluster.run_json("key", "list", *arguments)["keys"]}
+
+    endpoint = S3Endpoint(cluster, "--retry-timeout", "30s")
+    first_key = cluster.run_json("key", "create", "--tenant", "acme")
+    cluster.run("key", "revoke", first_key["access_key"])
+    key_volume = cluster.get_volume("tenant_keys.acme")
+    owner, mirror = sorted({f"n{index}" for index in range(4)} - {key_volume["owner"], key_volume["mirror"]})[:2]
+    placement = ("--owner", owner, "--mirror", mirror)
+    cluster.run("volume", "create", "data", "--kind", "bucket", "--tenant", "acme", *placement)
+    with lose_writes(cluster, "tenant_keys.acme"):
+        keys = [cluster.run_json("key", "create", "--tenant", "acme") for _ in range(3)]
+        kept_key, leaked_key, revoked_key = keys
+        for key in keys:
+            endpoint.create_client(key).put_object(Bucket="data", Key="object")
+        cluster.run("key", "revoke", revoked_key["access_key"])
+
+    endpoint.create_client(leaked_key).get_object(Bucket="data", Key="object")
+    expected_states = {kept_key["access_key"]: "suspended", leaked_key["access_key"]: "suspended"}
+    assert list_states() == list_states("--tenant", "acme") == expected_states
+    cluster.run("key", "resume", kept_key["access_key"])
+    cluster.run("key", "revoke", leaked_key["access_key"])
+    for key in (leaked_key, revoked_key):
+        assert "is revoked" in cluster.run("key", "resume", key["access_key"], expected_status=None).stderr
+        with expect_s3_error("InvalidAccessKeyId"):
+            endpoint.create_client(key).get_object(Bucket="data", Key="object")
+    assert is_key_accepted(endpoint, kept_key)
+    assert list_states() == list_states("--tenant", "acme") == {kept_key["access_key"]: "active"}

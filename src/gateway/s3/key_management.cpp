@@ -1,5 +1,6 @@
 #include "gateway/s3/key_management.h"
 
+#include "base/log.h"
 #include "client/bucket_client.h"
 #include "fleet/feature_level.h"
 #include "fleet/names.h"
@@ -96,21 +97,94 @@ Task<Result<std::vector<T>>> visit_buckets(Transport& transport, std::string ten
   co_return values;
 }
 
-// Leaves out the tenant keys that a bucket has learned, which their key volume lists.
-Task<Result<std::vector<KeyEntry>>> read_home_keys(Client& client, BucketAddress address) {
-  FHV_TRY_VALUE(co_return, keys, co_await read_keys(client, address));
-  std::erase_if(keys, [&](const KeyEntry& entry) {
-    const auto key = parse_access_key(entry.access_key);
-    return !key || get_home_volume(*key) != get_original_name(address.name);
-  });
-  co_return std::move(keys);
+// Yields nullopt also if the home volume does not exist.
+Task<Result<std::optional<KeyEntry>>> find_home_entry(Client& client, AccessKey key) {
+  const BucketAddress home{get_home_volume(key)};
+  const auto keys = co_await read_keys(client, home);
+  if (!keys && keys.error().code != ErrorCode::not_found) co_return std::unexpected(keys.error());
+  if (!keys) co_return std::nullopt;
+  const auto entry = std::ranges::find(*keys, key.id, &KeyEntry::id);
+  co_return entry == keys->end() ? std::nullopt : std::optional(*entry);
 }
 
-Task<Result<bool>> is_known_to_tenant_buckets(Transport& transport, Client& client, const AccessKey& key) {
-  const auto read_bucket_keys = [&](const BucketAddress& address) { return read_keys(client, address); };
-  FHV_TRY_VALUE(co_return, lists, co_await visit_buckets<std::vector<KeyEntry>>(transport, key.name, read_bucket_keys));
-  co_return std::ranges::any_of(lists,
-                                [&](const auto& keys) { return std::ranges::count(keys, key.id, &KeyEntry::id) != 0; });
+// By access key.
+struct RecordedKeys {
+  std::map<std::string, KeyEntry> home;
+  std::multimap<std::string, KeyEntry> learned;  // The buckets' copies of tenant keys.
+};
+
+Task<Result<bucket::NoReply>> add_recorded_keys(Client& client, BucketAddress address, RecordedKeys& recorded) {
+  FHV_TRY_VALUE(co_return, entries, co_await read_keys(client, address));
+  for (const KeyEntry& entry : entries) {
+    const auto key = parse_access_key(entry.access_key);
+    if (key && get_home_volume(*key) == get_original_name(address.name)) {
+      recorded.home.emplace(entry.access_key, entry);
+    } else if (key && key->scope == AccessKey::Scope::tenant) {
+      recorded.learned.emplace(entry.access_key, entry);
+    }
+  }
+  co_return bucket::NoReply{};
+}
+
+// Reads the buckets of `tenant`, or all buckets and key volumes if it is empty.
+Task<Status> add_keys_of_buckets(Transport& transport, Client& client, std::string tenant, RecordedKeys& recorded) {
+  const auto add_keys = [&](const BucketAddress& address) { return add_recorded_keys(client, address, recorded); };
+  FHV_TRY(co_return, co_await visit_buckets<bucket::NoReply>(transport, tenant, add_keys));
+  co_return Status();
+}
+
+// Yields the most advanced state that a bucket has learned for `key`, if any has.
+Task<Result<std::optional<KeyState>>> find_learned_state(Transport& transport, Client& client, AccessKey key) {
+  std::optional<KeyState> state;
+  if (key.scope != AccessKey::Scope::tenant) co_return state;
+  RecordedKeys recorded;
+  FHV_TRY(co_return, co_await add_keys_of_buckets(transport, client, key.name, recorded));
+  for (auto [entry, end] = recorded.learned.equal_range(format_access_key(key)); entry != end; ++entry)
+    state = std::max(state.value_or(KeyState::active), entry->second.state);
+  co_return state;
+}
+
+// A key volume that has lost writes, or was deleted, can lack a key that a bucket still accepts. It refuses that key
+// like a suspended one.
+Task<Result<std::vector<KeyEntry>>> merge_recorded_keys(Client& client, RecordedKeys recorded) {
+  for (auto& [access_key, entry] : recorded.learned) {
+    if (entry.state == KeyState::revoked || recorded.home.contains(access_key)) continue;
+    // The key may have been created since its key volume was read.
+    FHV_TRY_VALUE(co_return, home_entry, co_await find_home_entry(client, *parse_access_key(access_key)));
+    entry.state = KeyState::suspended;
+    recorded.home.emplace(access_key, home_entry.value_or(entry));
+  }
+  std::vector<KeyEntry> keys;
+  keys.reserve(recorded.home.size());
+  for (auto& [access_key, entry] : recorded.home) keys.push_back(std::move(entry));
+  co_return keys;
+}
+
+Task<Status> add_tenant_keys(Transport& transport, Client& client, AccessKey scope, RecordedKeys& recorded) {
+  const BucketAddress home{get_home_volume(scope)};
+  const auto home_result = co_await add_recorded_keys(client, home, recorded);
+  if (!home_result && home_result.error().code != ErrorCode::not_found) co_return std::unexpected(home_result.error());
+  const Status status = co_await add_keys_of_buckets(transport, client, scope.name, recorded);
+  if (!status) {
+    log_message(LogLevel::warning, "if '{}' has lost writes or was deleted, a bucket may accept further keys: {}",
+                home.name, status.error().message);
+  }
+  if (!home_result && recorded.learned.empty()) co_return std::unexpected(home_result.error());
+  co_return Status();
+}
+
+Task<Result<std::vector<KeyEntry>>> read_scope_keys(Transport& transport, Client& client, AccessKey scope) {
+  RecordedKeys recorded;
+  if (scope.scope == AccessKey::Scope::tenant) {
+    FHV_TRY(co_return, validate_properties({.name = scope.name, .kind = VolumeKind::bucket}));
+    FHV_TRY(co_return, co_await add_tenant_keys(transport, client, scope, recorded));
+  } else if (scope.name.empty()) {
+    FHV_TRY(co_return, co_await add_keys_of_buckets(transport, client, "", recorded));
+  } else {
+    const BucketAddress address{scope.name};
+    co_return co_await read_keys(client, address);
+  }
+  co_return co_await merge_recorded_keys(client, std::move(recorded));
 }
 
 Task<Status> revoke_in_tenant_buckets(Transport& transport, Client& client, const AccessKey& key) {
@@ -160,18 +234,8 @@ Task<Result<AccessKey>> create_access_key(Transport& transport, Client& client, 
   co_return key;
 }
 
-Task<Result<std::vector<KeyEntry>>> list_access_keys(Transport& transport, Client& client, std::string volume_name) {
-  std::vector<KeyEntry> keys;
-  if (volume_name.empty()) {
-    FHV_TRY_VALUE(co_return, lists,
-                  co_await visit_buckets<std::vector<KeyEntry>>(
-                      transport, "", [&](const BucketAddress& address) { return read_home_keys(client, address); }));
-    for (std::vector<KeyEntry>& list : lists) std::ranges::move(list, std::back_inserter(keys));
-  } else {
-    const BucketAddress address{volume_name};
-    FHV_TRY_VALUE(co_return, list, co_await read_keys(client, address));
-    keys = std::move(list);
-  }
+Task<Result<std::vector<KeyEntry>>> list_access_keys(Transport& transport, Client& client, AccessKey scope) {
+  FHV_TRY_VALUE(co_return, keys, co_await read_scope_keys(transport, client, std::move(scope)));
   std::erase_if(keys, [](const KeyEntry& entry) { return entry.state == KeyState::revoked; });
   std::ranges::sort(keys, {}, &KeyEntry::created_unix_ms);
   co_return keys;
@@ -183,12 +247,12 @@ Task<Status> revoke_access_key(Transport& transport, Client& client, AccessKey k
   const auto keys = co_await read_keys(client, home);
   if (!keys && keys.error().code != ErrorCode::not_found) co_return std::unexpected(keys.error());
   if (!keys || std::ranges::count(*keys, key.id, &KeyEntry::id) == 0) {
-    // Earlier releases let an operator delete the key volume, and the buckets that learned the key still accept it.
-    if (is_tenant_key) {
-      FHV_TRY_VALUE(co_return, is_known, co_await is_known_to_tenant_buckets(transport, client, key));
-      if (is_known) co_return co_await revoke_in_tenant_buckets(transport, client, key);
-    }
-    co_return make_error(ErrorCode::not_found, "volume '{}' lists no access key {}", home.name, format_access_key(key));
+    // After a loss or a deletion of the key volume, the buckets that learned the key still accept it.
+    FHV_TRY_VALUE(co_return, state, co_await find_learned_state(transport, client, key));
+    if (!state)
+      co_return make_error(ErrorCode::not_found, "volume '{}' lists no access key {}", home.name,
+                           format_access_key(key));
+    if (!keys) co_return co_await revoke_in_tenant_buckets(transport, client, key);
   }
   if (is_tenant_key) {
     // From here on no bucket learns the key, except through a check that has already passed (see BucketHandle).
@@ -203,12 +267,15 @@ Task<Status> revoke_access_key(Transport& transport, Client& client, AccessKey k
                        format_access_key(key), recorded.error().message);
 }
 
-Task<Status> resume_access_key(Client& client, AccessKey key) {
+Task<Status> resume_access_key(Transport& transport, Client& client, AccessKey key) {
   const BucketAddress home{get_home_volume(key)};
-  FHV_TRY_VALUE(co_return, keys, co_await read_keys(client, home));
-  const auto entry = std::ranges::find(keys, key.id, &KeyEntry::id);
-  if (entry == keys.end() || entry->access_key != format_access_key(key) || entry->state == KeyState::revoking ||
-      entry->state == KeyState::revoked) {
+  FHV_TRY_VALUE(co_return, entry, co_await find_home_entry(client, key));
+  KeyState state = entry && entry->access_key == format_access_key(key) ? entry->state : KeyState::revoked;
+  if (!entry) {
+    FHV_TRY_VALUE(co_return, learned_state, co_await find_learned_state(transport, client, key));
+    state = learned_state.value_or(state);
+  }
+  if (state == KeyState::revoking || state == KeyState::revoked) {
     co_return make_error(ErrorCode::not_found,
                          "access key {} is revoked, or volume '{}' does not list it; use `fhv key create`",
                          format_access_key(key), home.name);

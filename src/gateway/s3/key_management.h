@@ -10,15 +10,15 @@ namespace fhv::s3 {
 // `key` gives the scope and the name; the result also has a new id. A tenant's first key creates its key volume.
 Task<Result<AccessKey>> create_access_key(Transport& transport, Client& client, AccessKey key);
 
-// Lists the keys in `volume_name`, or with an empty name those of every bucket and tenant, each once. Revoked keys are
-// left out. A bucket also lists the tenant keys that have been used on it.
-Task<Result<std::vector<bucket::KeyEntry>>> list_access_keys(Transport& transport, Client& client,
-                                                             std::string volume_name);
+// Lists the keys of the bucket or tenant of `scope`, or with an empty name those of all, each once. Revoked keys are
+// left out. A bucket also lists the tenant keys that have been used on it. Otherwise, a tenant key that only buckets
+// have recorded is `suspended`.
+Task<Result<std::vector<bucket::KeyEntry>>> list_access_keys(Transport& transport, Client& client, AccessKey scope);
 
 // After success, no request with `key` succeeds on any gateway. After a failure, call it again.
 Task<Status> revoke_access_key(Transport& transport, Client& client, AccessKey key);
 // Ends the suspension of a key after an accepted loss. It never undoes a recorded revocation.
-Task<Status> resume_access_key(Client& client, AccessKey key);
+Task<Status> resume_access_key(Transport& transport, Client& client, AccessKey key);
 
 struct TenantUsage {
   std::uint64_t quota = 0;  // 0 is unlimited.
