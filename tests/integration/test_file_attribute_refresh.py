@@ -17,10 +17,11 @@ from harness.accepted_loss import lose_writes
 from harness.asynchronous_io import write_with_io_submit, write_with_io_uring
 from harness.environment import wait_until
 from harness.files import create_tree, switch_user
-from harness.mounts import (flush_with_conflict, get_cached_mode_and_size, needs_shared_mappings,
-                            needs_system_call_numbers, open_on_mounts, repeat_in_threads)
+from harness.mounts import (flush_with_conflict, get_cached_mode_and_size, mount_in_pid_namespace,
+                            needs_shared_mappings, needs_system_call_numbers, open_on_mounts, repeat_in_threads)
 
 pytestmark = pytest.mark.root
+WITHOUT_HANDLES = ["setpriv", "--bounding-set", "-dac_read_search"]  # Denies open_by_handle_at.
 
 
 @contextlib.contextmanager
@@ -266,6 +267,60 @@ def test_msync_succeeds_beside_a_busy_process_that_applied_a_truncation_before_t
     assert other_path.read_bytes()[-1:] == b"s"
 
 
+@pytest.fixture
+def contained_mounts(shared_cluster):
+    """Two mounts of one tree, of which the first can neither run a probe nor identify its callers."""
+    name = create_tree(shared_cluster)
+    with mount_in_pid_namespace(shared_cluster, name, WITHOUT_HANDLES) as path:
+        yield [path, shared_cluster.mount(name)]
+
+
+@needs_shared_mappings
+@pytest.mark.parametrize("truncating_mount, extending_mount", [(0, 1), (1, 1), (1, 0)])
+def test_msync_fails_once_after_an_unobservable_truncation(contained_mounts, truncating_mount, extending_mount):
+    size = 2 * mmap.PAGESIZE
+    with open_on_mounts(contained_mounts, bytes(size)) as descriptors, mmap.mmap(descriptors[0], size) as mapping:
+        mapper, other = descriptors
+        assert not any(mapping[:])
+        os.ftruncate(descriptors[truncating_mount], 1)
+        assert [os.fstat(mapper).st_size for _ in range(2)] == [1, 1]
+        os.ftruncate(descriptors[extending_mount], size)
+        if extending_mount == 1:
+            os.fstat(mapper)
+        mapping[-1:] = b"s"
+        flush_with_conflict(mapping, mapper)
+        os.fstat(mapper)
+        mapping[-1:] = b"t"
+        mapping.flush()
+        assert os.pread(other, 1, size - 1) == b"t"
+
+
+@needs_shared_mappings
+@pytest.mark.parametrize("can_probe, holds_inode_lock", [(True, False), (True, True), (False, False)])
+def test_unidentified_getattr_awaits_a_futimens_or_fails_the_next_msync(shared_cluster, can_probe, holds_inode_lock):
+    name = create_tree(shared_cluster)
+    with (mount_in_pid_namespace(shared_cluster, name, () if can_probe else WITHOUT_HANDLES) as path,
+          open_on_mounts([path, shared_cluster.mount(name)], b"a") as (mapper, other), mmap.mmap(mapper, 1) as mapping):
+        assert mapping[:] == b"a"
+        os.utime(mapper, (1, 1))
+        os.ftruncate(other, 2)
+        os.setxattr(mapper, "user.name", b"value") if holds_inode_lock else os.fstat(mapper)
+        mapping.flush() if can_probe and not holds_inode_lock else flush_with_conflict(mapping, mapper)
+
+
+@needs_shared_mappings
+def test_msync_succeeds_if_one_mount_without_a_probe_makes_all_changes(contained_mounts):
+    size = 2 * mmap.PAGESIZE
+    with open_on_mounts(contained_mounts, bytes(size)) as (mapper, other), mmap.mmap(mapper, size) as mapping:
+        with repeat_in_processes(*[lambda: os.fstat(mapper)] * 3):
+            for value in range(1, 101):
+                os.ftruncate(mapper, 1)
+                os.ftruncate(mapper, size)
+                mapping[-1] = value
+                mapping.flush()
+                assert os.pread(other, 1, size - 1)[0] == value
+
+
 @pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGKILL], ids=["SIGTERM", "SIGKILL"])
 def test_mount_exits_after_a_signal_during_refreshes(shared_cluster, signal_number):
     name = create_tree(shared_cluster)
@@ -318,8 +373,10 @@ def test_store_after_a_growth_survives_a_slow_truncation_of_the_cached_pages(mou
 
 
 @needs_shared_mappings
-@pytest.mark.parametrize("uses_lock", [False, True], ids=["fstat", "flock"])
-def test_store_after_a_growth_survives_a_delayed_futimens(mounts, uses_lock):
+@pytest.mark.parametrize("refresh_size", [
+    os.fstat, lambda descriptor: fcntl.flock(descriptor, fcntl.LOCK_EX),
+    lambda descriptor: os.close(os.open(f"/proc/self/fd/{descriptor}", os.O_RDONLY))], ids=["fstat", "flock", "open"])
+def test_store_after_a_growth_survives_a_delayed_futimens(mounts, refresh_size):
     max_size, cpu = 200 * mmap.PAGESIZE, max(os.sched_getaffinity(0))
 
     def occupy_cpu():
@@ -338,7 +395,7 @@ def test_store_after_a_growth_survives_a_delayed_futimens(mounts, uses_lock):
         with repeat_in_processes(occupy_cpu, occupy_cpu, change_times), open("/dev/urandom", "rb", 0) as source:
             for offset in range(mmap.PAGESIZE, max_size, mmap.PAGESIZE):
                 os.ftruncate(other, offset + 8)
-                fcntl.flock(mapper, fcntl.LOCK_EX) if uses_lock else os.fstat(mapper)
+                refresh_size(mapper)
                 with memoryview(mapping)[offset:offset + 8] as target:
                     source.readinto(target)  # A system call gets EFAULT where a store would get SIGBUS.
                 mapping.flush()

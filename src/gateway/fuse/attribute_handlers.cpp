@@ -106,8 +106,9 @@ Task<> get_attributes(FuseRequest request, InodeNumber inode, fuse_file_info fil
       // The permission check of another call can hold the inode's lock.
       const SystemCall call =
           co_await mount.call_inspector.wait_for_call(request.get_thread(), /*is_synchronous=*/true);
-      if (call.is_stat() || call.number == SYS_fstat) {
-        co_await wait_for_setattr(mount, current.attributes, request.get_thread());
+      const bool is_unknown = call.number == SystemCall::kUnknown;
+      if (call.is_stat() || call.number == SYS_fstat || call.is_checked_open() || is_unknown) {
+        co_await wait_for_setattr(mount, current.attributes, request.get_thread(), /*may_hold_inode_lock=*/is_unknown);
       }
     }
   }

@@ -12,6 +12,7 @@ constexpr Duration kTruncatingCallerTimeout = 10s;
 constexpr Duration kTruncatingCallerPollInterval = 1ms;
 // Truncating an almost empty page cache takes microseconds of CPU time, however long its thread is preempted.
 constexpr Duration kMaxShortTruncationCpuTime = 20ms;
+constexpr Duration kInodeLockTimeout = 2s;
 constexpr std::size_t kMaxSearchedThreadCount = 8;
 
 // Returns the inode whose probe has sent `request`, or 0.
@@ -82,6 +83,23 @@ Task<FileResult<Attributes>> refresh_kernel_attributes(MountState& mount, InodeN
   co_return file;
 }
 
+void fail_next_msync(MountState& mount, InodeNumber inode) {
+  log_message(LogLevel::error,
+              "failing the next msync of inode {}: a caller may still be dropping its pages beyond an earlier size; "
+              "repeat the stores, and run the mount with CAP_DAC_READ_SEARCH in its callers' PID namespace",
+              inode);
+  mount.page_snapshots.record_dropped_stores(inode);
+}
+
+// Fails the next msync, unless only this mount has changed `inode` since the state in the reply of `zeroing`. The
+// inode's lock then orders each truncation before the next growth.
+Task<> report_unfinished_zeroing(MountState& mount, InodeNumber inode, PendingZeroing zeroing) {
+  const auto current = co_await fetch_current_state(mount, Read{inode, 0, 0, DataAccess::opened});
+  if (!mount.may_have_stores(inode)) co_return;
+  if (!current || current->foreign_change_time >= zeroing.change_time) fail_next_msync(mount, inode);
+  mount.kernel_sizes.stop_awaiting_zeroing(inode, zeroing.id);
+}
+
 }  // namespace
 
 Task<> wait_for_refresh(MountState& mount, InodeNumber inode) {
@@ -126,10 +144,17 @@ bool may_overtake_setattr(const MountState& mount, const Attributes& file) {
   return mount.may_have_stores(file.inode) && mount.kernel_sizes.overtakes_setattr(file);
 }
 
-Task<> wait_for_setattr(MountState& mount, Attributes file, pid_t caller) {
+Task<> wait_for_setattr(MountState& mount, Attributes file, pid_t caller, bool may_hold_inode_lock) {
+  const std::vector<PendingZeroing> zeroings = mount.kernel_sizes.list_zeroings(file.inode);
+  const auto setattr = std::ranges::find_if(zeroings, [&](const PendingZeroing& zeroing) {
+    return zeroing.holds_inode_lock && zeroing.is_awaited && zeroing.offsets.last < file.size;
+  });
   const auto probe = start_probe(mount, AttributeProbe::Action::take_inode_lock, file.inode, caller);
-  if (!probe) co_return;
-  co_await wait_for_probe(mount, probe);
+  const Instant deadline = may_hold_inode_lock ? get_time() + kInodeLockTimeout : Instant::max();
+  co_await poll_until([&] { return !probe || probe->is_done() || get_time() >= deadline; });
+  if ((!probe || probe->get_error_number() != 0) && setattr != zeroings.end()) {
+    co_await report_unfinished_zeroing(mount, file.inode, *setattr);
+  }
   co_await raise_kernel_size(mount, file, CachedPages::invalidate);
 }
 
@@ -137,7 +162,7 @@ Task<> wait_for_truncating_callers(MountState& mount, Attributes file) {
   const auto list_truncations = [&] {
     std::vector<PendingZeroing> zeroings = mount.kernel_sizes.list_zeroings(file.inode);
     std::erase_if(zeroings, [&](const PendingZeroing& zeroing) {
-      return !zeroing.is_awaited || zeroing.offsets.last >= file.size ||
+      return !zeroing.is_awaited || zeroing.holds_inode_lock || zeroing.offsets.last >= file.size ||
              !mount.call_inspector.can_identify(zeroing.thread);
     });
     return zeroings;
@@ -146,13 +171,11 @@ Task<> wait_for_truncating_callers(MountState& mount, Attributes file) {
   std::map<std::uint64_t, Duration> first_cpu_times;  // By PendingZeroing::id.
   while (mount.may_have_stores(file.inode) && !list_truncations().empty()) {
     if (get_time() >= deadline) {
-      log_message(LogLevel::error,
-                  "failing the next msync of inode {}: thread {} may still be dropping its pages after a truncation; "
-                  "repeat the stores, and run the mount with CAP_DAC_READ_SEARCH",
-                  file.inode, list_truncations().front().thread);
-      mount.page_snapshots.record_dropped_stores(file.inode);
-      mount.kernel_sizes.stop_awaiting_zeroings(file.inode);
-      co_return;
+      fail_next_msync(mount, file.inode);
+      for (const PendingZeroing& zeroing : list_truncations()) {
+        mount.kernel_sizes.stop_awaiting_zeroing(file.inode, zeroing.id);
+      }
+      break;
     }
     co_await remove_finished_zeroings(mount, file.inode, file.size);
     for (const PendingZeroing& zeroing : list_truncations()) {
@@ -164,6 +187,18 @@ Task<> wait_for_truncating_callers(MountState& mount, Attributes file) {
       }
     }
     co_await sleep_for(kTruncatingCallerPollInterval);
+  }
+  co_await report_unfinished_truncations(mount, file.inode, file.size);
+}
+
+Task<> report_unfinished_truncations(MountState& mount, InodeNumber inode, std::uint64_t end) {
+  if (mount.may_open_by_handle || !mount.may_have_stores(inode)) co_return;
+  const auto refresh = mount.attribute_refreshes.find(inode);
+  const pid_t probe_thread = refresh != mount.attribute_refreshes.end() ? refresh->second.probe->get_thread() : 0;
+  for (const PendingZeroing& zeroing : mount.kernel_sizes.list_zeroings(inode)) {
+    if (!zeroing.is_awaited || zeroing.precedes_mapping || zeroing.offsets.last >= end) continue;
+    if (zeroing.holds_inode_lock || (probe_thread != 0 && zeroing.thread == probe_thread)) continue;
+    co_await report_unfinished_zeroing(mount, inode, zeroing);
   }
 }
 

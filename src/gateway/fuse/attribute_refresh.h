@@ -33,13 +33,17 @@ Task<FileResult<Attributes>> lower_kernel_size(MountState& mount, InodeNumber in
 // the stores beyond that size.
 bool may_overtake_setattr(const MountState& mount, const Attributes& file);
 // Yields once every answered setattr has ended, and the kernel has the size of `file` again. Call it after
-// raise_kernel_size, so that no later setattr has a smaller size. The request must not hold the inode's lock.
-Task<> wait_for_setattr(MountState& mount, Attributes file, pid_t caller);
+// raise_kernel_size, so that no later setattr has a smaller size. Without a probe, or after a timeout if the request
+// `may_hold_inode_lock`, the file's next msync fails instead.
+Task<> wait_for_setattr(MountState& mount, Attributes file, pid_t caller, bool may_hold_inode_lock = false);
 
 // Where no probe can run, a caller's own thread applies a truncation. Yields once no such thread can drop a page of the
-// mapped `file`. If that is unconfirmed after a timeout, the file's next msync fails instead. Call it after
-// raise_kernel_size, which cancels the replies that the kernel has yet to apply.
+// mapped `file`. If that is unconfirmed after a timeout, or the thread is unidentified, the file's next msync fails
+// instead. Call it after raise_kernel_size, which cancels the replies that the kernel has yet to apply.
 Task<> wait_for_truncating_callers(MountState& mount, Attributes file);
+// On a mount that has been denied a probe, fails the next msync of `inode` if a caller that applies another client's
+// truncation may still drop pages below `end`. It starts no probe, so a page read may call it.
+Task<> report_unfinished_truncations(MountState& mount, InodeNumber inode, std::uint64_t end);
 
 bool is_probe_request(const FuseRequest& request);
 // For a getattr of a probe, whose `inode` can also be the root directory.

@@ -34,6 +34,7 @@ Task<> fill_page_cache(FuseRequest request, InodeNumber inode, std::uint32_t len
     co_await raise_kernel_size(mount, reply->attributes, CachedPages::ignore);
   }
   co_await remove_finished_zeroings(mount, inode, offset + reply->data.size());
+  co_await report_unfinished_truncations(mount, inode, offset + reply->data.size());
   suppress_outdated_size(mount, reply->attributes);
   mount.kernel_sizes.record_size(reply->attributes);  // A short read lowers it.
   mount.page_snapshots.record_read(offset, length, *reply, mount.kernel_sizes.list_zeroings(inode));

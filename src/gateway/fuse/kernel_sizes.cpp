@@ -93,7 +93,12 @@ void KernelSizes::record_exact_size(const Attributes& file, pid_t thread, std::u
   File* state = find_file(file.inode);
   if (state == nullptr) return;
   record_inode_lock(file.inode);
-  state->zeroings.push_back({thread, {file.size, file.size}, /*holds_inode_lock=*/true});
+  state->zeroings.push_back({.thread = thread,
+                             .offsets = {file.size, file.size},
+                             .holds_inode_lock = true,
+                             .id = ++last_zeroing_id_,
+                             .is_awaited = true,
+                             .change_time = file.change_time});
   // Recent kernels also zero from their old size, beyond which another client may have written.
   for (const std::uint64_t offset : state->offsets) {
     if (offset >= previous_size) break;
@@ -253,13 +258,14 @@ void KernelSizes::record_possible_zeroing(const Attributes& file, pid_t thread, 
   std::vector<PendingZeroing>& zeroings = state->zeroings;
   const OffsetRange offsets{file.size, file.size};
   std::erase_if(zeroings, [&](const PendingZeroing& zeroing) {
-    return zeroing.thread == thread && zeroing.offsets == offsets && !zeroing.holds_inode_lock;
+    return zeroing.thread == thread && zeroing.offsets == offsets && !zeroing.holds_inode_lock && !zeroing.is_awaited;
   });
   zeroings.push_back({.thread = thread,
                       .offsets = offsets,
                       .id = ++last_zeroing_id_,
                       .is_awaited = has_shrunk(file),
-                      .precedes_mapping = precedes_mapping});
+                      .precedes_mapping = precedes_mapping,
+                      .change_time = file.change_time});
   if (zeroings.size() <= kMaxZeroingCount) return;
   const auto oldest = std::ranges::find_if_not(zeroings, &PendingZeroing::holds_inode_lock);
   const auto next = std::ranges::find_if_not(oldest + 1, zeroings.end(), &PendingZeroing::holds_inode_lock);
@@ -312,8 +318,8 @@ void KernelSizes::remove_zeroing(InodeNumber inode, std::uint64_t id) {
   std::erase_if(files_.at(inode).zeroings, [id](const PendingZeroing& zeroing) { return zeroing.id == id; });
 }
 
-void KernelSizes::stop_awaiting_zeroings(InodeNumber inode) {
-  for (PendingZeroing& zeroing : files_.at(inode).zeroings) zeroing.is_awaited = false;
+void KernelSizes::stop_awaiting_zeroing(InodeNumber inode, std::uint64_t id) {
+  for (PendingZeroing& zeroing : files_.at(inode).zeroings) zeroing.is_awaited &= zeroing.id != id;
 }
 
 void KernelSizes::record_page_read(InodeNumber inode) {

@@ -22,9 +22,10 @@ struct PendingZeroing {
   OffsetRange offsets;
   bool holds_inode_lock = false;
   std::uint64_t id = 0;
-  bool is_awaited = false;  // The reply passes on another client's truncation, so a growth must wait for it.
+  bool is_awaited = false;  // For a setattr or another client's truncation: a growth must await or report it.
   // The cache was emptied between the reply and the first possible store, so the thread has few pages to drop.
   bool precedes_mapping = false;
+  Timestamp change_time = 0;  // In the reply, if `is_awaited`.
 };
 
 // Tracks the values that the kernel's copy of each regular file's size can have. It cannot be known exactly, since the
@@ -105,7 +106,7 @@ class KernelSizes {
   void confirm_truncation(const Attributes& file);
   std::vector<PendingZeroing> list_zeroings(InodeNumber inode) const;
   void remove_zeroing(InodeNumber inode, std::uint64_t id);
-  void stop_awaiting_zeroings(InodeNumber inode);
+  void stop_awaiting_zeroing(InodeNumber inode, std::uint64_t id);
 
   void record_page_read(InodeNumber inode);
   bool may_have_cached_pages(InodeNumber inode) const;

@@ -1,71 +1,49 @@
-"""FIL-8: a store through a shared mapping is lost if the file grows while a call still drops its truncated pages.
+"""FIL-8: a store through a shared mapping is lost if the file grows while a futimens is delayed in the kernel.
 
-A file is truncated and extended again. On the mapping's mount, a process of idle priority applies the truncation, and
-meanwhile another one learns the new size, stores to the last page and calls msync. The mount lacks CAP_DAC_READ_SEARCH,
-and its callers are outside its PID namespace.
---control: the store follows the end of the first process.
+On the mapping's mount, a process of low priority loops over futimens, whose reply restores an earlier size. Another one
+calls access after each growth, but neither stat nor open, then stores to the last page and calls msync.
+--control: no process calls futimens.
 """
 
-import ctypes
 import mmap
 import os
-import signal
-import struct
 import time
 
-from mount_harness import MIB, WITHOUT_PROBE, Cluster, run_test, start_child, wait_until
+from mount_harness import Cluster, get_error_name, run_test, start_child
 
-SIZE, ROUND_COUNT = 128 * MIB, 5
-AT_EMPTY_PATH, AT_STATX_DONT_SYNC, STATX_SIZE = 0x1000, 0x4000, 0x200
-
-
-def get_cached_size(descriptor):
-    status = ctypes.create_string_buffer(256)
-    ctypes.CDLL(None).statx(descriptor, b"", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_SIZE, status)
-    return struct.unpack_from("40xQ", status)[0]
+MAX_SIZE, DURATION = 200 * mmap.PAGESIZE, 120
 
 
-def occupy_cpu(cpu):
-    os.sched_setaffinity(0, {cpu})
-    deadline = time.monotonic() + 5
+def repeat_on_cpu(function, deadline, nice_value=0):
+    os.sched_setaffinity(0, {max(os.sched_getaffinity(0))})
+    os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
+    os.nice(nice_value)
     while time.monotonic() < deadline:
-        pass
-
-
-def apply_truncation(descriptor, other, cpu):
-    os.sched_setaffinity(0, {cpu})
-    os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))
-    os.ftruncate(other, 1)
-    os.fstat(descriptor)
+        function()
 
 
 def test_store(scratch_directory, is_control):
     cluster = Cluster(scratch_directory / "cluster")
     cluster.run_command("volume", "create", "tree", "--kind", "file")
-    prefix = ["unshare", "--pid", "--fork", "--kill-child", *WITHOUT_PROBE]
-    mounts = [cluster.mount_tree("tree", prefix=prefix)[0] for _ in range(2)]
-    cpu = max(os.sched_getaffinity(0))
-    for name in map(str, range(ROUND_COUNT)):
-        mapper, other = (os.open(mount / name, os.O_RDWR | os.O_CREAT) for mount in mounts)
-        os.ftruncate(mapper, SIZE)
-        mapping = mmap.mmap(mapper, SIZE)
-        mapping[::mmap.PAGESIZE]
-        competitor, truncator = start_child(occupy_cpu, cpu), start_child(apply_truncation, mapper, other, cpu)
-        wait_until(lambda: get_cached_size(mapper) == 1, "the kernel to lower its size", interval=0.001)
-        if is_control:
-            os.waitpid(truncator, 0)
-        os.ftruncate(other, SIZE)
-        os.fstat(mapper)
-        mapping[-1:] = b"s"
-        os.kill(competitor, signal.SIGKILL)
-        os.waitpid(competitor, 0)
-        if not is_control:
-            os.waitpid(truncator, 0)
-        mapping.flush()
-        if (content := os.pread(other, 1, SIZE - 1)) != b"s":
-            print(f"round {name}: msync succeeded, and the last byte is {content}; expected b's'")
-            return True
-        mapping.close()
+    mounts = [cluster.mount_tree("tree")[0] for _ in range(2)]
+    mapper, other = (os.open(mount / "file", os.O_RDWR | os.O_CREAT) for mount in mounts)
+    os.ftruncate(mapper, MAX_SIZE)
+    mapping, source = mmap.mmap(mapper, MAX_SIZE), open("/dev/urandom", "rb", 0)
+    deadline = time.monotonic() + DURATION
+    for _ in range(2):
+        start_child(repeat_on_cpu, lambda: None, deadline)
+    if not is_control:
+        start_child(repeat_on_cpu, lambda: os.utime(mapper, (1, 1)), deadline, 10)
+    while time.monotonic() < deadline:
+        os.ftruncate(mapper, 1)
+        for offset in range(mmap.PAGESIZE, MAX_SIZE, mmap.PAGESIZE):
+            os.ftruncate(other, offset + 8)
+            os.access(mounts[0] / "file", os.R_OK)
+            # A system call gets EFAULT where a store would get SIGBUS.
+            store_result = get_error_name(source.readinto, memoryview(mapping)[offset:offset + 8])
+            if store_result == get_error_name(mapping.flush) == "OK" and os.pread(other, 8, offset) == bytes(8):
+                print(f"msync succeeded, and the 8 bytes at offset {offset} are zeros; expected the stored bytes")
+                return True
     return False
 
 
