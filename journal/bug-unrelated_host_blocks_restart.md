@@ -1,23 +1,21 @@
-# Unrelated dead hosts kept a restarted volume stopped
+# A dead host with two nodes kept a restarted volume stopped
 
 **Status:** fixed.
 
 **Found by:** model-run testing of the core under faults.
 
-**Symptom:** After a power failure, a volume did not resume if one member had missed two generations and unrelated hosts
-were down, or were removed but still in a `cluster.toml`.
+**Symptom:** After a power failure, a volume did not resume if one member had missed two generations and an unrelated host
+was down.
 
-**Cause:** Such a member counted as one that has lost its record, so the volume waited for the fleet to rule out a later
-generation.
+**Cause:** Such a member looks like one with an old disk, so the volume searches the fleet for a later generation. That
+search tolerated one node.
 
-**Fix:** A member's own record counts as original however many generations it has missed. An old image of its disk has the same
-record, but it cannot have been started since its rollback, or it would have caught up. A fork then takes two simultaneous
-rollbacks and a third member that missed the end of the generation, exactly as with a member that missed one generation. The
-member still asks every node once. The wait for a lost record tolerates one host instead of one node.
+**Fix:** It tolerates one host, since a generation's records are on three.
 
-**Failed attempts:** Tolerating one host alone left the bug with two.
+**Failed attempts:** Trusting a member that only missed generations was rejected: an old image of its disk has exactly the
+same record.
 
-**Cost:** That double rollback is no longer noticed while every node with a later record is down.
+**Cost:** With [two dead hosts](bug-two_dead_hosts_block_restart.md), such a volume still waits until one is started or both are retired. The same records result
+from two rollbacks whose later generation is on those hosts, so resuming could fork it.
 
-**Test:** `DeadHost.SeveralHostsDoNotDelayARestartOfAllMembers`, `SeveralRemovedHostsInTheInventoryOfAPeerDoNotDelayARestartOfAllMembers`,
-and `revival` in `model_test`.
+**Test:** `DeadHost.HostWithSeveralNodesDoesNotDelayARestartOfAllMembers`.

@@ -18,7 +18,7 @@ bool is_in_listed_boot(const RevivalNode& node) { return node.generation >= node
 void install_generation(RevivalState& state, int node, int generation) {
   RevivalNode& self = state.nodes[node];
   if (generation <= self.generation) return;
-  const bool is_expected = is_member(state, node) && self.is_relearned == 0;
+  const bool is_expected = is_member(state, node) && self.is_relearned == 0 && generation == self.generation + 1;
   self = {.generation = static_cast<std::uint8_t>(generation), .first_listed_generation = self.first_listed_generation};
   self.is_relearned = !is_expected && !is_in_listed_boot(self) && is_member(state, node) ? 1 : 0;
 }

@@ -53,7 +53,7 @@ void Volume::install(const Configuration& next) {
   restrict_quarantined_copies(node_.store, next.volume, next.is_deleted ? 0 : last_valid);
   if (next.displacement != get_configuration().displacement) backfill_.start_grace();
   const bool is_consecutive = next.generation == get_configuration().generation + 1;
-  const bool is_expected = expects_successor(record_, node_.self.id);
+  const bool is_expected = expects_successor(record_, node_.self.id) && is_consecutive;
   if (next.mirror != get_configuration().mirror) failed_start_count_ = 0;
   record_ = make_installed_record(record_, next, node_.self.id);
   if (!is_active_copy()) {

@@ -26,7 +26,7 @@ Ballot make_recovery_ballot(const Record& record, const Ballot& highest_seen, co
 // Returns the record that `node` keeps after it learns the later configuration `next`.
 Record make_installed_record(const Record& previous, Configuration next, NodeId node);
 
-// True if `node` looks for the successor of `record` by itself after a restart, so that a later one is no sign of loss.
+// True if `node` looks for the successor of `record` by itself after a restart, so that learning it is no sign of loss.
 bool expects_successor(const Record& record, NodeId node);
 
 // Returns the sequence up to which mutations logged under `previous` belong to the history that `next` continues.

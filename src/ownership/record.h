@@ -55,8 +55,8 @@ struct Record {
   bool is_detached = false;
   std::optional<MovePlan> incoming_move;
   std::vector<MoveId> aborted_moves;  // Aborted under this generation, on both copies. A successor inherits them.
-  // Installed in another boot than the listed one, over a record that did not expect a successor. It may thus replace
-  // the lost record of a later generation (R13).
+  // Installed in another boot than the listed one, and not from the preceding record. It may thus replace the lost
+  // record of a later generation (R13).
   bool is_relearned = false;
   Sequence committed_sequence = 0;  // The highest that it has learned to be committed (R18).
   bool needs_rebuild = false;       // After an accepted loss. The copy is dropped once an owner can supply it.

@@ -68,19 +68,6 @@ TEST_F(DeadHost, RemovedHostInTheInventoryOfAPeerDoesNotDelayARestartOfAllMember
   expect_restart_after_missed_generations();
 }
 
-TEST_F(DeadHost, SeveralHostsDoNotDelayARestartOfAllMembers) {
-  stop_nodes({list_other_nodes().at(0), list_other_nodes().at(1)});
-  expect_restart_after_missed_generations();
-}
-
-TEST_F(DeadHost, SeveralRemovedHostsInTheInventoryOfAPeerDoNotDelayARestartOfAllMembers) {
-  std::vector<Member> removed_nodes = list_other_nodes();
-  removed_nodes.resize(2);
-  stop_nodes(removed_nodes);
-  for (const Member& member : list_members()) omit_from_inventory(member.name, removed_nodes);
-  expect_restart_after_missed_generations();
-}
-
 TEST_F(DeadHost, ResidualRecordReservesOnlyARegisteredName) {
   const auto move_volume_away = [&] {
     const MoveRequest request{.volume_name = "v0", .destination_name = list_other_nodes().front().name};
