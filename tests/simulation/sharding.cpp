@@ -40,7 +40,8 @@ void check_shard_map(const std::map<VolumeId, VolumeHistory>& volumes, const Con
   const VolumeProperties& properties = root->second.get_latest().properties;
   for (std::uint32_t index = 1; index < count_shards(properties); ++index) {
     const auto shard = volumes.find(get_shard_id(root->first, properties, index));
-    if (shard != volumes.end() && (shard->second.is_live() || shard->second.is_unobserved)) continue;
+    if (shard != volumes.end() && shard->second.is_live()) continue;
+    if (shard != volumes.end() && shard->second.is_unobserved && !shard->second.get_latest().is_deleted) continue;
     report.record_violation("adopted shard is not live: {} of {}", index,
                             format_configuration(root->second.get_latest()));
   }

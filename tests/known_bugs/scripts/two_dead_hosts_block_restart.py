@@ -13,8 +13,8 @@ def run_scenario(cluster, is_control):
     require_condition(write_marker("disk", "latest"), "the write failed")
     members = cluster.get_members("disk")
     cluster.stop_process(members[2])
-    for iops_limit in (10_000, 20_000):
-        cluster.run_command("volume", "set", "disk", "--iops-limit", iops_limit)
+    for size in ("1G", "2G"):
+        cluster.run_command("volume", "resize", "disk", "--size", size)
     other_names = [name for name in cluster.ports if name not in members]
     for name in [*other_names[:1 if is_control else 2], *members[:2]]:
         cluster.stop_process(name)

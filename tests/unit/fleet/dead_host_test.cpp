@@ -112,7 +112,7 @@ TEST_F(DeadHost, KeyVolumeCanBeDeletedOnlyOnceItIsLost) {
   configuration = caller->run_task(find_volume(get_transport(), name)).value().get_configuration();
   ASSERT_FALSE(caller->run_task(delete_user_volume(get_transport(), name, true, "test")));
 
-  retire_members({configuration.owner, configuration.mirror});
+  retire_members({configuration.owner, configuration.mirror}, {.are_nodes_powered_off = true});
 
   EXPECT_TRUE(caller->run_task(delete_user_volume(get_transport(), name, true, "test")));
   EXPECT_TRUE(caller->run_task(create_volume(get_transport(), spec, "test")));

@@ -84,7 +84,7 @@ TEST_F(BackfilledLoss, IsFinalOnlyOnceTheReplacedNodeIsRetired) {
   const Result<IoReply> early_reply = read_blocks(kBlockCount - 1, 1);
   ASSERT_FALSE(early_reply);
   EXPECT_TRUE(is_retryable(early_reply.error())) << early_reply.error().message;
-  retire_members({configuration.mirror});
+  retire_members({configuration.mirror}, {.are_nodes_powered_off = true});
   const Result<IoReply> late_reply = read_blocks(kBlockCount - 1, 1);
   ASSERT_FALSE(late_reply);
   EXPECT_EQ(late_reply.error().code, ErrorCode::corrupt) << late_reply.error().message;

@@ -54,14 +54,14 @@ class LostDiskFixture : public SimulatedFleet {
     start_node(member);
   }
 
-  void retire_members(const std::vector<Member>& members) {
+  void retire_members(const std::vector<Member>& members, const RetirementAssertions& assertions = {}) {
     std::vector<std::string> names;
     for (const Member& member : members) {
       stop_node(member);
       names.push_back(member.name);
     }
     const Retirement retirement =
-        caller->run_task(prepare_retirement(get_transport(), names, false, {.are_nodes_powered_off = true})).value();
+        caller->run_task(prepare_retirement(get_transport(), names, false, assertions)).value();
     ASSERT_TRUE(caller->run_task(commit_retirement(get_transport(), retirement)));
   }
 

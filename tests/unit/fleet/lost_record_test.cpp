@@ -66,14 +66,14 @@ TEST_F(LostRecord, WitnessCancelsAClaimWhoseCopiesAreRetired) {
   stop_node(claim.mirror);
   cluster->simulator.run_for(300s);
   EXPECT_FALSE(scan().volumes.at(claim.volume).configuration.is_deleted);
-  retire_members({claim.owner, claim.mirror});
+  retire_members({claim.owner, claim.mirror}, {.are_nodes_powered_off = true});
   cluster->simulator.run_for(70s);
   EXPECT_TRUE(scan().volumes.at(claim.volume).configuration.is_deleted);
   EXPECT_FALSE(scan().volumes.at(configuration.volume).configuration.is_deleted);
 }
 
 TEST_F(LostRecord, OutdatedRecordIsNotDeletedWhileTheWitnessThatOutlivedItsCopiesIsUnresponsive) {
-  retire_members({configuration.owner, configuration.mirror});
+  retire_members({configuration.owner, configuration.mirror}, {.are_nodes_powered_off = true});
   const auto outsider = std::ranges::find_if(cluster->hosts, [&](const SimulatedHost& host) {
     return host.is_running() && host.get_name() != configuration.witness.name;
   });

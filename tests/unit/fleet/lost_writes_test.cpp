@@ -322,7 +322,7 @@ TEST_F(LostWrites, RetirementOfOneCopyDoesNotHideTheOldDiskOfTheOther) {
   cluster->simulator.run_for(10s);
   stop_node(configuration.owner);
   restart_with_disk(configuration.mirror, old_disks[configuration.mirror.name]);
-  retire_members({configuration.owner});
+  retire_members({configuration.owner}, {.are_nodes_powered_off = true});
   expect_refusal(1);
   expect_resumption({"a\0", 2});
 }
@@ -340,7 +340,7 @@ TEST_F(LostWrites, TailIsKeptIfBothCopiesThatMayHaveHeldItAreLost) {
   ASSERT_TRUE(has_witness_voted);
   cluster->network.set_call_observer({});
   restart_with_disk(configuration.mirror, old_disks[configuration.mirror.name]);
-  retire_members({configuration.owner});
+  retire_members({configuration.owner}, {.are_nodes_powered_off = true});
   expect_refusal(1);
   expect_resumption({"a\0", 2});
 }
@@ -371,7 +371,7 @@ TEST_F(LostWrites, NewerWritesSurviveTheAcceptedLossOfOlderOnes) {
   write_block(2, 'c');
   stop_node(configuration.mirror);
   restart_with_disk(configuration.owner, old_disks[configuration.owner.name]);
-  retire_members({configuration.mirror});
+  retire_members({configuration.mirror}, {.are_nodes_powered_off = true});
   expect_refusal(1);
   expect_resumption({"a\0c", 3});
 }

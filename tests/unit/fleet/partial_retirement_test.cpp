@@ -5,6 +5,8 @@
 namespace fhv {
 namespace {
 
+const RetirementAssertions kLoneCopyAssertions{.are_nodes_powered_off = true, .are_volumes_undeleted = true};
+
 class PartialRetirement : public LostDiskFixture {
  protected:
   void SetUp() override {
@@ -17,9 +19,8 @@ class PartialRetirement : public LostDiskFixture {
     for (const Member& node : other_nodes) stop_node(node);
   }
 
-  Result<Retirement> retire_nodes(std::vector<std::string> names) {
-    Result<Retirement> retirement = caller->run_task(prepare_retirement(
-        get_transport(), names, false, {.are_nodes_powered_off = true, .are_volumes_undeleted = true}));
+  Result<Retirement> retire_nodes(std::vector<std::string> names, const RetirementAssertions& assertions = {}) {
+    Result<Retirement> retirement = caller->run_task(prepare_retirement(get_transport(), names, false, assertions));
     if (retirement) {
       EXPECT_TRUE(caller->run_task(commit_retirement(get_transport(), *retirement)));
     }
@@ -37,7 +38,8 @@ TEST_F(PartialRetirement, ResumesAVolumeWhoseOtherMembersRestarted) {
   start_node(configuration.witness);
   ASSERT_FALSE(is_readable());
 
-  const Result<Retirement> retirement = retire_nodes({configuration.owner.name});
+  EXPECT_EQ(retire_nodes({configuration.owner.name}).error().code, ErrorCode::unreachable);
+  const Result<Retirement> retirement = retire_nodes({configuration.owner.name}, {.are_nodes_powered_off = true});
 
   ASSERT_TRUE(retirement) << retirement.error().message;
   EXPECT_EQ(retirement->missed_nodes.size(), other_nodes.size());
@@ -49,7 +51,7 @@ TEST_F(PartialRetirement, LetsNoMemberContinueAlone) {
   stop_node(configuration.owner);
   stop_node(configuration.witness);
   const std::vector names{configuration.owner.name, configuration.witness.name};
-  EXPECT_EQ(retire_nodes(names).error().code, ErrorCode::unreachable);
+  EXPECT_EQ(retire_nodes(names, kLoneCopyAssertions).error().code, ErrorCode::unreachable);
   EXPECT_EQ(scan().nodes.get_status(configuration.mirror.name).value().intent.banned_nodes.size(), 0);
   // As if the mirror had learned this generation after the command's scan.
   const SetIntentRequest request{.excluded_nodes = {configuration.owner.id, configuration.witness.id}};
@@ -57,7 +59,7 @@ TEST_F(PartialRetirement, LetsNoMemberContinueAlone) {
   EXPECT_FALSE(is_readable());
 
   for (const Member& node : other_nodes) start_node(node);
-  ASSERT_TRUE(retire_nodes(names));
+  ASSERT_TRUE(retire_nodes(names, kLoneCopyAssertions));
   EXPECT_EQ(caller->run_task(access_volumes(false)), 1);
 }
 
@@ -75,9 +77,9 @@ TEST_F(PartialRetirement, CopyContinuesAloneOnceTheNodesThatWereRetiredEarlierAr
   stop_node(configuration.owner);
   stop_node(configuration.witness);
   std::vector names{configuration.owner.name, configuration.witness.name};
-  ASSERT_FALSE(retire_nodes(names));
+  ASSERT_FALSE(retire_nodes(names, kLoneCopyAssertions));
   std::ranges::transform(other_nodes, std::back_inserter(names), &Member::name);
-  ASSERT_TRUE(retire_nodes(names));
+  ASSERT_TRUE(retire_nodes(names, kLoneCopyAssertions));
   EXPECT_EQ(caller->run_task(access_volumes(false)), 1);
 }
 

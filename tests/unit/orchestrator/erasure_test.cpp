@@ -151,7 +151,7 @@ TEST_F(Erasure, LostSectorBlocksNoDrainOfARetiredOrUnrelatedNode) {
   const Member former_copy = configuration.owner;
   damage_mirror_and_stop_owner();
   EXPECT_CONTAINS(run_drain({former_copy}), "fhv node retire " + former_copy.name);
-  retire_members({former_copy});
+  retire_members({former_copy}, {.are_nodes_powered_off = true});
   EXPECT_EQ(run_drain({former_copy}), "");
   configuration = scan().volumes.begin()->second.configuration;
   const Member unrelated = list_other_nodes().front();
@@ -174,7 +174,7 @@ TEST_F(Erasure, PlainRetirementKeepsTheFormerCopyOfALostSector) {
 TEST_F(Erasure, ReplacementOfARetiredNodeIsNotTakenAsErased) {
   const Member replaced = list_other_nodes().front();
   ASSERT_TRUE(caller->run_task(delete_volume(get_transport(), "v0", "test")));
-  retire_members({replaced});
+  retire_members({replaced}, {.are_nodes_powered_off = true});
   // Most nodes never hear from the replacement.
   for (const Member& node : list_other_nodes()) {
     cluster->network.block_link(node.name, replaced.name);
@@ -191,7 +191,7 @@ TEST_F(Erasure, ReplacementOfARetiredNodeIsNotTakenAsErased) {
 
   EXPECT_CONTAINS(run_drain({replaced}), "LOST on both copies");
 
-  retire_members({replaced});
+  retire_members({replaced}, {.are_nodes_powered_off = true});
   EXPECT_EQ(run_drain({replaced}), "");
 }
 
@@ -212,7 +212,7 @@ TEST_F(Erasure, RetiredMajorityOfTheRegistrarsCanBeDrained) {
   const NodeTable nodes = scan().nodes;
   std::vector<Member> registrars = caller->run_task(fetch_roster(get_transport(), nodes)).registrars;
   std::erase_if(registrars, [&](const Member& node) { return find_role(configuration, node.id) != Role::none; });
-  retire_members(registrars);
+  retire_members(registrars, {.are_nodes_powered_off = true});
   EXPECT_EQ(run_drain(registrars), "");
   expect_redundant_data();
 }

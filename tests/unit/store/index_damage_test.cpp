@@ -118,6 +118,32 @@ class IndexDamageTest : public DiskStoreTest {
   Bytes identity_ = make_random_bytes(16);
 };
 
+TEST_F(IndexDamageTest, ReclaimerMarksDamageInADroppedCopyForTheNextStart) {
+  GTEST_FLAG_SET(death_test_style, "threadsafe");
+  // The child process creates its directory within this one.
+  const std::string temporary_directory = fs::temp_directory_path();
+  const fs::path child_root = root_ / "child";
+  fs::create_directory(child_root);
+  ::setenv("TMPDIR", child_root.c_str(), 1);
+  const auto reclaim_damaged_copy = [&] {
+    put_keys(kVolume);
+    commit({make_put("key", Bytes::copy_from("value"))}, kOtherVolume);
+    stop_cleanly();
+    destroy_blocks(find_pattern(make_key(kKeyCount / 2)));
+    options_.maintenance_interval = 1ms;
+    open_store();
+    store_->drop(kVolume);
+    for (const Instant deadline = get_time() + 60s; get_time() < deadline;) wait_for_result(store_->take_checkpoint());
+  };
+  EXPECT_EXIT(reclaim_damaged_copy(), testing::ExitedWithCode(EXIT_FAILURE), "terminating after a storage failure");
+  ::setenv("TMPDIR", temporary_directory.c_str(), 1);
+  store_.reset();
+  options_.directory = fs::directory_iterator(child_root)->path() / fs::relative(options_.directory, root_);
+  EXPECT_TRUE(fs::exists(get_index_directory() / "DAMAGED"));
+  open_store();
+  EXPECT_EQ(store_->get_value(kOtherVolume, "key").value().value().view(), "value");
+}
+
 TEST_F(IndexDamageTest, RestoresEveryBlockOfEveryFile) {
   commit({make_put("key", make_random_bytes(20'000)), make_write(0, make_random_bytes(100))});
   const Bytes content = encode(read_content(kVolume));
