@@ -87,7 +87,7 @@ bool has_quorum_without(const NameRoster& roster, const std::set<std::string>& n
   std::vector<Member> others;
   for (const Member& registrar : roster.registrars) {
     const NodeStatus* status = nodes.find_status(registrar);
-    if (status != nullptr && !status->intent.is_draining && !node_names.contains(registrar.name))
+    if (status != nullptr && !has_drain(*nodes.find_node(registrar.name)) && !node_names.contains(registrar.name))
       others.push_back(status->node);
   }
   return has_quorum(roster, others);

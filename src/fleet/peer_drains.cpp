@@ -31,7 +31,9 @@ std::set<std::string> list_draining_peers(const NodeTable& nodes) {
 
 void apply_peer_cordons(NodeTable& nodes) {
   for (const std::string& name : list_draining_peers(nodes)) {
-    if (std::optional<NodeStatus>& status = nodes.find_node(name)->status) status->intent.is_cordoned = true;
+    NodeView& node = *nodes.find_node(name);
+    node.has_peer_drain = true;
+    if (node.status) node.status->intent.is_cordoned = true;
   }
 }
 

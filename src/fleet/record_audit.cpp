@@ -39,11 +39,11 @@ void add_deletion_copies(const VolumeView& volume, const NodeTable& nodes, Delet
     const NodeStatus* status = nodes.find_status(record.node);
     if (record.state != LocalState::deleted || status == nullptr) continue;
     if (holders.empty()) source = &record.node;
-    if (!status->intent.is_draining) holders.insert(record.node.name);
+    if (!has_drain(*nodes.find_node(record.node.name))) holders.insert(record.node.name);
   }
   if (source == nullptr) return;
   const auto add_holder = [&](const NodeView& node) {
-    if (!node.status || node.status->intent.is_draining || has_hung_disk(*node.status)) return;
+    if (!node.status || has_drain(node) || has_hung_disk(*node.status)) return;
     if (holders.size() < kRecordCount && holders.insert(node.entry.name).second)
       copies.emplace_back(node.entry.name, InformRequest{deletion.volume, *source});
   };

@@ -14,8 +14,12 @@ struct NodeView {
   bool is_unlisted = false;  // The entry is from another node's inventory, since the local one lacks it.
   // The entries of its inventory that the local one lacks or contradicts. Set only by a scan that proves absence.
   std::vector<NodeEntry> differing_entries;
-  bool is_retired = false;  // It answered with a banned id, so it has no status.
+  bool is_retired = false;      // It answered with a banned id, so it has no status.
+  bool has_peer_drain = false;  // Other nodes store its drain, which it may have missed.
 };
+
+// True if the node can be erased after its drain, so it must hold nothing that is needed. Precondition: it answered.
+inline bool has_drain(const NodeView& node) { return node.status->intent.is_draining || node.has_peer_drain; }
 
 // True if the node answered and accepts new roles.
 inline bool is_schedulable(const NodeView& node) {

@@ -23,7 +23,7 @@ std::vector<RankedNode> rank_nodes(std::span<const NodeView> nodes, const std::v
     if (!node.status || has_hung_disk(*node.status) || !node.status->name_index) continue;
     const bool is_new = std::ranges::count(current, node.status->node.id, &Member::id) == 0;
     // A registrar leaves at the end of its drain, so that the rebuild does not compete with the moves.
-    if (node.status->intent.is_draining && (is_new || count_roles(*node.status) == 0)) continue;
+    if (has_drain(node) && (is_new || count_roles(*node.status) == 0)) continue;
     ranked.push_back({0, is_new, std::hash<std::string>{}(node.entry.name), &node});
   }
   std::ranges::sort(ranked, {}, &RankedNode::get_rank);

@@ -1,5 +1,6 @@
 // The drain of a node that could not store its own intent.
 
+#include "fleet/name_index_builder.h"
 #include "orchestrator/drain_control.h"
 #include "orchestrator/draining_peers.h"
 #include "simulated_fleet.h"
@@ -42,6 +43,29 @@ TEST_F(StoredDrain, ReturnedNodeIsUnschedulableUntilTheCancellation) {
   EXPECT_FALSE(is_node_schedulable());
   ASSERT_TRUE(caller->run_task(cancel_existing_drain(get_transport(), get_rack("r7"), "r7")));
   EXPECT_TRUE(is_node_schedulable());
+}
+
+TEST_F(StoredDrain, ReturnedNodeBecomesNoRegistrar) {
+  ASSERT_TRUE(caller->run_task(create_volume(get_transport(), make_spec("v0"), "test")));
+  start_nodes({"n7"});
+  for (const char* rack : {"r0", "r1", "r2", "r3"}) ASSERT_TRUE(drain_rack(rack));
+  const NameRoster roster = caller->run_task(fetch_roster(get_transport(), scan().nodes));
+  EXPECT_GE(roster.registrars.size(), 3);
+  EXPECT_EQ(std::ranges::count(roster.registrars, "n7", &Member::name), 0);
+}
+
+TEST_F(StoredDrain, ReturnedNodeGetsNoRecordOfADeletedVolume) {
+  for (int index = 0; index < 8; ++index) {
+    const std::string name = fmt::format("v{}", index);
+    ASSERT_TRUE(caller->run_task(create_volume(get_transport(), make_spec(name), "test")));
+    ASSERT_TRUE(caller->run_task(delete_volume(get_transport(), name, "test")));
+  }
+  start_nodes({"n7"});
+  for (const char* rack : {"r0", "r1", "r2", "r3"}) ASSERT_TRUE(drain_rack(rack));
+  const FleetView view = caller->run_task(scan_fleet(get_transport(), {.includes_archived = true}));
+  ASSERT_EQ(view.volumes.size(), 8);
+  for (const auto& [id, volume] : view.volumes)
+    EXPECT_EQ(find_record(volume, view.nodes.get_status("n7")->node.id), nullptr);
 }
 
 TEST_F(StoredDrain, OutlastsTheDrainAndErasureOfEveryOtherNode) {
