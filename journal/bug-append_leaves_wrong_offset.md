@@ -13,9 +13,9 @@ no request. So no reply can correct the offset.
 **Fix:** None. Each append now raises the kernel's size, so the error no longer accumulates. A lock and `lseek(SEEK_END)`
 give the right offset.
 
-**Failed attempts:** Refusing an append at a stale size, as in [bug-k1.md](bug-k1.md), would give the right offset. It was
-rejected because every log that two mounts share would get errors, which stdio does not retry, so records would be lost for
-an offset that few programs read.
+**Failed attempts:** Refusing an append at a stale size, as in [bug-k1.md](bug-k1.md), was built and removed. With `EINTR`, two
+shells that appended to one log through two mounts kept 1,100 of 2,000 records, since stdio does not retry. The kernel cannot repeat
+the call itself: `fuse_dev_do_write` rejects a reply with `ERESTARTSYS`.
 
 **Cost:** None.
 

@@ -12,8 +12,9 @@ after 65,536 adjacent extents.
 **Fix:** A seek returns where it stopped, and the mount continues from there. A punch counts up to 16 listings, or 1,048,576
 extents. Beyond that, `st_blocks` remains an overestimate, since a command cannot yield the node's thread.
 
-**Failed attempts:** None was built. An unbounded count would block the node's other volumes, and a count in several commands
-would need a cursor in the inode, or a truncation that is no longer atomic.
+**Failed attempts:** An unbounded count was built and removed. It was exact, and a punch of a million extents took 0.1 s. At that
+rate, one of 100 million would block all volumes of the node for 10 s, and again after each resend. Not tried: counting the extents that
+remain, which helps only if they are few, and a count in several commands, which needs a cursor in the inode.
 
 **Cost:** A punch of a million extents occupies that thread for longer. Not measured. One appended field in `Seek`.
 

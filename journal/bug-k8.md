@@ -14,7 +14,8 @@ same. Neither sends a request, nor does a splice of a cached page, so the mount 
 
 **Failed attempts:** Raising the size before the other client's write is acknowledged was not built. An open writes nothing,
 so the owner does not know who has a file open: every extending write would have to await every mount, and one paused mount
-would stop all appends for its session timeout. Raising it in every read and copy was built and removed:
+would stop all appends for its session timeout. Its kernel would then still use the old size, without a request.
+Raising it in every read and copy was built and removed:
 [bug-seek_end_misses_truncation.md](bug-seek_end_misses_truncation.md).
 
 **Cost:** None.

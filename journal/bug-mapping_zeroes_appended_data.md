@@ -2,8 +2,8 @@
 
 **Status:** open. No appended byte is zeroed any more, but a store can still be lost: a call is delayed in the kernel before it
 has applied its reply's size and dropped the pages beyond it, the file grows, and a program stores beyond the first size. The
-kernel drops that dirty page without a request. That remains for a program that stores without a `stat`, an `open` or a lock after the
-growth. By reading, it also remains for a getattr that is preempted before it drops pages, if it passes a growth on, or is unidentified
+kernel drops that dirty page without a request. That remains for a program that stores after only a page fault has passed the growth
+on. By reading, it also remains for a getattr that is preempted before it drops pages, if it passes a growth on, or is unidentified
 and precedes the mapping.
 
 **Found by:** model-run testing of the FUSE mount, and again by a test run at a load average of 130.
@@ -25,8 +25,8 @@ read at a larger size meanwhile.
 - A raise does not count while the kernel may have yet to apply an earlier setattr.
 - A [probe](file-attribute-probe.md) applies another client's truncation of a mapped file, and stats and locks wait for it.
   After the mount's own truncation, a stat or a lock that finds a growth waits until the kernel applies replies again.
-- After any setattr, a stat, an open or a lock that finds a growth waits until a probe has taken the inode's lock. An unidentified
-  getattr may belong to the holder of that lock, and so waits for at most 2 s.
+- After any setattr, a getattr or a lock that finds a growth waits until a probe has taken the inode's lock. A getattr that is
+  no identified stat or open may belong to the holder of that lock, and so waits for at most 2 s.
 - Without a probe, a stat or a lock that finds a growth waits until the identified thread that applied another client's truncation
   is seen idle. After 10 s, the next `msync` fails with `EIO`, also if that thread was only busy in user mode
   (`test_mount_that_cannot_probe_fails_msync_unless_a_truncating_call_has_ended`).
@@ -38,13 +38,15 @@ read at a larger size meanwhile.
 omitted a reply with the size after the mount's own append, which does change the kernel's size until the appender runs
 again. With a low-priority appender, that zeroed 43 ranges in 190 files, and the fix none.
 Failing every writeback beyond a
-`PendingZeroing` was rejected, since that of an unidentified thread lasts as long as the inode. Not tried:
-asking in `msync` with `FUSE_NOTIFY_RETRIEVE` whether a page is still cached.
+`PendingZeroing` was rejected, since that of an unidentified thread lasts as long as the inode. Waiting for the inode's lock in a page read was
+built and removed: a truncation holds that lock while it waits for the page, so stores stalled for the whole timeout, which fails
+`msync`, and other calls for 6 s. Not tried: asking in `msync` with `FUSE_NOTIFY_RETRIEVE` whether a page is still cached.
 
 **Cost:** A short-lived thread for the first `stat` or `SEEK_END` after an extending write; see also
 [bug-seek_end_returns_stale_size.md](bug-seek_end_returns_stale_size.md). Zeros that a program stores across a `PendingZeroing`
 fail with `EIO`. The reply to a truncation now has the previous size for a mount too. Without a probe, the `EIO` after a setattr or truncation and
-a growth also comes when no store was lost.
+a growth also comes when no store was lost. On any mount, so does that after a `setxattr` which is the first
+call to see the growth, and which takes 2 s.
 
 **Test:** `tests/integration/test_file_mapping_delays.py`: `test_stat_that_overtakes_a_delayed_appender_zeroes_no_appended_byte`.
 `KernelSizesTest.RaiseCountsOnlyIfAnEarlierSetattrHadFinishedAtItsStart`.

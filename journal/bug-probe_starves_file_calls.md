@@ -18,7 +18,7 @@ merge admits 16 more runs that are written by themselves.
 
 **Failed attempts:** Fewer merges alone left calls of 10 s.
 
-**Cost:** A contended page is more often written as small extents. Under this load, the slowest call takes about 1 s, and 30 s have 156
+**Cost:** A contended page is more often written as small extents. Under this load, the slowest call takes 0.5 to 3.2 s at a load average of 50 to 80, and 30 s have 136 to 310
 `fstat` calls, since each waits for the writebacks. 0.3.0, which did not wait, made 18,989 with a maximum of 0.17 s.
 
 **Test:** `tests/integration/test_file_attribute_refresh.py`:

@@ -14,6 +14,8 @@
 Completing the first part from the caller's memory was built and removed: no request says that it is a call's first. It
 corrupted files ([bug-preempted_writev_duplicates_data.md](bug-preempted_writev_duplicates_data.md)) and deadlocked
 ([bug-writev_from_mapping_deadlocks_mount.md](bug-writev_from_mapping_deadlocks_mount.md)).
+Refusing an identified `writev` of over 256 buffers with `EINVAL` was built and removed: a Node.js stream of 1,000 lines then failed,
+with no other writer. Not tried: larger requests, which need the machine-wide setting `fs.fuse.max_pages_limit`.
 
 **Cost:** None.
 

@@ -309,6 +309,17 @@ def test_unidentified_getattr_awaits_a_futimens_or_fails_the_next_msync(shared_c
 
 
 @needs_shared_mappings
+def test_identified_permission_check_that_cannot_await_a_futimens_fails_the_next_msync(mounts):
+    with open_on_mounts(mounts, b"a") as (mapper, other), mmap.mmap(mapper, 1) as mapping:
+        assert mapping[:] == b"a"
+        with concurrent.futures.ThreadPoolExecutor(1) as executor:
+            executor.submit(os.utime, mapper, (1, 1)).result()
+        os.ftruncate(other, 2)
+        os.setxattr(mapper, "user.name", b"value")
+        flush_with_conflict(mapping, mapper)
+
+
+@needs_shared_mappings
 def test_msync_succeeds_if_one_mount_without_a_probe_makes_all_changes(contained_mounts):
     size = 2 * mmap.PAGESIZE
     with open_on_mounts(contained_mounts, bytes(size)) as (mapper, other), mmap.mmap(mapper, size) as mapping:

@@ -106,10 +106,8 @@ Task<> get_attributes(FuseRequest request, InodeNumber inode, fuse_file_info fil
       // The permission check of another call can hold the inode's lock.
       const SystemCall call =
           co_await mount.call_inspector.wait_for_call(request.get_thread(), /*is_synchronous=*/true);
-      const bool is_unknown = call.number == SystemCall::kUnknown;
-      if (call.is_stat() || call.number == SYS_fstat || call.is_checked_open() || is_unknown) {
-        co_await wait_for_setattr(mount, current.attributes, request.get_thread(), /*may_hold_inode_lock=*/is_unknown);
-      }
+      const bool may_hold_inode_lock = !call.is_stat() && call.number != SYS_fstat && !call.is_checked_open();
+      co_await wait_for_setattr(mount, current.attributes, request.get_thread(), may_hold_inode_lock);
     }
   }
   if (mount.may_have_stores(inode)) co_await wait_for_truncating_callers(mount, current.attributes);

@@ -1,7 +1,7 @@
 """FIL-8: a store through a shared mapping is lost if the file grows while a futimens is delayed in the kernel.
 
 On the mapping's mount, a process of low priority loops over futimens, whose reply restores an earlier size. Another one
-calls access after each growth, but neither stat nor open, then stores to the last page and calls msync.
+reads the former last page after each growth, which raises the size, then stores to the new one and calls msync.
 --control: no process calls futimens.
 """
 
@@ -29,7 +29,7 @@ def test_store(scratch_directory, is_control):
     mapper, other = (os.open(mount / "file", os.O_RDWR | os.O_CREAT) for mount in mounts)
     os.ftruncate(mapper, MAX_SIZE)
     mapping, source = mmap.mmap(mapper, MAX_SIZE), open("/dev/urandom", "rb", 0)
-    deadline = time.monotonic() + DURATION
+    sink, deadline = os.memfd_create("sink"), time.monotonic() + DURATION
     for _ in range(2):
         start_child(repeat_on_cpu, lambda: None, deadline)
     if not is_control:
@@ -38,7 +38,9 @@ def test_store(scratch_directory, is_control):
         os.ftruncate(mapper, 1)
         for offset in range(mmap.PAGESIZE, MAX_SIZE, mmap.PAGESIZE):
             os.ftruncate(other, offset + 8)
-            os.access(mounts[0] / "file", os.R_OK)
+            mapping.madvise(mmap.MADV_DONTNEED)
+            os.posix_fadvise(mapper, 0, 0, os.POSIX_FADV_DONTNEED)
+            get_error_name(os.pwrite, sink, memoryview(mapping)[offset - mmap.PAGESIZE:][:1], 0)
             # A system call gets EFAULT where a store would get SIGBUS.
             store_result = get_error_name(source.readinto, memoryview(mapping)[offset:offset + 8])
             if store_result == get_error_name(mapping.flush) == "OK" and os.pread(other, 8, offset) == bytes(8):
