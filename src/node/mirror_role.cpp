@@ -95,12 +95,8 @@ Task<> MirrorRole::run_packet_size_check() {
   const Result<ProbeReply> owner = co_await node_.monitor.probe_with_padding(configuration.owner.name);
   if (!owner && owner.error().code == ErrorCode::timeout) {
     const Result<ProbeReply> witness = co_await node_.monitor.probe_with_padding(configuration.witness.name);
-    if (witness && can_take_over()) {
-      log_message(LogLevel::warning, "volume '{}': replacing the owner: {}; check the MTU of its link",
-                  volume_.get_name(), owner.error().message);
-      // The node must not take its role back, which small packets can suffice for.
-      volume_.get_proposer()->force_failover(node_.self.name, /*is_planned=*/false);
-    }
+    if (witness && can_take_over())
+      volume_.get_proposer()->displace_other_copy("it answers no large probe; check the MTU of its link");
   }
   is_checking_packet_size_ = false;
 }

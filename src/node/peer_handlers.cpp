@@ -178,7 +178,20 @@ Task<Result<DigestReply>> handle_digest(HandlerContext& context, DigestRequest r
   co_return reply;
 }
 
+// A displaced node that receives only small packets could complete its return, and would then stop I/O again.
+Task<Status> check_returning_node(HandlerContext& context, const SubscribeRequest& request) {
+  const Volume* volume = context.volumes.find_volume(request.target.volume);
+  if (volume == nullptr || !is_displaced(volume->get_configuration(), request.destination.id) ||
+      is_move_unfinished(volume->get_record(), request.move.plan.id)) {
+    co_return Status();
+  }
+  const Result<ProbeReply> reply = co_await context.node.monitor.probe_with_padding(request.destination.name);
+  if (!reply && reply.error().code == ErrorCode::timeout) co_return std::unexpected(reply.error());
+  co_return Status();
+}
+
 Task<Result<SubscribeReply>> handle_subscribe(HandlerContext& context, SubscribeRequest request) {
+  FHV_TRY(co_return, co_await check_returning_node(context, request));
   if (Status checked = check_peers(context, request.target.node, request.destination); !checked) {
     co_return std::unexpected(std::move(checked.error()));
   }

@@ -14,6 +14,10 @@ class DroppedLargePackets : public VolumeFixture {
     }
   }
 
+  void report_owner() {
+    ASSERT_TRUE(caller->call_node("n1", ReportUnresponsiveRequest{{volume_id, get_node("n1").id, /*generation=*/1}}));
+  }
+
   // Returns true if a write is acknowledged within `timeout`.
   bool write_within(Duration timeout) {
     bool is_acknowledged = false;
@@ -30,7 +34,7 @@ class DroppedLargePackets : public VolumeFixture {
   static constexpr std::size_t kMtu = 1500;
 };
 
-TEST_F(DroppedLargePackets, OwnerIsReplacedForGood) {
+TEST_F(DroppedLargePackets, OwnerIsReplaced) {
   drop_large_packets("n0", /*is_symmetric=*/false);
   ASSERT_TRUE(write_within(40s));
   run_for(2min);
@@ -38,11 +42,23 @@ TEST_F(DroppedLargePackets, OwnerIsReplacedForGood) {
   EXPECT_TRUE(has_expected_data());
 }
 
+TEST_F(DroppedLargePackets, NodeThatMissedNoWriteDoesNotTakeItsRoleBack) {
+  drop_large_packets("n0", /*is_symmetric=*/false);
+  report_owner();
+  run_for(1min);
+  {
+    // TCP's timeout closes the connections that the probes have blocked.
+    SimulatedHost& owner = cluster->get_host("n1");
+    const ProcessContext context(owner.get_process());
+    owner.get_transport().disconnect("n0");
+  }
+  run_for(2min);
+  EXPECT_EQ(format_members(), "n1 n2 n0");
+}
+
 TEST_F(DroppedLargePackets, FaultyMirrorDoesNotReplaceAReportedOwner) {
-  const Configuration configuration = get_configuration();
   drop_large_packets("n1", /*is_symmetric=*/true);
-  const Target mirror{volume_id, configuration.mirror.id, configuration.generation};
-  ASSERT_TRUE(caller->call_node("n1", ReportUnresponsiveRequest{mirror}));
+  report_owner();
   run_for(2min);
   EXPECT_EQ(format_members(), "n0 n1 n2");
   ASSERT_TRUE(write_within(10min));
