@@ -13,6 +13,6 @@
 
 **Failed attempts:** None.
 
-**Cost:** The returned node needs `fhv node uncordon`, as does a new disk if no node knew an id under its name.
+**Cost:** The returned node needs `fhv node uncordon`.
 
 **Test:** tests/integration/test_dead_node_drain.py, and `ReturnedNodeIsUnschedulableUntilTheCancellation`.

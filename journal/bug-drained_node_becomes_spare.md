@@ -13,7 +13,6 @@ copy. Erasing it would remove that copy.
 
 **Failed attempts:** None.
 
-**Cost:** None. A node that was down during that drain too learns of it from an orchestrator, or from the next drain or
-uncordon.
+**Cost:** None. A node that was down during that drain too [learns of it at its start](bug-new_peer_makes_drained_node_a_mirror.md).
 
 **Test:** `test_returned_nodes_are_no_spares_until_they_are_uncordoned` in tests/integration/test_dead_node_drain.py.

@@ -14,8 +14,7 @@ refuses it too, since the owner can have missed the drain.
 
 **Failed attempts:** None.
 
-**Cost:** One appended field in a subscription. An owner that was down during the drain learns of it from an orchestrator, or from
-the next drain or uncordon; until then it accepts `fhv verb seed`.
+**Cost:** One appended field in a subscription.
 
 **Test:** tests/unit/node/drained_destination_test.cpp, and `test_returned_node_gets_no_move_until_it_is_uncordoned` in
 tests/integration/test_dead_node_drain.py.

@@ -13,6 +13,7 @@
 #include "ownership/bucket_names.h"
 #include "ownership/successor.h"
 #include "placement/topology.h"
+#include "protocol/peer_drain.h"
 #include "replication/verify.h"
 #include "rpc/node_directory.h"
 
@@ -22,25 +23,10 @@ namespace {
 constexpr Duration kAuthorityTimeout = 1s;
 constexpr Duration kClaimResolutionTimeout = 20s;
 constexpr Duration kRelayedIntentTimeout = 3s;
-constexpr std::ptrdiff_t kMaxEndedPeerDrainCount = 64;  // They are part of every status.
 
 // Each volume that needs a new member sends this request, so thousands can arrive together.
 Task<Result<NodeStatus>> handle_get_node(HandlerContext& context, GetNodeRequest) {
   co_return co_await context.volumes.fetch_node_status();
-}
-
-// Never evicts the end of the drain of `own_name`, which overrides any holder that has missed it.
-void merge_peer_drain(std::vector<PeerDrain>& drains, PeerDrain drain, const std::string& own_name) {
-  if (const auto stored = std::ranges::find(drains, drain.node_name, &PeerDrain::node_name); stored != drains.end()) {
-    if (stored->version >= drain.version) return;
-    drains.erase(stored);
-  }
-  drains.push_back(std::move(drain));
-  const auto has_ended = [&](const PeerDrain& entry) {
-    return entry.state != PeerDrain::State::requested && entry.node_name != own_name;
-  };
-  if (std::ranges::count_if(drains, has_ended) > kMaxEndedPeerDrainCount)
-    drains.erase(std::ranges::find_if(drains, has_ended));
 }
 
 Task<Result<NodeStatus>> handle_set_intent(HandlerContext& context, SetIntentRequest request) {

@@ -10,14 +10,20 @@
 #include "node/proposer.h"
 #include "node/scrubber.h"
 #include "node/shared_limits.h"
+#include "protocol/peer_drain.h"
 
 namespace fhv {
 namespace {
 
+// Covers the first queries of the peers. A drain that a later query reports can have been requested for this disk.
+constexpr Duration kNewDiskPeriod = 2s;
+
 class StorageNode final : public Node {
  public:
-  StorageNode(NodeOptions options, Store& store, Transport& transport, LoadedMetadata metadata)
-      : context_{.options = std::move(options),
+  StorageNode(NodeOptions options, Store& store, Transport& transport, LoadedMetadata metadata,
+              std::optional<Instant> creation_time)
+      : creation_time_(creation_time),
+        context_{.options = std::move(options),
                  .store = store,
                  .transport = transport,
                  .self = {metadata.node->id, draw_id<BootId>(), metadata.node->name},
@@ -65,8 +71,14 @@ class StorageNode final : public Node {
     if (context_.is_banned(peer.node.id)) return;
     add_bans(context_, volumes_, peer.intent.banned_nodes);
     raise_enabled_feature_level(context_, peer.intent.enabled_feature_level);
+    const bool is_disk_new = creation_time_ && get_time() < *creation_time_ + kNewDiskPeriod;
+    if (adopt_peer_drains(context_.intent, peer.intent, context_.self.name, is_disk_new)) {
+      context_.save_intent();
+      std::ignore = context_.store.sync();
+    }
   }
 
+  std::optional<Instant> creation_time_;  // Set if this boot has drawn the node's id.
   NodeContext context_;
   VolumeTable volumes_{context_};
   Scrubber scrubber_{context_, volumes_};
@@ -80,10 +92,12 @@ class StorageNode final : public Node {
 Task<Result<std::unique_ptr<Node>>> start_node(NodeOptions options, Store& store, Transport& transport) {
   Result<LoadedMetadata> metadata = load_node_metadata(store);
   if (!metadata) co_return std::unexpected(std::move(metadata.error()));
+  std::optional<Instant> creation_time;
   if (!metadata->node) {
     metadata->node = {.id = draw_id<NodeId>(), .name = options.name};
     save_node_metadata(store, *metadata->node);
     co_await store.sync();
+    creation_time = get_time();
   }
   if (metadata->node->name != options.name) {
     co_return make_error(ErrorCode::invalid_argument, "the data directory belongs to node '{}', not to '{}'",
@@ -94,7 +108,7 @@ Task<Result<std::unique_ptr<Node>>> start_node(NodeOptions options, Store& store
   }
   log_message(LogLevel::info, "node {} ({:016x}) starts with {} records", options.name, metadata->node->id.value,
               metadata->records.size());
-  co_return std::make_unique<StorageNode>(std::move(options), store, transport, std::move(*metadata));
+  co_return std::make_unique<StorageNode>(std::move(options), store, transport, std::move(*metadata), creation_time);
 }
 
 }  // namespace fhv

@@ -10,8 +10,16 @@ const PeerDrain* find_peer_drain(const NodeIntent& intent, const std::string& no
 // True if `drain` is requested, and the node that reported `status` has neither a new disk nor a later end of it.
 bool is_requested_for(const PeerDrain& drain, const NodeStatus& status);
 
-// Like is_requested_for, with the drain that `intent` stores for `peer`. `own_drain` is the peer's version, or nullptr.
+// Like is_requested_for, with the drain that `intent` or `peer` stores. `own_drain` is the peer's version, or nullptr.
 bool is_peer_drained(const NodeIntent& intent, const Member& peer, const PeerDrain* own_drain);
 bool is_peer_drained(const NodeIntent& intent, const NodeStatus& peer);
+
+// Replaces a lower version. Never evicts the end of the drain of `own_name`, which overrides any holder that has missed
+// it.
+void merge_peer_drain(std::vector<PeerDrain>& drains, PeerDrain drain, const std::string& own_name);
+
+// Copies from `source` the requested drains, the drain of `own_name`, and later versions of the stored ones. A drain
+// without node ids applies to any disk, so it ends if `is_disk_new`. Returns true if `intent` has changed.
+bool adopt_peer_drains(NodeIntent& intent, const NodeIntent& source, const std::string& own_name, bool is_disk_new);
 
 }  // namespace fhv

@@ -17,6 +17,23 @@ class DrainedDestination : public VolumeFixture {
   void store_drain(const std::string& holder_name, std::uint64_t version, PeerDrain::State state) {
     set_node_intent(holder_name, {.draining_peers = {{"n3", version, state}}});
   }
+
+  // The owner and n3 miss the drain.
+  void restart_after_missed_drain(const std::string& restarted_name) {
+    for (const char* name : {"n1", "n2", "n4", "n5"}) store_drain(name, 1, PeerDrain::State::requested);
+    stop_node(restarted_name);
+    start_node(restarted_name);
+    run_for(1min);
+  }
+
+  // A cordoned witness becomes the mirror only if there is no spare.
+  void expect_failover_to_witness() {
+    ASSERT_EQ(format_members(), "n0 n1 n2");
+    for (const char* name : {"n2", "n4", "n5"}) set_node_intent(name, {.is_cordoned = true});
+    stop_node("n1");
+    ASSERT_TRUE(write_data());
+    EXPECT_EQ(format_members(), "n0 n2 n1");
+  }
 };
 
 TEST_F(DrainedDestination, OwnerRefusesASeed) {
@@ -50,6 +67,27 @@ TEST_F(DrainedDestination, CommandRefusesAMoveIfTheOwnerHasMissedTheDrain) {
   for (const char* name : {"n1", "n2", "n4", "n5"}) store_drain(name, 1, PeerDrain::State::requested);
   EXPECT_FALSE(caller->run_task(move_volume(get_transport(), {"v0", "n3"})));
   EXPECT_EQ(format_members(), "n0 n1 n2");
+}
+
+TEST_F(DrainedDestination, FailoverSkipsItAfterTheOwnerHasRestarted) {
+  restart_after_missed_drain("n0");
+  expect_failover_to_witness();
+}
+
+TEST_F(DrainedDestination, FailoverSkipsItAfterItHasRestarted) {
+  restart_after_missed_drain("n3");
+  expect_failover_to_witness();
+}
+
+TEST_F(DrainedDestination, DrainWithoutNodeIdsEndsOnlyWithANewDisk) {
+  restart_after_missed_drain("n3");
+  EXPECT_FALSE(is_schedulable(*scan().nodes.find_node("n3")));
+  stop_node("n3");
+  cluster->get_host("n3").replace_disk({});
+  start_node("n3");
+  const auto orchestrator = start_orchestrator("orchestrator");
+  run_for(1min);
+  EXPECT_TRUE(is_schedulable(*scan().nodes.find_node("n3")));
 }
 
 TEST_F(DrainedDestination, OwnerThatHasMissedTheCancellationAcceptsAMove) {
