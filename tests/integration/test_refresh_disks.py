@@ -6,7 +6,7 @@ import subprocess
 
 import pytest
 
-from harness import REPOSITORY
+from harness import REPOSITORY, wait_until
 from harness.gateway import UnixGateway
 from harness.model_disk import MIB, assert_content
 
@@ -20,9 +20,9 @@ def format_nbd_node(gateway, name):
 
 
 @contextlib.contextmanager
-def run_qemu(cluster, *nodes, options=()):
+def run_qemu(cluster, *nodes, options=(), monitor_name="qmp"):
     """Yields the monitor's path of a QEMU without an operating system, whose device vda uses the node `root`."""
-    monitor_path = cluster.root / "qmp"
+    monitor_path = cluster.root / monitor_name
     command = ["setpriv", "--pdeathsig", "KILL", "qemu-system-x86_64", "-nodefaults", "-display", "none", "-m", "64",
                *(word for node in nodes for word in ("-blockdev", node)), "-device", "virtio-blk-pci,drive=root,id=vda",
                "-S", "-qmp", f"unix:{monitor_path},server=on,wait=off", "-qmp", "stdio", *options]
@@ -98,3 +98,23 @@ def test_refresh_refuses_the_destination_of_an_unfinished_migration(cluster):
         result = subprocess.run([REFRESH_DISKS, "--qmp", monitor_path], capture_output=True, text=True)
         assert result.returncode == 1 and "after the migration" in result.stderr
         assert execute_command(monitor_path, "query-status", {})["status"] == "inmigrate"
+
+
+def test_refresh_refuses_a_migrated_guest_until_it_runs(cluster):
+    cluster.create_volume("disk", size="8M")
+    gateway = UnixGateway(cluster).start()
+    nodes = [f"driver=nbd,node-name=disk-nbd,server.type=unix,server.path={gateway.path},export=disk",
+             "driver=raw,node-name=root,file=disk-nbd"]
+    address = {"uri": f"unix:{cluster.root}/mig"}
+    with (run_qemu(cluster, *nodes, monitor_name="src") as source_path,
+          run_qemu(cluster, *nodes, options=["-incoming", "defer"]) as destination_path):
+        execute_command(destination_path, "migrate-set-capabilities",
+                        {"capabilities": [{"capability": "late-block-activate", "state": True}]})
+        execute_command(destination_path, "migrate-incoming", address)
+        for command, arguments in (("cont", {}), ("stop", {}), ("migrate", address)):
+            execute_command(source_path, command, arguments)
+        wait_until(lambda: execute_command(destination_path, "query-status", {})["status"] == "paused")
+        result = subprocess.run([REFRESH_DISKS, "--qmp", destination_path], capture_output=True, text=True)
+        assert result.returncode == 1 and "resume it" in result.stderr
+        execute_command(destination_path, "cont", {})
+        subprocess.run([REFRESH_DISKS, "--qmp", destination_path], check=True)
