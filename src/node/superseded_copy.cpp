@@ -31,11 +31,14 @@ Task<> Destination::run_displacement_watch() {
   const VerbRequest request{.target = {configuration.volume, configuration.owner.id, configuration.generation},
                             .verb = Verb::end_displacement,
                             .initiator = node_.self.name};
+  const bool is_planned = configuration.displacement->is_planned;
   for (Backoff backoff(kInitialHoldDown, 5s);;) {
     co_await sleep_for(backoff.draw_delay());
-    bool must_end = node_.intent.is_draining || !can_reclaim_role();
+    const bool is_only_cordoned = node_.intent.is_cordoned && !node_.intent.is_in_maintenance;
+    // The long grace period of a planned displacement must not outlast the maintenance.
+    bool must_end = node_.intent.is_draining || !can_reclaim_role() || (is_only_cordoned && is_planned);
     // Until the backfill has ended, the end of a cordon would save it.
-    if (!must_end && node_.intent.is_cordoned && !node_.intent.is_in_maintenance) {
+    if (!must_end && is_only_cordoned) {
       const Result<ExchangeReply> mirror = co_await volume_.get_peers().notify_peer(configuration.mirror);
       must_end = mirror && mirror->is_complete;
     }

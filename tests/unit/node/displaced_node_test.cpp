@@ -87,6 +87,17 @@ TEST_F(DisplacedNode, DisplacementOfACordonedNodeEndsWithTheBackfill) {
   expect_redundant_data();
 }
 
+TEST_F(DisplacedNode, EndOfTheMaintenanceOfACordonedNodeStartsTheBackfill) {
+  set_node_intent("n0", {.is_cordoned = true});
+  ASSERT_TRUE(run_maintenance("n0", true));
+  run_for(30s);
+  ASSERT_TRUE(get_configuration().displacement);
+  ASSERT_TRUE(run_maintenance("n0", false));
+  run_for(15s);
+  EXPECT_TRUE(is_redundant(get_view()));
+  expect_redundant_data();
+}
+
 TEST_F(DisplacedNode, RegainsItsRoleAlthoughAnEarlierOneNeverReturned) {
   set_node_intent("n2", {.is_cordoned = true});
   stop_node("n0");
