@@ -9,7 +9,7 @@ buckets for keys and expiry, use the same check.
 
 **Cause:** `scan_all_volumes` only counted the unresponsive nodes.
 
-**Fix:** It succeeds if the name index shows that every volume was reported, or if all those nodes are retired.
+**Fix:** It succeeds if the name index shows that every volume was reported.
 
 **Failed attempts:** None.
 

@@ -36,7 +36,9 @@ std::vector<Member> list_unresponsive_members(const FleetView& view, const std::
   return unresponsive_members;
 }
 
-bool may_lose_backfill(const VolumeView& volume, const std::set<NodeId>& retired_ids) {
+// True if one of `retired_ids` holds data of `volume`, and fewer than `copy_count` other copies are known to be
+// complete.
+bool lacks_complete_survivors(const VolumeView& volume, const std::set<NodeId>& retired_ids, int copy_count) {
   const Configuration& configuration = volume.configuration;
   const std::array copies{configuration.owner, configuration.mirror};
   const auto is_retired = [&](const Member& member) { return retired_ids.contains(member.id); };
@@ -44,7 +46,7 @@ bool may_lose_backfill(const VolumeView& volume, const std::set<NodeId>& retired
     return !is_retired(copy) && std::ranges::count(volume.complete_copies, copy.name) > 0;
   };
   // A copy that restarts from an old or damaged disk is incomplete without any backfill source. A claim has no writes.
-  return configuration.generation > 0 && std::ranges::none_of(copies, is_complete_survivor) &&
+  return configuration.generation > 0 && std::ranges::count_if(copies, is_complete_survivor) < copy_count &&
          (std::ranges::any_of(copies, is_retired) || std::ranges::any_of(configuration.backfill_sources, is_retired));
 }
 
@@ -66,7 +68,7 @@ std::vector<AffectedVolume> list_affected_volumes(const FleetView& view, const s
       ++affected.survivor_count;
       if (is_copy(role)) affected.surviving_copies.push_back(member.name);
     }
-    affected.may_lose_backfill = may_lose_backfill(*volume, retired_ids);
+    affected.may_lose_backfill = lacks_complete_survivors(*volume, retired_ids, 1);
     // If a survivor has restarted from an old disk, a node that did not answer can hold the only sign of that.
     affected.is_cross_checked = affected.survivor_count >= 2 && !affected.may_lose_backfill &&
                                 !(has_missed_nodes && volume->state == VolumeState::unknown);
@@ -148,6 +150,33 @@ Status check_lost_volumes(const Retirement& retirement, const RetirementAssertio
                     "reports: reconnect them, or accept that loss, stop them for good, and pass --powered-off");
 }
 
+bool have_all_bans(const NodeTable& nodes, const std::vector<NodeId>& ids) {
+  return std::ranges::all_of(nodes, [&](const NodeView& node) {
+    const auto is_banned = [&](NodeId id) { return std::ranges::count(node.status->intent.banned_nodes, id) > 0; };
+    return !node.status || std::ranges::all_of(ids, is_banned);
+  });
+}
+
+// A single complete copy can have a latent bad sector, which only the backfill of a second one finds. A node that is
+// banned already supplies nothing.
+Status check_repair_sources(const FleetView& view, const std::set<std::string>& names) {
+  std::map<NodeId, std::string> names_by_id;
+  for (const Member& member : list_unresponsive_members(view, names)) names_by_id.emplace(member.id, member.name);
+  const std::vector<const VolumeView*> volumes = list_live_volumes(view);
+  for (const auto& [id, name] : names_by_id) {
+    if (have_all_bans(view.nodes, {id})) continue;
+    for (const VolumeView* volume : volumes) {
+      if (!lacks_complete_survivors(*volume, {id}, 2)) continue;
+      return make_error(ErrorCode::unreachable,
+                        "node {0} may have the only intact version of a sector of volume '{1}', which lacks two "
+                        "complete copies on other nodes: run 'fhv drain --node {0}' first, or stop the node for good "
+                        "and pass --powered-off",
+                        name, get_display_name(volume->configuration.properties));
+    }
+  }
+  return {};
+}
+
 // True if another volume, whose generation is known to be current, has the name of `configuration`.
 bool is_name_reused(const FleetView& view, const Configuration& configuration) {
   return std::ranges::any_of(std::views::values(view.volumes), [&](const VolumeView& other) {
@@ -214,18 +243,13 @@ Task<Result<Retirement>> plan_retirement(Transport& transport, const FleetView& 
     retirement.assertion_check = check_lost_volumes(retirement, assertions);
     if (retirement.assertion_check && !assertions.are_nodes_powered_off)
       retirement.assertion_check = co_await check_former_copies(transport, view, retirement.vacant_names);
+    if (retirement.assertion_check && !assertions.are_nodes_powered_off)
+      retirement.assertion_check = check_repair_sources(view, names);
     co_return retirement;
   }
   FHV_TRY(co_return, check_inventories(view));
   retirement.assertion_check = co_await check_lone_copies(transport, view, assertions, retirement);
   co_return retirement;
-}
-
-bool have_all_bans(const NodeTable& nodes, const std::vector<NodeId>& ids) {
-  return std::ranges::all_of(nodes, [&](const NodeView& node) {
-    const auto is_banned = [&](NodeId id) { return std::ranges::count(node.status->intent.banned_nodes, id) > 0; };
-    return !node.status || std::ranges::all_of(ids, is_banned);
-  });
 }
 
 // Fails if a peer reaches a node with one of `names` and `ids`. Such a node is only cut off from the caller.

@@ -8,8 +8,8 @@
 
 namespace fhv {
 
-// What the operator has verified. A retirement asks for it only if a copy would continue alone, and the nodes that
-// answer cannot prove it.
+// What the operator has verified. A retirement asks for it only if a copy would continue alone or a volume may need
+// the nodes' data, and the nodes that answer cannot prove it.
 struct RetirementAssertions {
   bool are_nodes_powered_off = false;  // No answer proves this: any set of nodes can be serving behind a partition.
   bool is_inventory_current = false;

@@ -272,7 +272,7 @@ def test_move_pulls_from_a_mirror_in_backfill(create_machines):
     with workload:
         machines.kill("n1")
         workload.wait_for_progress()
-        machines.cluster.run("node", "retire", "n1")
+        machines.cluster.run("node", "retire", "n1", "--powered-off")
         start_orchestrator(machines.cluster)
         move_volumes(workload, "n0", "n3")
     machines.throttle(["n2"], "10gbit")

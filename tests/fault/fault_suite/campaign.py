@@ -111,14 +111,14 @@ class Campaign:
     def inject_retire(self, names):
         self.machines.kill(names[0])
         yield
-        self.machines.cluster.run("node", "retire", names[0])
+        self.machines.cluster.run("node", "retire", names[0], "--powered-off")
         self.machines.disks[names[0]].erase()
         self.machines.start(names[0])
 
     def inject_retire_frozen(self, names):
         """The retired node resumes with its memory, its sockets and its disk."""
         self.machines.freeze(names[0])
-        repeat_until_success(self.machines.cluster, "node", "retire", names[0])
+        repeat_until_success(self.machines.cluster, "node", "retire", names[0], "--powered-off")
         self.machines.resume(names[0])
         yield
         self.machines.cluster.run("cluster", "stop", names[0])

@@ -66,7 +66,7 @@ TEST_F(PartialRetirement, LetsNoMemberContinueAlone) {
 TEST_F(PartialRetirement, NeedsNoAnswerFromNodesThatWereRetiredEarlier) {
   for (const Member& node : other_nodes) ASSERT_TRUE(retire_nodes({node.name}));
   stop_node(configuration.owner);
-  const Result<Retirement> retirement = retire_nodes({configuration.owner.name});
+  const Result<Retirement> retirement = retire_nodes({configuration.owner.name}, {.are_nodes_powered_off = true});
   ASSERT_TRUE(retirement) << retirement.error().message;
   EXPECT_TRUE(retirement->missed_nodes.empty());
   EXPECT_EQ(caller->run_task(access_volumes(false)), 1);

@@ -270,6 +270,32 @@ TEST_F(RetirementEvidence, SourceOfAResynchronizingMirrorIsRetiredOnlyIfPoweredO
   EXPECT_TRUE(retire_nodes({"n0"}, kPoweredOff).value().volumes.at(0).may_lose_backfill);
 }
 
+TEST_F(RetirementEvidence, PlainRetirementOfACopyNeedsTwoCompleteCopiesOnOtherNodes) {
+  grow_fleet(9);
+  extend_name_index();
+  stop_node(configuration.mirror);
+  expect_refusal({"n1"}, {}, "fhv drain --node n1");
+
+  ASSERT_EQ(caller->run_task(access_volumes(true)), 1);  // The failover makes n1 a backfill source.
+  expect_refusal({"n1"}, {}, "fhv drain --node n1");
+  EXPECT_TRUE(scan().nodes.get_status("n0").value().intent.banned_nodes.empty());
+
+  cluster->simulator.run_for(2min);
+  EXPECT_TRUE(retire_nodes({"n1"}));
+}
+
+TEST_F(RetirementEvidence, ListingFailsIfUnknownReplacementsOfRetiredNodesHideAVolume) {
+  grow_fleet(9);
+  extend_name_index();
+  stop_nodes(list_members());
+  // The state of nodes that have not heard from the replacements.
+  for (int index = 3; index < 9; ++index)
+    ASSERT_TRUE(caller->call_node(fmt::format("n{}", index), SetIntentRequest{.vacant_names = {"n0", "n1", "n2"}}));
+  ASSERT_TRUE(scan().nodes.list_missing_names().empty());
+
+  EXPECT_FALSE(caller->run_task(list_volumes(get_transport())));
+}
+
 TEST_F(RetirementEvidence, VolumeThatNoNodeReportsIsProtectedAndListed) {
   grow_fleet(9);
   extend_name_index();
