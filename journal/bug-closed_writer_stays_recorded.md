@@ -12,6 +12,9 @@ address.
 **Fix:** None is possible over TCP without bug-second_client_removes_writer_record.md. docs/block.md states the rule. A
 Unix socket is not affected.
 
+**Failed attempts:** The latest connection of an address took over the record, so that its close removed it. The deletion then
+succeeded, but so did a restore under a first client that had not closed the disk, in the test below.
+
 **Cost:** One command.
 
 **Test:** `test_writer_is_remembered_across_a_gateway_restart_until_it_closes` in

@@ -10,8 +10,11 @@ Possible NFS resends wait up to 30 s, and later chunks of an S3 put 15 s; those 
 **Cause:** The waits are deliberate. Linux turns a refused page fault into `SIGBUS`, and discards a refused writeback
 ([file-coherence.md](file-coherence.md)). The refusal of an NFS resend could make its call run twice.
 
-**Fix:** None was attempted: a refusal there would lose or repeat a write. The wait of the put could
+**Fix:** None is safe: a refusal there would lose or repeat a write. The wait of the put could
 be removed, but a handoff of milliseconds would then fail a whole upload. bug-nbd_handshake_waits_for_move.md is fixed.
+
+**Failed attempts:** The mount passed the refusal of a page's read or writeback to the kernel. In
+`test_mapping_waits_for_a_detached_tree`, a detach of 0.5 s then ended the program with `SIGBUS`, or lost its mapped store.
 
 **Cost:** None.
 

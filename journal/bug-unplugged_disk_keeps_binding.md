@@ -13,6 +13,10 @@ nothing, and the link in `SOCKET.clients` stays.
 **Fix:** None is possible without bug-client_of_deleted_disk_writes_next_one.md: the same process sends the same
 handshake as for a reconnection of the old disk, which must fail. In both cases it has closed the old socket before.
 
+**Failed attempts:** A handshake replaced a link that named another disk. The new disk was then readable, but a process that had not
+closed the deleted disk wrote to the new one (`test_process_of_a_deleted_disk_cannot_use_the_next_one_until_it_closes`). Permitting only
+reads would return the other disk's data.
+
 **Cost:** None.
 
 **Test:** tests/known_bugs/scripts/unplugged_disk_keeps_binding.py, an expected failure.
