@@ -15,6 +15,8 @@ struct RequestAlias {
   ClientId client;
   std::uint32_t slot = 0;
   std::uint64_t number = 0;
+  // The request that carries the alias may be a new one. If the alias has run, it is refused as `fenced`.
+  bool is_ambiguous = false;
 };
 
 // Identifies a mutating request across retries (R10). The volume replicates the last request number and result of each

@@ -115,7 +115,12 @@ Result<Bytes> execute_unless_alias_has_run(Transaction& transaction, const Confi
     const RequestId id{alias->client, alias->slot, alias->number, /*is_ordered=*/false};
     if (const std::optional<Bytes> stored = transaction.get_value(make_slot_key(id.client, id.slot))) {
       FHV_TRY_VALUE(return, slot, decode<SlotValue>(*stored));
-      if (std::optional<Bytes> result = find_stored_result(id, slot)) return std::move(*result);
+      if (std::optional<Bytes> result = find_stored_result(id, slot)) {
+        if (!alias->is_ambiguous) return std::move(*result);
+        return make_error(ErrorCode::fenced,
+                          "the call may repeat request {}, which has run; check the file before repeating it",
+                          id.number);
+      }
     }
     FHV_TRY(return, check_not_evicted(transaction, id, unix_seconds));
   }

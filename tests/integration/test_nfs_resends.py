@@ -162,8 +162,11 @@ def test_resend_after_an_outage_is_not_refused(shared_cluster, gateway, tree, ev
     assert read_path(client, root, b"file") == b"later"
 
 
-def test_retry_of_a_refused_late_resend_gets_the_first_reply(shared_cluster, gateway, tree):
-    """A proxy acknowledges the keepalive probes, so an outage behind it looks like idle time."""
+def refuse_late_resend(shared_cluster, gateway, tree):
+    """Returns both connections, the root's handle and the first reply to the resent REMOVE.
+
+    A proxy acknowledges the keepalive probes, so an outage behind it looks like idle time.
+    """
     client, reconnected = NfsClient(gateway), NfsClient(gateway)
     root = client.mount(tree)
     xid, reply = remove_and_recreate_file(client, root)
@@ -176,6 +179,26 @@ def test_retry_of_a_refused_late_resend_gets_the_first_reply(shared_cluster, gat
     assert reconnected.call(nfs.REMOVE, root, b"file")[0] == nfs.JUKEBOX
     send_verb(shared_cluster, "attach", tree)
     wait_until(lambda: reconnected.call(nfs.GETATTR, root)[0] == nfs.OK)
+    return client, reconnected, root, reply
+
+
+@pytest.mark.parametrize("event", ["change", "timeout"])
+def test_call_that_may_follow_an_abandoned_resend_fails_once(shared_cluster, gateway, tree, event):
+    client, reconnected, root, _ = refuse_late_resend(shared_cluster, gateway, tree)
+    if event == "change":
+        reconnected.create_file(root, b"other")
+    else:
+        time.sleep(16)  # Above the gateway's timeout for the retry.
+    xid = reconnected.next_xid + 100
+    for _ in range(2):
+        assert reconnected.call(nfs.REMOVE, root, b"file", xid=xid)[0] == nfs.IO
+    assert read_path(client, root, b"file") == b"later"
+    assert reconnected.call(nfs.REMOVE, root, b"file")[0] == nfs.OK
+    assert client.call(nfs.LOOKUP, root, b"file")[0] == nfs.NOENT
+
+
+def test_retry_of_a_refused_late_resend_gets_the_first_reply(shared_cluster, gateway, tree):
+    client, reconnected, root, reply = refuse_late_resend(shared_cluster, gateway, tree)
     assert reconnected.call(nfs.REMOVE, root, b"file") == reply
     assert read_path(client, root, b"file") == b"later"
     assert reconnected.call(nfs.REMOVE, root, b"file")[0] == nfs.OK

@@ -7,6 +7,7 @@ namespace {
 
 // A connection can carry resends until it has been idle this long, in total and after its first call.
 constexpr Duration kResendPeriod = 5s;
+constexpr Duration kRetryTimeout = 15s;  // Linux repeats a refused call after 5 s.
 constexpr std::size_t kMaxRefusalCount = kMaxSlotCount;
 // Linux's limit on the unanswered calls of a connection.
 constexpr std::uint32_t kMaxBacklogCallCount = 65536;
@@ -68,9 +69,16 @@ std::optional<int> ResendDetector::find_refusal(std::uint64_t number) const {
   return refusal == refusals_.end() ? std::nullopt : std::optional(refusal->second);
 }
 
+void ResendDetector::record_alias(std::uint64_t content_hash, RequestAlias alias) {
+  aliases_.emplace(content_hash, ExpectedRetry{alias, get_time() + kRetryTimeout, executed_mutation_count_});
+}
+
 std::optional<RequestAlias> ResendDetector::take_alias(std::uint64_t content_hash) {
   const auto entry = aliases_.extract(content_hash);
-  return entry ? std::optional(entry.mapped()) : std::nullopt;
+  if (!entry) return std::nullopt;
+  auto [alias, deadline, executed_mutation_count] = entry.mapped();
+  alias.is_ambiguous |= get_time() > deadline || executed_mutation_count != executed_mutation_count_;
+  return alias;
 }
 
 void ResendDetector::record_empty_input() {

@@ -64,6 +64,7 @@ Task<FileResult<void>> run_unless_refused(const Procedure& procedure, NfsCall& c
   ResendDetector& resends = call.peer.resends;
   if (const std::optional<int> refusal = resends.find_refusal(call.get_number())) co_return std::unexpected(*refusal);
   const FileResult<void> outcome = co_await procedure.run(call);
+  if (outcome && call.is_mutation()) resends.record_executed_mutation();
   if (outcome || !call.is_mutation() || !is_unstored_error(outcome.error())) co_return outcome;
   if (!resends.record_refusal(call.get_number(), outcome.error())) co_return std::unexpected(kOutcomeUnknown);
   if (outcome.error() == kRefused) call.expect_retry();
