@@ -62,8 +62,16 @@ std::uint64_t choose_modification_time(Bucket& bucket, std::uint64_t start_ms, s
 
 std::uint64_t get_start_time(Bucket& bucket, const PutObject& command) {
   const std::uint64_t now_ms = bucket.get_time_ms();
-  // A time that is too early costs a sync one more upload, and one that is too late hides a change.
-  return std::min(now_ms - std::min(now_ms, command.elapsed_ms), command.start_unix_ms.value_or(now_ms));
+  // The writer's clock can be slow, and must not date an object before a deleted one, which may have had its key.
+  const std::uint64_t writer_start_ms =
+      std::max(command.start_unix_ms.value_or(now_ms), get_next_second(bucket.get_state().deleted_unix_ms));
+  return std::min(now_ms - std::min(now_ms, command.elapsed_ms), writer_start_ms);
+}
+
+void record_deleted_time(Bucket& bucket, std::string_view key) {
+  const auto record = bucket.load<ObjectRecord>(make_key(Table::objects, key));
+  std::uint64_t& time_ms = bucket.get_state().deleted_unix_ms;
+  if (record) time_ms = std::max({time_ms, record->info.modified_unix_ms, record->copied_unix_ms});
 }
 
 Handled<StoredReply> put_staged_object(Bucket& bucket, PutObject& command, const std::optional<ObjectInfo>& replaced) {
@@ -280,6 +288,7 @@ Handled<NoReply> handle_command(Bucket& bucket, DeleteObjects& command) {
     if (!deleted) return std::unexpected(deleted.error());
     if (!*deleted) continue;  // compute_footprint covers the key without a tombstone.
     preserve_copy_time(bucket, key);
+    record_deleted_time(bucket, key);
     free_object(bucket, key, **deleted);
     bucket.delete_named_key(make_key(Table::objects, key));
   }

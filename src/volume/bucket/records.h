@@ -112,6 +112,7 @@ struct StateRecord {
   // The loss generation for which object_count and used_bytes are exact. An owner before release 0.4 drops it.
   std::optional<Generation> counted_generation;
   std::optional<Recount> recount;
+  std::uint64_t deleted_unix_ms = 0;  // The latest time at which a deleted object was modified or copied.
   bool operator==(const StateRecord&) const = default;
 };
 

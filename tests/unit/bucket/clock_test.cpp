@@ -41,6 +41,19 @@ TEST_F(BucketClock, ModificationTimesAdvanceOnASlowerOwnerAndConverge) {
   EXPECT_EQ(put_after(1h), start_ms + (1h + 5s) / 1ms);
 }
 
+TEST_F(BucketClock, SlowGatewayDatesNoObjectBeforeADeletedPredecessorOrItsCopy) {
+  const std::uint64_t first_ms = put_after(0s);
+  const auto recreate_object = [&] {
+    scheduler_.advance_time(5s);
+    execute_ok(DeleteObjects{{"key"}});
+    return execute_ok(PutObject{.key = "key", .start_unix_ms = first_ms - 60'000}).reply.modified_unix_ms;
+  };
+  EXPECT_EQ(recreate_object() / 1000, first_ms / 1000 + 1);
+  execute_ok(RecordCopy{"key"});
+  const std::uint64_t copy_ms = execute_ok(PutObject{"copy"}).reply.modified_unix_ms;
+  EXPECT_EQ(recreate_object() / 1000, copy_ms / 1000 + 1);
+}
+
 TEST_F(BucketClock, UploadIsDatedAfterTheCopyOfADeletedPredecessor) {
   put_after(0s);
   const BlobId upload = execute_ok(CreateUpload{"key"}).reply.blob;
