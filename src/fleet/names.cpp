@@ -93,6 +93,14 @@ bool has_quorum_without(const NameRoster& roster, const std::set<std::string>& n
   return has_quorum(roster, others);
 }
 
+Task<Status> record_reservation(Transport& transport, NameEntry reservation) {
+  QueryNamesRequest request{.updates = {std::move(reservation)}};
+  request.roster = co_await discover_roster(transport);
+  const Result<NameEntries> recorded = co_await query_current_index(transport, std::move(request));
+  if (recorded || recorded.error().code == ErrorCode::not_found) co_return Status();
+  co_return std::unexpected(recorded.error());
+}
+
 }  // namespace
 
 Task<Result<NameEntries>> query_current_index(Transport& transport, QueryNamesRequest request) {
@@ -125,14 +133,16 @@ Task<Status> record_name_state(Transport& transport, const NodeTable& nodes, Con
   co_return Status();
 }
 
-Task<Status> reserve_name(Transport& transport, std::string name) {
-  QueryNamesRequest request{
-      .updates = {
-          {.volume = draw_id<VolumeId>(), .name = std::move(name), .created_unix_ms = NameEntry::kReservationTime}}};
-  request.roster = co_await discover_roster(transport);
-  const Result<NameEntries> recorded = co_await query_current_index(transport, std::move(request));
-  if (recorded || recorded.error().code == ErrorCode::not_found) co_return Status();
-  co_return std::unexpected(recorded.error());
+Task<Result<NameEntry>> reserve_name(Transport& transport, std::string name) {
+  const NameEntry reservation{
+      .volume = draw_id<VolumeId>(), .name = std::move(name), .created_unix_ms = NameEntry::kReservationTime};
+  FHV_TRY(co_return, co_await record_reservation(transport, reservation));
+  co_return reservation;
+}
+
+Task<Status> cancel_reservation(Transport& transport, NameEntry reservation) {
+  reservation.state = NameState::deleted;
+  return record_reservation(transport, std::move(reservation));
 }
 
 Task<Result<bool>> release_reserved_name(Transport& transport, std::string name) {

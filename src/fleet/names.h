@@ -21,7 +21,9 @@ Task<Status> record_name_state(Transport& transport, const NodeTable& nodes, Con
 
 // Makes every creation of `name` fail until release_reserved_name, if the fleet has an index. It precedes the deletion
 // of a disk whose NBD client can reconnect.
-Task<Status> reserve_name(Transport& transport, std::string name);
+Task<Result<NameEntry>> reserve_name(Transport& transport, std::string name);
+// Undoes the call of reserve_name that yielded `reservation`. Other reservations of the name remain.
+Task<Status> cancel_reservation(Transport& transport, NameEntry reservation);
 // Yields whether `name` was reserved.
 Task<Result<bool>> release_reserved_name(Transport& transport, std::string name);
 

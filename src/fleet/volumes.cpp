@@ -91,13 +91,16 @@ bool has_copy_without_client_records(const LocatedVolume& located) {
   });
 }
 
-Task<Status> delete_located_volume(Transport& transport, LocatedVolume located, std::string initiator,
-                                   bool deletes_snapshots = false) {
+// Appends to `reservations` those that it makes for the volume's name.
+Task<Status> send_deletion(Transport& transport, LocatedVolume located, std::string initiator, bool deletes_snapshots,
+                           std::vector<NameEntry>& reservations) {
   const VolumeProperties properties = located.get_configuration().properties;
   // The records of a lost disk's clients are lost too.
   if (properties.kind == VolumeKind::block && !has_parent(properties) &&
-      (is_lost(located) || has_copy_without_client_records(located)))
-    FHV_TRY(co_return, co_await reserve_name(transport, properties.name));
+      (is_lost(located) || has_copy_without_client_records(located))) {
+    FHV_TRY_VALUE(co_return, reservation, co_await reserve_name(transport, properties.name));
+    reservations.push_back(std::move(reservation));
+  }
   if (is_lost(located)) co_return co_await delete_lost_volume(transport, std::move(located), std::move(initiator));
   for (bool is_name_reserved = false;; is_name_reserved = true) {
     const Result<VolumeStatus> reply = co_await send_owner_verb(transport, located, [&](VerbRequest& request) {
@@ -108,8 +111,24 @@ Task<Status> delete_located_volume(Transport& transport, LocatedVolume located, 
     });
     if (reply) co_return Status();
     if (reply.error().code != ErrorCode::fenced || is_name_reserved) co_return std::unexpected(reply.error());
-    FHV_TRY(co_return, co_await reserve_name(transport, properties.name));
+    FHV_TRY_VALUE(co_return, reservation, co_await reserve_name(transport, properties.name));
+    reservations.push_back(std::move(reservation));
   }
+}
+
+Task<Status> delete_located_volume(Transport& transport, LocatedVolume located, std::string initiator,
+                                   bool deletes_snapshots = false) {
+  std::vector<NameEntry> reservations;
+  const Status status =
+      co_await send_deletion(transport, std::move(located), std::move(initiator), deletes_snapshots, reservations);
+  // After `not_found`, another caller has deleted the disk, possibly without a reservation.
+  if (status || is_outcome_unknown(status.error().code) || status.error().code == ErrorCode::not_found)
+    co_return status;
+  for (const NameEntry& reservation : reservations) {
+    if (!co_await cancel_reservation(transport, reservation))
+      co_return make_partial_failure(status.error(), "the disk is not deleted, but its name may stay reserved");
+  }
+  co_return status;
 }
 
 LocatedVolume select_volume(const FleetView& view, VolumeId id) {
