@@ -25,7 +25,7 @@ Task<Status> run_mount(const Arguments& arguments, Transport& transport) {
   const std::unique_ptr<Client> client = create_client(transport, {arguments.get_duration("--retry-timeout")});
   const Result<file::FileClient> tree = co_await file::open_file_tree(*client, arguments.get_text("NAME"));
   if (!tree) co_return std::unexpected(tree.error());
-  const std::shared_ptr<void> open_hold = tree->get_volume().hold_open();
+  const std::shared_ptr<void> open_hold = tree->get_volume().hold_open(HoldMode::open);
   const auto mount = co_await file::mount_file_tree(*tree, options);
   if (!mount) co_return std::unexpected(mount.error());
   print_result(arguments.is_json, {{"mountpoint", options.mountpoint.string()}},

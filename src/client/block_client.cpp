@@ -191,7 +191,7 @@ void DiskClient::bind_connection(CallerConnection& connection, const WriterIdent
   for (const Shard& shard : shards_) {
     if (shard.volume) shard.volume->record_base(connection);
   }
-  open_hold_ = volume_->hold_open();
+  open_hold_ = volume_->hold_open(HoldMode::open);
 }
 
 Writer DiskClient::make_writer_record() const {

@@ -50,6 +50,10 @@ class DiskClient {
   void unbind_connection();
   // The volume no longer counts as open on behalf of this object. The writer stays recorded.
   void release_lease() { open_hold_.reset(); }
+  // A deletion then waits for release_lease or the lease's expiry, instead of being refused.
+  void stop_lease_renewals() {
+    if (open_hold_) open_hold_ = volume_->hold_open(HoldMode::closing);
+  }
   // Records the bound writer before it can cache any data. Fails if the disk is unavailable for `timeout`. Yields false
   // if the writer stays without a record, as on a full node: it may then only read. An owner before version 0.4 gets
   // the record once it is upgraded.

@@ -10,6 +10,11 @@ namespace fhv {
 class CallerConnection;
 class SharedPositions;
 
+enum class HoldMode : std::uint8_t {
+  open,     // Renews the lease, so a deletion is refused.
+  closing,  // Neither renews nor ends the lease, so a deletion waits until the hold ends or the lease expires.
+};
+
 struct ClientOptions {
   // How long to retry a request that is refused, or left unanswered, during a move or a failover. With zero, such a
   // refusal is returned at once; redirects to a new owner and resends after a lost connection still happen.
@@ -49,9 +54,11 @@ class VolumeClient {
   // Gives `connection` a base if it is open, so that the mutations which precede an orderly close have one.
   virtual void record_base(CallerConnection& /*connection*/) {}
   // The volume counts as open, which a deletion checks, until the result is destroyed. It must not outlive the handle.
-  [[nodiscard]] virtual std::shared_ptr<void> hold_open() { return nullptr; }
+  [[nodiscard]] virtual std::shared_ptr<void> hold_open(HoldMode /*mode*/) { return nullptr; }
   // The same for the snapshot with the snapshot::CutNumber `cut`.
-  [[nodiscard]] virtual std::shared_ptr<void> hold_snapshot_open(std::uint64_t /*cut*/) { return nullptr; }
+  [[nodiscard]] virtual std::shared_ptr<void> hold_snapshot_open(std::uint64_t /*cut*/, HoldMode /*mode*/) {
+    return nullptr;
+  }
   // For each request of a protocol that opens nothing. The volume is not restored while such requests continue.
   virtual void record_stateless_use() {}
   // Returns the cached handle of a further shard of this root, or locates it. The caller may know of a shard before

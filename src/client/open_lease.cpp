@@ -11,10 +11,12 @@ std::array<std::string, 3> list_member_names(const Configuration& configuration)
 
 }  // namespace
 
-std::shared_ptr<void> OpenLease::acquire_hold() {
-  if (hold_count_++ == 0) changed_.notify_all();
+std::shared_ptr<void> OpenLease::acquire_hold(HoldMode mode) {
+  ++hold_count_;
+  if (mode == HoldMode::open && open_hold_count_++ == 0) changed_.notify_all();
   if (!std::exchange(is_running_, true)) scope_.spawn(run_renewals());
-  return {this, [](OpenLease* lease) {
+  return {this, [mode](OpenLease* lease) {
+            if (mode == HoldMode::open) --lease->open_hold_count_;
             if (--lease->hold_count_ == 0) lease->changed_.notify_all();
           }};
 }
@@ -36,7 +38,7 @@ Task<> OpenLease::run_renewals() {
     for (const std::string& name : list_member_names(configuration)) last_times_as_member[name] = now;
     std::erase_if(last_times_as_member, [&](const auto& entry) {
       const bool is_kept = is_open && now - entry.second < kLeaseDuration;
-      scope_.spawn(send_renewal(entry.first, is_kept));
+      if (!is_kept || open_hold_count_ > 0) scope_.spawn(send_renewal(entry.first, is_kept));
       return !is_kept;
     });
     if (is_open) co_await changed_.wait_for(kLeaseRenewalInterval);

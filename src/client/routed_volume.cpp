@@ -128,9 +128,10 @@ Task<Result<IoReply>> RoutedVolume::execute(IoCall call) {
   co_return std::unexpected(std::move(error));
 }
 
-std::shared_ptr<void> RoutedVolume::hold_snapshot_open(std::uint64_t cut) {
+std::shared_ptr<void> RoutedVolume::hold_snapshot_open(std::uint64_t cut, HoldMode mode) {
   std::erase_if(snapshot_leases_, [](const auto& entry) { return entry.second.is_idle(); });
-  return snapshot_leases_.try_emplace(cut, transport_, tracker_, LeaseScope{.cut = cut}).first->second.acquire_hold();
+  OpenLease& lease = snapshot_leases_.try_emplace(cut, transport_, tracker_, LeaseScope{.cut = cut}).first->second;
+  return lease.acquire_hold(mode);
 }
 
 Task<Result<std::shared_ptr<VolumeClient>>> RoutedVolume::open_shard(VolumeId shard) {

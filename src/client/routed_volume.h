@@ -19,8 +19,8 @@ class RoutedVolume final : public VolumeClient {
   Task<Status> wait_until_attached(Duration timeout) override;
   const Configuration& get_configuration() const override { return tracker_.get_configuration(); }
   void record_base(CallerConnection& connection) override;
-  std::shared_ptr<void> hold_open() override { return open_lease_.acquire_hold(); }
-  std::shared_ptr<void> hold_snapshot_open(std::uint64_t cut) override;
+  std::shared_ptr<void> hold_open(HoldMode mode) override { return open_lease_.acquire_hold(mode); }
+  std::shared_ptr<void> hold_snapshot_open(std::uint64_t cut, HoldMode mode) override;
   void record_stateless_use() override { stateless_lease_.renew_once(); }
   Task<Result<std::shared_ptr<VolumeClient>>> open_shard(VolumeId shard) override;
   // True if a node has accepted the credential but denied a request, and no request has succeeded since.

@@ -19,7 +19,7 @@ class SnapshotView final : public VolumeClient {
   }
   Task<Status> wait_until_attached(Duration timeout) override { return volume_->wait_until_attached(timeout); }
   const Configuration& get_configuration() const override { return volume_->get_configuration(); }
-  std::shared_ptr<void> hold_open() override { return volume_->hold_snapshot_open(cut_); }
+  std::shared_ptr<void> hold_open(HoldMode mode) override { return volume_->hold_snapshot_open(cut_, mode); }
   Task<Result<std::shared_ptr<VolumeClient>>> open_shard(VolumeId shard) override {
     FHV_TRY_VALUE(co_return, volume, co_await volume_->open_shard(shard));
     co_return make_snapshot_view(std::move(volume), cut_);

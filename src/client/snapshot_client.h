@@ -34,7 +34,7 @@ std::shared_ptr<VolumeClient> make_snapshot_view(std::shared_ptr<VolumeClient> r
 class OpenHold {
  public:
   OpenHold(std::shared_ptr<VolumeClient> root, CutNumber cut)
-      : view_(make_snapshot_view(std::move(root), cut)), hold_(view_->hold_open()) {}
+      : view_(make_snapshot_view(std::move(root), cut)), hold_(view_->hold_open(HoldMode::open)) {}
   // Otherwise a deletion would wait for the lease of the exited process to expire.
   Task<> release();
 

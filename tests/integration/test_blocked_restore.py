@@ -16,7 +16,9 @@ MIB = 1 << 20
 SIZE = 40 * MIB
 
 
-def test_volume_is_at_risk_while_its_restore_lacks_space(create_cluster):
+@pytest.fixture
+def blocked_cluster(create_cluster):
+    """The restore of disk@first lacks the space of the volume "filler". disk@second has the same content."""
     cluster = create_cluster(3, arguments=["--capacity", "128M"])
     gateway = cluster.start_gateway("nbd", *RETRY_OPTIONS)
     for name in ("disk", "filler"):
@@ -26,6 +28,7 @@ def test_volume_is_at_risk_while_its_restore_lacks_space(create_cluster):
             handle.pwrite(os.urandom(MIB), offset)
         if name == "disk":
             cluster.run("snapshot", "create", "disk@first")
+            cluster.run("snapshot", "create", "disk@second")
             handle.trim(SIZE, 0)
         handle.shutdown()
         if name == "disk":  # The filler takes the space after the restore has checked it.
@@ -36,6 +39,16 @@ def test_volume_is_at_risk_while_its_restore_lacks_space(create_cluster):
     command.send_signal(signal.SIGCONT)
     assert "bytes free" in command.communicate(timeout=60)[1]
     assert command.returncode == 1
+    return cluster
+
+
+def test_snapshot_is_deleted_after_its_reader_has_closed_during_a_blocked_restore(blocked_cluster):
+    connect_nbd(blocked_cluster.start_gateway("nbd", *RETRY_OPTIONS), "disk@second").shutdown()
+    blocked_cluster.run("snapshot", "delete", "disk@second")
+
+
+def test_volume_is_at_risk_while_its_restore_lacks_space(blocked_cluster):
+    cluster = blocked_cluster
     damage = wait_until(lambda: cluster.run_json("volume", "show", "disk")["damage"], "the report of the restore")
     assert "a restore is blocked" in damage and "bytes free" in damage
     status = cluster.run_json("status", expected_status=None)

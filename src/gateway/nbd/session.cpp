@@ -11,23 +11,14 @@ constexpr Duration kCloseTimeout = 1s;
 // How long the lease outlasts an interrupted connection, whose process may be exiting.
 constexpr Duration kExitTimeout = 1s;
 
-// How long a reader's lease awaits the removal of its record. A restore that lacks space prevents that removal, and
-// deleting the snapshot may be its remedy.
-constexpr Duration kReaderCloseTimeout = 5s;
-
-Task<> release_reader_lease(block::DiskClient& disk) {
-  co_await sleep_for(kReaderCloseTimeout);
-  disk.release_lease();
-}
-
 // Unless `is_closed`, the gateway, the network or a proxy may have ended the connection, and a running client
 // reconnects.
 Task<Done> close_writer(Negotiation negotiation, bool is_closed) {
   WriterConnection& connection = *negotiation.writer_connection;
   if (!is_closed) is_closed = co_await connection.wait_for_exit(kExitTimeout);
   if (is_closed) {
-    TaskScope timer;
-    if (negotiation.is_read_only) timer.spawn(release_reader_lease(*negotiation.disk));
+    // A restore that lacks space blocks the removal of a reader's record, and deleting the snapshot may be its remedy.
+    if (negotiation.is_read_only) negotiation.disk->stop_lease_renewals();
     co_await connection.close(*negotiation.disk);
   }
   negotiation.disk->release_lease();

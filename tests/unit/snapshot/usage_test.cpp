@@ -26,7 +26,7 @@ class UsageTest : public SnapshotFixture {
     gateway->spawn([](Transport& transport) -> Task<> {
       const std::unique_ptr<Client> client = create_client(transport, {});
       const std::shared_ptr<VolumeClient> volume = (co_await client->open_volume("disk")).value();
-      const std::shared_ptr<void> hold = volume->hold_open();
+      const std::shared_ptr<void> hold = volume->hold_open(HoldMode::open);
       co_await sleep_for(1h);
     }(gateway->get_transport()));
     cluster->simulator.run_for(100ms);
