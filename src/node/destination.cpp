@@ -32,6 +32,8 @@ constexpr Duration kLimitUpdateInterval = 2s;
 constexpr Duration kLimitTimeout = 300ms;
 // A fault that persists renews its error within this time, unless the transfer waits in the queue.
 constexpr Duration kErrorRetention = 10s;
+// Without such a stall of the disk, those of the stream are the link's, which must not abort the move.
+constexpr std::uint64_t kSlowDiskStallMs = 250;
 constexpr Duration kComparisonInterval = 50ms;
 constexpr std::uint64_t kComparisonStepBytes = 16 * kMiB;
 
@@ -100,6 +102,7 @@ void Destination::begin_move(const MovePlan& plan, std::uint64_t total_bytes) {
   compared_end_ = {};
   if (!retained_sequence_) retained_sequence_ = find_retained_sequence(volume_);
   has_restarted_seed_ = false;
+  has_disk_stalled_ = false;
   volume_.update_record([&](Record& record) { record.incoming_move = plan; });
 }
 
@@ -146,7 +149,7 @@ SubscribeRequest Destination::make_subscription() const {
   SubscribeRequest request{
       {configuration.volume, configuration.owner.id, configuration.generation}, node_.self, *get_move_status()};
   request.stream_action = get_stream_action();
-  request.is_catching_up = job_.is_catching_up;
+  request.extends_stall_limit = job_.is_catching_up && has_disk_stalled_;
   if (const PeerDrain* drain = find_peer_drain(node_.intent, node_.self.name)) request.own_drain = *drain;
   return request;
 }
@@ -260,6 +263,7 @@ Task<> Destination::run_move() {
   co_await node_.store.sync();
   Instant next_search_time = get_time();
   for (Backoff backoff(5ms, kSubscribeInterval);;) {
+    has_disk_stalled_ |= node_.get_disk_stall_ms() >= kSlowDiskStallMs;
     const SubscribeRequest request = make_subscription();
     const Result<SubscribeReply> reply = co_await send_subscription(request);
     if (!reply && is_final_refusal(reply.error())) co_return clear_move();

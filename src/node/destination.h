@@ -80,6 +80,7 @@ class Destination {
   // Data up to this stamp is from when the node was a copy, so its comparison reads only the index. Absent counts as 0.
   std::optional<Sequence> retained_sequence_;
   bool has_restarted_seed_ = false;  // After a difference. It happens at most once per move.
+  bool has_disk_stalled_ = false;    // At any subscription of the current move.
   bool has_return_failed_ = false;   // For lack of space, during the current displacement.
   std::optional<MovePlan> last_plan_;
   std::optional<Instant> retention_end_;  // Of the seed that last_plan_ left.

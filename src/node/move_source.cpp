@@ -151,7 +151,7 @@ void MoveSource::apply_effects(const SubscriptionEffects& effects, const Subscri
   }
   if (effects.stream_action == StreamAction::suspend) pipeline_.get_seed_stream()->suspend();
   if (effects.stream_action == StreamAction::restart)
-    pipeline_.start_seed_stream(request.destination, move, request.is_catching_up);
+    pipeline_.start_seed_stream(request.destination, move, request.extends_stall_limit);
   if (effects.detaches) {
     changer_.spawn_operation(
         changer_.run_detach(DetachingMove{move, request.destination.id}, [this] { start_detach_watch(); }));

@@ -165,7 +165,7 @@ struct SubscribeRequest {
   Member destination;
   MoveStatus move;
   StreamAction stream_action = StreamAction::keep;
-  bool is_catching_up = false;         // The destination has the old data, and pulls only what its streams have missed.
+  bool extends_stall_limit = false;    // The destination has the old data, and its disk has stalled during the move.
   std::optional<PeerDrain> own_drain;  // The version of its own drain that the destination stores.
 };
 

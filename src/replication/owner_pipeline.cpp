@@ -64,10 +64,10 @@ Task<bool> OwnerPipeline::wait_until_drained() {
   co_return co_await wait_for_commit(get_copy().get_last_sequence()) && !is_stopped_;
 }
 
-void OwnerPipeline::start_seed_stream(const Member& destination, MoveId move, bool is_catching_up) {
+void OwnerPipeline::start_seed_stream(const Member& destination, MoveId move, bool extends_stall_limit) {
   const Target target{configuration_.volume, destination.id, configuration_.generation};
   seed_stream_ = std::make_unique<SeedStream>(transport_, target, destination, move, make_stream_start(get_copy()),
-                                              progress_, seed_stream_.get(), is_catching_up);
+                                              progress_, seed_stream_.get(), extends_stall_limit);
   progress_.notify_all();
 }
 

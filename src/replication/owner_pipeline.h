@@ -72,7 +72,7 @@ class OwnerPipeline {
   Task<bool> check_authority(Duration timeout);
 
   // Replaces the seed stream with one that starts at the committed sequence.
-  void start_seed_stream(const Member& destination, MoveId move, bool is_catching_up);
+  void start_seed_stream(const Member& destination, MoveId move, bool extends_stall_limit);
   void stop_seed_stream();
   SeedStream* get_seed_stream() { return seed_stream_.get(); }
   // Throttles writers until the seed stream's backlog is short. Yields false if that stream or this pipeline ends.

@@ -22,15 +22,15 @@ constexpr CallOptions kForwardOptions{Channel::data, Duration::max()};
 }  // namespace
 
 SeedStream::SeedStream(Transport& transport, Target target, Member destination, MoveId move, StreamStart start,
-                       Signal& progress, const SeedStream* predecessor, bool is_catching_up)
+                       Signal& progress, const SeedStream* predecessor, bool extends_stall_limit)
     : transport_(transport),
       target_(target),
       destination_(std::move(destination)),
       move_(move),
       progress_(progress),
       backlog_limit_(predecessor != nullptr ? predecessor->backlog_limit_ : kBacklogLimit),
-      congested_stall_limit_(predecessor != nullptr && is_catching_up ? predecessor->get_next_stall_limit()
-                                                                      : kCongestedStallLimit),
+      congested_stall_limit_(predecessor != nullptr && extends_stall_limit ? predecessor->get_next_stall_limit()
+                                                                           : kCongestedStallLimit),
       last_progress_(get_time()) {
   ForwardRequest request = make_request();
   request.start = start;

@@ -14,9 +14,9 @@ class SeedStream {
  public:
   // Notifies `progress` whenever the backlog shrinks or the stream breaks. `predecessor` is the stream that this one
   // replaces, or nullptr. Its backlog may still occupy the connection, so this one starts with its backlog limit.
-  // `is_catching_up` is as in SubscribeRequest.
+  // `extends_stall_limit` is as in SubscribeRequest.
   SeedStream(Transport& transport, Target target, Member destination, MoveId move, StreamStart start, Signal& progress,
-             const SeedStream* predecessor, bool is_catching_up = false);
+             const SeedStream* predecessor, bool extends_stall_limit = false);
 
   void forward_mutation(const Mutation& mutation);
   // Breaks the stream at the destination's request.

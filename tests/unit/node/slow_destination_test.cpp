@@ -81,5 +81,18 @@ TEST_F(SlowDestination, MoveUnderLargeWritesIsAbortedIfNoLimitSuffices) {
   expect_redundant_data();
 }
 
+TEST_F(SlowDestination, MoveUnderLargeWritesOutlastsACongestedLink) {
+  ASSERT_TRUE(send_verb({.verb = "seed", .node_name = "n3"}));
+  run_for(10s);
+  cluster->network.set_link_rate("n3", 48 * kKiB);
+  const auto writer = start_writer(std::string(256 * kKiB, 'd'));
+  run_for(30s);
+  cluster->network.set_link_rate("n3", kGiB);
+  run_for(3min);
+  writer->cancel_tasks();
+  EXPECT_TRUE(send_verb({.verb = "handoff", .node_name = "n0"}));
+  EXPECT_EQ(get_configuration().owner.name, "n3");
+}
+
 }  // namespace
 }  // namespace fhv
