@@ -9,8 +9,11 @@ its three shards cut off from the root wrote 1.7 times its limit.
 
 **Cause:** The root cannot tell a partitioned shard from an idle one.
 
-**Fix:** None was attempted. It needs every shard to report while it is idle.
+**Fix:** Partial. After a failed report, a shard reports through the root's mirror or witness. With only the link to the
+root's owner cut, a simulated disk now stays within 5% of its limit, instead of 94% above it. Without any path, the root
+would have to reserve the share of every silent shard: idle shards would have to report for ever, or a busy one would lose
+the whole limit that it gets today. That was not built.
 
-**Cost:** None.
+**Cost:** While no member answers, each retry of a report takes up to 1 s longer. No request waits for it.
 
-**Test:** `k27.py` in `tests/known_bugs`.
+**Test:** `LimitedDisk.ShardsReportThroughAnotherMemberOfTheRoot`. `k27.py` in `tests/known_bugs` shows the rest.

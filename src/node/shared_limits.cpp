@@ -16,6 +16,10 @@ Task<Result<ChargeLimitsReply>> handle_charge(HandlerContext& context, ChargeLim
     co_return make_error(ErrorCode::not_found, "node {} has no record of volume {:016x}", context.node.self.name,
                          request.root.value);
   }
+  if (std::exchange(request.needs_relay, false)) {
+    const std::string owner_name = root->get_configuration().owner.name;
+    co_return co_await context.node.transport.call(owner_name, request, kRootCall);
+  }
   if (root->get_owner() == nullptr || !root->get_owner()->is_active()) co_return root->refuse_in_state("account for");
   const Instant start = root->get_owner()->get_pipeline()->charge_shard(request.request_count, request.byte_count);
   const VolumeProperties& properties = root->get_configuration().properties;
@@ -62,7 +66,20 @@ Task<Result<ChargeLimitsReply>> LimitReporter::send_report() {
   request.root = root_->volume;
   // Every request to a data shard of a bucket follows one to its root.
   if (root_->properties.kind == VolumeKind::bucket) request.request_count = 0;
-  co_return co_await volume_.get_node().transport.call(root_->owner.name, request, kRootCall);
+  if (receiver_) co_return co_await call_member(*receiver_, request);
+  Result<ChargeLimitsReply> reply = co_await call_member(Role::owner, request);
+  request = {.root = request.root};  // The owner may have charged a request whose reply was lost.
+  if (!reply) reply = co_await call_member(Role::mirror, request);
+  if (!reply) reply = co_await call_member(Role::witness, request);
+  co_return reply;
+}
+
+Task<Result<ChargeLimitsReply>> LimitReporter::call_member(Role role, ChargeLimitsRequest request) {
+  request.needs_relay = role != Role::owner;
+  Result<ChargeLimitsReply> reply =
+      co_await volume_.get_node().transport.call(get_member(*root_, role).name, request, kRootCall);
+  receiver_ = reply ? std::optional(role) : std::nullopt;
+  co_return reply;
 }
 
 // Any record of the root leads to a later one, so the search of the fleet ends at the first.

@@ -22,6 +22,7 @@ class LimitReporter {
  private:
   Task<> run_reports();
   Task<Result<ChargeLimitsReply>> send_report();
+  Task<Result<ChargeLimitsReply>> call_member(Role role, ChargeLimitsRequest request);
   Task<> locate_root();
   // Yields true if one of the nodes has a record of the root.
   Task<bool> ask_for_root(std::vector<std::string> node_names);
@@ -29,7 +30,8 @@ class LimitReporter {
   Volume& volume_;
   OwnerPipeline& pipeline_;
   ChargeLimitsRequest unreported_;
-  std::optional<Configuration> root_;  // The latest known.
+  std::optional<Configuration> root_;           // The latest known.
+  std::optional<Role> receiver_ = Role::owner;  // The root's member that gets the reports. Empty after a failure.
   bool is_running_ = false;
 };
 

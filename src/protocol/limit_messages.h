@@ -17,6 +17,7 @@ struct ChargeLimitsRequest {
   VolumeId root;
   std::uint64_t request_count = 0;
   std::uint64_t byte_count = 0;
+  bool needs_relay = false;  // The receiver is another member of the root, and passes the request on to the owner.
 };
 
 }  // namespace fhv

@@ -1,4 +1,4 @@
-"""A shard that is cut off from its root adds to the volume's bandwidth limit.
+"""A shard that cannot reach its root's owner, even through the root's other members, adds to the volume's bandwidth limit.
 
 With --control, there is no partition.
 """
@@ -32,8 +32,8 @@ def is_limit_exceeded(cluster, gateway, is_control):
     cluster.run_command("volume", "limit", "sharded", "--bandwidth", LIMIT)
     clients = [NbdClient(gateway, "sharded") for _ in range(3)]
     if not is_control:
-        root, *shards = cluster.get_volume("sharded")["shards"]
-        cluster.set_partitions([(shard["owner"], root["owner"]) for shard in shards])
+        root_owner = cluster.get_volume("sharded")["shards"][0]["owner"]
+        cluster.set_partitions([(name, root_owner) for name in cluster.node_names if name != root_owner])
     with concurrent.futures.ThreadPoolExecutor() as pool:
         ratio = sum(pool.map(count_written_bytes, clients, [0, SHARD_SIZE, 2 * SHARD_SIZE])) / DURATION_SECONDS / LIMIT
     print(f"three shards wrote {ratio:.2f} times the limit")

@@ -238,7 +238,9 @@ TEST_F(RequestClassTest, ShardRegainsTheWholeLimitOnceTheRootAnswers) {
   ASSERT_TRUE(caller->run_task(move_volume(get_transport(), move)));
   for (int count = 0; count < 3; ++count) EXPECT_TRUE(write_shard(1s));
 
-  cluster->network.block_link("n2", "n5");
+  const Configuration root = get_shard(0);
+  const std::array members = {root.owner, root.mirror, root.witness};
+  for (const Member& member : members) cluster->network.block_link("n2", member.name);
   for (int count = 0; count < 3; ++count) ASSERT_TRUE(write_shard(1min));
   cluster->simulator.run_for(5s);
   cluster->network.unblock_link("n2", "n5");

@@ -151,6 +151,16 @@ TEST_F(LimitedDisk, FollowsTheRootAndFallsBackToSharesWithoutIt) {
   EXPECT_NEAR(measure_iops(1, kShardCount, 256), kIopsLimit, 0.15 * kIopsLimit);
 }
 
+TEST_F(LimitedDisk, ShardsReportThroughAnotherMemberOfTheRoot) {
+  ASSERT_GT(measure_iops(0, kShardCount, 64), 0.9 * kIopsLimit);
+  cluster->network.block_link("n2", "n0");
+  std::ignore = measure_iops(1, kShardCount, 64);  // Each shard's first report times out.
+  std::uint64_t root_read_count = 0;
+  for (int count = 0; count < 4; ++count) caller->spawn(run_reads(0, 1, root_read_count));
+  const double shard_iops = measure_iops(1, kShardCount, 256);
+  EXPECT_NEAR(shard_iops + static_cast<double>(root_read_count) / 20, kIopsLimit, 0.05 * kIopsLimit);
+}
+
 TEST_F(ShardedDisk, ShowsAShardThatNoNodeReported) {
   crash_members(get_shard(2));
   const Json volumes = scan_volumes();
