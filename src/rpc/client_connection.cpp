@@ -17,6 +17,10 @@ constexpr Duration kFirstConnectRetryDelay = 100ms;
 constexpr int kMaxConnectAttemptCount = 4;
 // Of the whole process. More slow attempts than this indicate congestion, which further SYNs would sustain.
 constexpr int kMaxExtraAttemptCount = 64;
+// Of the whole process, for attempts that follow a timeout. The more nodes are unreachable, the less often each is
+// tried.
+constexpr int kMaxRepeatedAttemptCount = 256;
+constexpr Duration kRepeatedAttemptPollInterval = 200ms;
 // Each expiry scans all pending calls, so expiries that are closer together than this share one scan.
 constexpr Duration kTimeoutResolution = 1ms;
 constexpr std::size_t kMaxBacklogSize = 512 * kMiB;
@@ -33,16 +37,17 @@ Task<> run_connect_attempt(std::string address, Future<Result<std::unique_ptr<St
   first_result.set_value(co_await connect_stream(std::move(address)));
 }
 
-// One connection's share of kMaxExtraAttemptCount, which it holds until its destruction.
-class ExtraAttemptQuota {
+// One connection's share of the process's `kLimit` attempts, which it holds until its destruction.
+template <int kLimit>
+class AttemptQuota {
  public:
-  ExtraAttemptQuota() = default;
-  ExtraAttemptQuota(const ExtraAttemptQuota&) = delete;
-  ExtraAttemptQuota& operator=(const ExtraAttemptQuota&) = delete;
-  ~ExtraAttemptQuota() { process_count_ -= own_count_; }
+  AttemptQuota() = default;
+  AttemptQuota(const AttemptQuota&) = delete;
+  AttemptQuota& operator=(const AttemptQuota&) = delete;
+  ~AttemptQuota() { process_count_ -= own_count_; }
 
   bool try_acquire() {
-    if (process_count_ >= kMaxExtraAttemptCount) return false;
+    if (process_count_ >= kLimit) return false;
     ++process_count_;
     ++own_count_;
     return true;
@@ -54,9 +59,11 @@ class ExtraAttemptQuota {
 };
 
 // The kernel resends a lost SYN only after a second, so further attempts run beside a slow one.
-Task<Result<std::unique_ptr<Stream>>> connect_with_retries(std::string address) {
+Task<Result<std::unique_ptr<Stream>>> connect_with_retries(std::string address, bool follows_timeout) {
+  AttemptQuota<kMaxRepeatedAttemptCount> repeat_quota;
+  while (follows_timeout && !repeat_quota.try_acquire()) co_await sleep_for(draw_jitter(kRepeatedAttemptPollInterval));
   const Future<Result<std::unique_ptr<Stream>>> first_result;
-  ExtraAttemptQuota quota;
+  AttemptQuota<kMaxExtraAttemptCount> quota;
   TaskScope attempts;
   for (int index = 0; index < kMaxConnectAttemptCount && !first_result.is_ready(); ++index) {
     if (index == 0 || quota.try_acquire()) attempts.spawn(run_connect_attempt(address, first_result));
@@ -78,6 +85,7 @@ ClientConnection::ClientConnection(std::string node_name, Channel channel, NodeD
   if (predecessor != nullptr && first_use_time_ < predecessor->last_use_time_ + kMaxIdleTimeout) {
     first_use_time_ = predecessor->first_use_time_;
   }
+  follows_timeout_ = predecessor != nullptr && first_use_time_ < predecessor->backoff_end_time_;
 }
 
 ClientConnection::~ClientConnection() { close_connection("the transport was closed"); }
@@ -133,7 +141,7 @@ Task<Error> ClientConnection::exchange_frames() {
   if (!lookup_.get_value())
     co_return Error{ErrorCode::unreachable, fmt::format("'{}' is not listed in {}", node_.name, kInventoryFileName)};
   node_ = *lookup_.get_value();
-  Result<std::unique_ptr<Stream>> socket = co_await connect_with_retries(node_.address);
+  Result<std::unique_ptr<Stream>> socket = co_await connect_with_retries(node_.address, follows_timeout_);
   if (!socket) co_return socket.error();
   set_tcp_timeouts(**socket);
 
@@ -204,6 +212,7 @@ void ClientConnection::handle_deadline() {
   });
   std::erase_if(unsent_, [this](const UnsentCall& call) { return !pending_.contains(call.call_id); });
   const Instant idle_deadline = (pending_.empty() ? last_use_time_ : now) + get_idle_timeout();
+  if (setup_deadline_ <= now) backoff_end_time_ = now + kConnectTimeout;
   if (setup_deadline_ <= now || idle_deadline <= now) {
     close_connection("the connection attempt timed out");  // An idle connection has no call to report this to.
   } else {

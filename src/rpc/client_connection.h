@@ -61,6 +61,9 @@ class ClientConnection {
   Instant last_use_time_;
   Future<Done> setup_ended_;
   Instant setup_deadline_;
+  // Set if the set-up timed out. A successor that is created before this time counts as a repeated attempt.
+  Instant backoff_end_time_ = Instant::min();
+  bool follows_timeout_ = false;
 
   // Set while the connection is established. The objects live in exchange_frames.
   const Session* session_ = nullptr;

@@ -41,6 +41,16 @@ class DroppedSyn : public RpcTest {
     return peak_count;
   }
 
+  // Increments `repeating_count` once, when the first attempt has ended.
+  static Task<> repeat_attempts(Transport& transport, std::size_t& repeating_count) {
+    for (bool is_first = true;; is_first = false) {
+      const Future<Done> setup_ended = transport.open_channel("stalled", Channel::data);
+      co_await setup_ended.wait_until(Instant::max());
+      co_await sleep_for(1ms);
+      if (is_first) ++repeating_count;
+    }
+  }
+
   int listener_ = ::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0);
   std::uint16_t port_ = 0;
 };
@@ -49,6 +59,21 @@ TEST_F(DroppedSyn, ManyStalledConnectionsShareALimitOfParallelAttempts) {
   EXPECT_LT(measure_peak_socket_count(150), 250);
   // The cancelled attempts no longer count against that limit.
   EXPECT_GT(measure_peak_socket_count(5), 5);
+}
+
+TEST_F(DroppedSyn, AttemptsAfterATimeoutShareALimit) {
+  inventory_.nodes.push_back({"stalled", fmt::format("127.0.0.1:{}", port_), "r0"});
+  ASSERT_TRUE(save_inventory(directory_, inventory_));
+  std::vector<std::unique_ptr<Transport>> transports(500);
+  for (auto& transport : transports) transport = open_transport(directory_).value();
+  const std::ptrdiff_t initial_count = count_descriptors();
+  std::size_t repeating_count = 0;
+  TaskScope callers;
+  for (const auto& transport : transports) callers.spawn(repeat_attempts(*transport, repeating_count));
+  run_until([&] { return repeating_count >= transports.size() - 10; });  // The accept queue holds a few.
+  EXPECT_LT(count_descriptors() - initial_count, 350);
+  // A first attempt does not wait for that limit.
+  EXPECT_TRUE(call_echo(*transport_));
 }
 
 }  // namespace
