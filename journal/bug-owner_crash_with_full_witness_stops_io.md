@@ -10,12 +10,15 @@ witness's file system. The volume refuses even reads, until the witness has spac
 **Cause:** The surviving mirror serves only once the new one has logged its tail. That exceeds the witness's reserve,
 which has a sixty-fourth of the stored data, from 4 to 128 MiB.
 
-**Fix:** None.
+**Fix:** Partial. The witness learns of a commit from the owner within about 10 ms, or from a waiting client. In a failover to a
+full witness, a mirror that has not restarted applies its tail up to that sequence, as after a commit notice (R9). The new
+mirror receives that part with the old data. A large tail that is uncommitted or unreported still stops I/O.
 
 **Failed attempts:** The [discard by an owner](bug-failover_to_full_witness_stops_io.md) does not apply: a mirror cannot
-tell which part of its tail was acknowledged. Serving the tail from one disk would show writes that a single further
+tell which part of the remaining tail was acknowledged. Serving the tail from one disk would show writes that a single further
 fault can take back.
 
 **Cost:** None.
 
-**Test:** `owner_crash_with_full_witness_stops_io.py` in `tests/known_bugs`.
+**Test:** `StalledFailover.MirrorServesACommittedTailThatAFullWitnessCannotLog`.
+`owner_crash_with_full_witness_stops_io.py` in `tests/known_bugs` shows the rest.

@@ -187,6 +187,13 @@ void discard_uncommitted_tail(const Volume& volume, Configuration& successor) {
   successor.discarded_ranges.push_back({successor.generation, copy.applied, successor.start_sequence});
 }
 
+void apply_committed_tail(Volume& volume, const Configuration& successor) {
+  const Configuration& current = volume.get_configuration();
+  if (volume.get_role() != Role::mirror || !volume.is_in_listed_boot() || successor.owner != current.mirror) return;
+  if (current.stopped_since != 0 || successor.stopped_since != 0) return;
+  apply_committed(volume.get_node().store, current.volume, successor.committed_sequence);
+}
+
 Task<> propose_discard(Volume& volume, Gap range, std::string initiator) {
   if (!volume.is_active_copy()) co_return;
   log_message(LogLevel::warning, "volume '{}': discarding mutations {} to {}, which no remaining node holds",

@@ -26,6 +26,10 @@ void skip_discarded_tail(Volume& volume);
 // tail as discarded if this process logged all of it as the owner, and so knows that it has committed none of it (R18).
 void discard_uncommitted_tail(const Volume& volume, Configuration& successor);
 
+// For the same case. A mirror that has not restarted applies the part of its tail that the witness knows to be
+// committed, as after the owner's commit notice (R9). The new mirror then receives that part with the old data.
+void apply_committed_tail(Volume& volume, const Configuration& successor);
+
 // For a task spawned on an owner that lacks `range`. Resumes only if the successor is not chosen at once.
 Task<> propose_discard(Volume& volume, Gap range, std::string initiator);
 

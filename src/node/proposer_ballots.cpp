@@ -180,8 +180,10 @@ Task<std::optional<Configuration>> Proposer::choose_successor(const Round& round
     const Member replacement = successor->owner.id == node_.self.id ? successor->mirror : successor->owner;
     Topology(node_.transport.list_nodes(), current, {replacement.name})
         .separate_witness(*successor, volume_.get_other_copy(), replacement);
-    if (!input.spare && round.witness_reply && !round.witness_reply->can_host_copy)
+    if (!input.spare && round.witness_reply && !round.witness_reply->can_host_copy) {
       discard_uncommitted_tail(volume_, *successor);
+      apply_committed_tail(volume_, *successor);
+    }
   }
 
   Provenance provenance{Cause::failover, node_.self.name, get_unix_milliseconds()};

@@ -1,6 +1,7 @@
 """OWN-9, DSK-10: if the owner crashes just after a large write and the witness is full, even reads stop.
 
-Another program fills the witness's file system. --control omits the large write.
+Another program fills the witness's file system. Neither the owner nor the writer's gateway, which crashes with it, has
+reported the commit to the witness. --control omits the large write.
 """
 
 import contextlib
@@ -22,12 +23,14 @@ def observe_failover(cluster, mount_point, is_control):
     cluster.run_command("volume", "create", "disk", "--kind", "block", "--size", "64M", "--owner", "n0",
                         "--mirror", "n1")
     gateway = cluster.add_gateway("gateway", "--retry-timeout", f"{RESUME_TIMEOUT}s")
-    writer = NbdClient(gateway, "disk")
+    writer = NbdClient(cluster.add_gateway("writer", "--retry-timeout", f"{RESUME_TIMEOUT}s"), "disk")
     writer.write_data(0, b"a" * 4096)
     fill_file_system(mount_point / "filler")
     time.sleep(6)
+    cluster.set_partitions([("n0", "n2")])
     if not is_control:
         assert writer.write_data(MIB, b"b" * (8 * MIB)) == 0
+    cluster.kill_process("writer")
     cluster.kill_process("n0")
     start_time = time.monotonic()
     try:

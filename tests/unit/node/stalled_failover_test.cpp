@@ -36,8 +36,8 @@ class StalledFailover : public VolumeFixture {
     ASSERT_EQ(get_configuration().start_sequence, committed + 1);
   }
 
-  // The mirror n1 logs a write and stops before it answers. The witness n2 is full, and can log no data.
-  void fail_over_to_full_witness() {
+  // Leaves no spare, and the witness n2 can log no data.
+  void fill_other_nodes() {
     for (SimulatedHost& host : cluster->hosts) {
       if (host.get_name() != "n0" && host.get_name() != "n1") host.get_store().set_full(true);
     }
@@ -46,6 +46,11 @@ class StalledFailover : public VolumeFixture {
       return call.server_name == "n2" && call.method == std::to_underlying(Method::replicate) &&
              call.body.size() > kTailSize;
     };
+  }
+
+  // The mirror n1 logs a write and stops before it answers.
+  void fail_over_to_full_witness() {
+    fill_other_nodes();
     const auto get_logged_sequence = [&] {
       return cluster->get_host("n1").get_image().get_copy(volume_id).state.get_last_sequence();
     };
@@ -118,6 +123,35 @@ TEST_F(StalledFailover, OwnerDiscardsAnUncommittedTailThatAFullWitnessCannotLog)
   run_for(1min);
   EXPECT_EQ(format_members(), "n0 n1 n2");
   expect_redundant_data();
+}
+
+TEST_F(StalledFailover, MirrorServesACommittedTailThatAFullWitnessCannotLog) {
+  const auto execute_request = [](Transport& transport, block::Command command, Bytes payload) -> Task<Bytes> {
+    const std::unique_ptr<Client> client = create_client(transport, {10s});
+    const auto volume = co_await client->open_volume("v0");
+    if (!volume) co_return Bytes();
+    const auto reply = co_await (*volume)->execute({encode(command), payload, !payload.empty()});
+    co_return reply ? Bytes::concatenate(reply->data) : Bytes();
+  };
+  const std::string tail(kTailSize, 't');
+  const auto has_tail = [&] {
+    const block::Read read{.length = kTailSize};
+    return caller->run_task(execute_request(get_transport(), read, {})).view() == tail;
+  };
+  fill_other_nodes();
+  std::ignore = caller->run_task(execute_request(get_transport(), block::Write{}, Bytes::copy_from(tail)));
+  run_for(100ms);  // The witness has the owner's report, but the mirror has no commit notice yet.
+  stop_node("n0");
+  ASSERT_TRUE(has_tail());
+  EXPECT_EQ(format_members(), "n1 n2 n0");
+
+  // The former owner still holds the tail, so the loss of the new one does not take it back.
+  filter.is_rejected = [](const ReceivedCall& call) { return call.method == std::to_underlying(Method::subscribe); };
+  start_node("n0");
+  run_for(5s);
+  ASSERT_EQ(format_members(), "n1 n2 n0");
+  stop_node("n1");
+  EXPECT_TRUE(has_tail());
 }
 
 TEST_F(StalledFailover, FormerMirrorDoesNotReviveTheTailThatItsOwnerDiscarded) {
