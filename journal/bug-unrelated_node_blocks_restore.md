@@ -13,7 +13,10 @@ never had a role is down. The disk refuses I/O until that node answers or is ret
 volumes lack.
 
 **Failed attempts:** The [sector's stamp](bug-unrelated_node_blocks_recent_restore.md) excludes nodes only within the
-history. Ignoring the others would give up a sector that one of them still holds.
+history. Ignoring the others would give up a sector that one of them still holds. Keeping generation 1 and each former
+copy's last generation in the history passed the script, but is unsafe. Version 0.3.0 can also keep generation 1 while it
+removes a former copy, so that entry does not prove the list complete. An oldest entry that never changes would also stop
+the expiry of tombstones under frequent generations.
 
 **Cost:** None.
 

@@ -1,4 +1,4 @@
-"""A shard that cannot reach its root's owner, even through the root's other members, adds to the volume's bandwidth limit.
+"""A shard that cannot reach its root's owner, even through a relay, adds to the volume's bandwidth limit.
 
 With --control, there is no partition.
 """
