@@ -100,7 +100,8 @@ def test_refresh_refuses_the_destination_of_an_unfinished_migration(cluster):
         assert execute_command(monitor_path, "query-status", {})["status"] == "inmigrate"
 
 
-def test_refresh_refuses_a_migrated_guest_until_it_runs(cluster):
+@pytest.mark.parametrize("has_failed_migration", [False, True])
+def test_refresh_refuses_a_migrated_guest_until_it_runs(cluster, has_failed_migration):
     cluster.create_volume("disk", size="8M")
     gateway = UnixGateway(cluster).start()
     nodes = [f"driver=nbd,node-name=disk-nbd,server.type=unix,server.path={gateway.path},export=disk",
@@ -114,6 +115,9 @@ def test_refresh_refuses_a_migrated_guest_until_it_runs(cluster):
         for command, arguments in (("cont", {}), ("stop", {}), ("migrate", address)):
             execute_command(source_path, command, arguments)
         wait_until(lambda: execute_command(destination_path, "query-status", {})["status"] == "paused")
+        if has_failed_migration:
+            execute_command(destination_path, "migrate", {"uri": f"unix:{cluster.root}/missing"})
+            wait_until(lambda: execute_command(destination_path, "query-migrate", {})["status"] == "failed")
         result = subprocess.run([REFRESH_DISKS, "--qmp", destination_path], capture_output=True, text=True)
         assert result.returncode == 1 and "resume it" in result.stderr
         execute_command(destination_path, "cont", {})
