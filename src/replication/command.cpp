@@ -10,6 +10,7 @@ namespace {
 constexpr std::uint64_t kSlotLifetimeSeconds = 24 * 3600;
 // Each new slot examines this many others, so expired slots are removed faster than new ones appear.
 constexpr std::size_t kExpiryScanCount = 4;
+constexpr std::size_t kExpiryPageSize = 256;
 
 // What remains of a request with an unordered id once its slot has been reused.
 struct EvictionRecord {
@@ -18,29 +19,36 @@ struct EvictionRecord {
 };
 
 // Short enough for the small-string optimization.
-std::string make_request_key(char type, ClientId client, std::uint32_t slot) {
-  std::string key{kReservedKeyPrefix, type};
+std::string make_request_key(RequestRecordType type, ClientId client, std::uint32_t slot) {
+  std::string key{kReservedKeyPrefix, std::to_underlying(type)};
   key.append(reinterpret_cast<const char*>(&client.value), sizeof client.value);
   return key + static_cast<char>(slot >> 8) + static_cast<char>(slot);
 }
 
 // For the request `number` in the slot of `id`.
 std::string make_eviction_key(const RequestId& id, std::uint64_t number) {
-  return make_request_key('q', {id.client.value ^ number}, id.slot);
+  return make_request_key(RequestRecordType::eviction, {id.client.value ^ number}, id.slot);
 }
 
 bool is_expired(const auto& record, std::uint64_t unix_seconds) {
   return record.unix_seconds + kSlotLifetimeSeconds < unix_seconds;
 }
 
-// Examines the keys from `start` on that have its type.
+// Examines `max_count` keys from `start` on that have its type. Returns where to continue, or an empty key at the end.
 template <typename Record>
-void expire_records(Transaction& transaction, const std::string& start, std::uint64_t unix_seconds) {
+std::string expire_records(Transaction& transaction, const std::string& start, std::uint64_t unix_seconds,
+                           std::size_t max_count = kExpiryScanCount) {
   const std::string end{kReservedKeyPrefix, static_cast<char>(start[1] + 1)};
-  for (KeyValue& row : transaction.scan_keys(start, end, kExpiryScanCount)) {
+  const std::vector<KeyValue> rows = transaction.scan_keys(start, end, max_count);
+  for (const KeyValue& row : rows) {
     const Result<Record> record = decode<Record>(row.value);
-    if (record && is_expired(*record, unix_seconds)) transaction.delete_key(std::move(row.key));
+    if (record && is_expired(*record, unix_seconds)) transaction.delete_key(row.key);
   }
+  return rows.size() < max_count ? std::string() : rows.back().key + '\0';
+}
+
+std::uint64_t get_unix_seconds(const Transaction& transaction) {
+  return transaction.get_unix_nanoseconds() / 1'000'000'000;
 }
 
 CommandExecutor get_executor(VolumeKind kind) {
@@ -132,7 +140,7 @@ Result<Bytes> run_mutation(Transaction& transaction, const Configuration& config
   if (id.slot >= kMaxSlotCount) {
     return make_error(ErrorCode::invalid_argument, "slot {} must be below {}", id.slot, kMaxSlotCount);
   }
-  const std::uint64_t unix_seconds = transaction.get_unix_nanoseconds() / 1'000'000'000;
+  const std::uint64_t unix_seconds = get_unix_seconds(transaction);
   std::string key = make_slot_key(id.client, id.slot);
   const std::optional<Bytes> stored = transaction.get_value(key);
   std::optional<SlotValue> previous;
@@ -166,7 +174,15 @@ Result<Bytes> run_mutation(Transaction& transaction, const Configuration& config
 
 }  // namespace
 
-std::string make_slot_key(ClientId client, std::uint32_t slot) { return make_request_key('r', client, slot); }
+std::string make_slot_key(ClientId client, std::uint32_t slot) {
+  return make_request_key(RequestRecordType::slot, client, slot);
+}
+
+std::string expire_record_page(Transaction& transaction, RequestRecordType type, const std::string& cursor) {
+  const std::string start = std::max(cursor, std::string{kReservedKeyPrefix, std::to_underlying(type)});
+  const auto expire_page = type == RequestRecordType::slot ? expire_records<SlotValue> : expire_records<EvictionRecord>;
+  return expire_page(transaction, start, get_unix_seconds(transaction), kExpiryPageSize);
+}
 
 Result<Bytes> run_command(OwnerTransaction& transaction, const Configuration& configuration, const IoRequest& request) {
   Result<Bytes> result = request.request_id ? run_mutation(transaction, configuration, request)

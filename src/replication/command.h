@@ -21,6 +21,13 @@ struct SlotValue {
 
 std::string make_slot_key(ClientId client, std::uint32_t slot);
 
+// The values are part of the stored keys.
+enum class RequestRecordType : char { eviction = 'q', slot = 'r' };
+
+// Deletes the expired ones among a bounded number of records from `cursor` on, which is empty at first. Returns the
+// next cursor, or an empty one at the end.
+std::string expire_record_page(Transaction& transaction, RequestRecordType type, const std::string& cursor);
+
 // Returns the request's result. A repeated mutation returns its stored result and leaves `transaction` without
 // operations; a new one adds some, unless a tree's export rules refuse it. A repeat whose slot has been reused
 // fails with `fenced`.

@@ -185,7 +185,9 @@ Task<> OwnerPipeline::track_replication(Future<Result<Bytes>> reply, Sequence th
   has_mirror_neighbour_ = mirror->has_active_neighbour;
   if (through > committed_) shared_window_.record_commit_time(get_time() - send_time);
   commit(through);
-  if (committed_ >= configuration_.start_sequence && !std::exchange(is_active_, true)) events_.on_active();
+  if (committed_ < configuration_.start_sequence || std::exchange(is_active_, true)) co_return;
+  if (configuration_.properties.kind == VolumeKind::file) scope_.spawn(run_record_expiry());
+  events_.on_active();
 }
 
 Task<bool> OwnerPipeline::wait_for_mirror(Future<Result<Bytes>> reply) {

@@ -7,6 +7,7 @@
 
 #include "ownership/shards.h"
 #include "protocol/client_messages.h"
+#include "replication/command.h"
 #include "replication/cut_hold.h"
 #include "replication/fair_share.h"
 #include "replication/owner_transaction.h"
@@ -109,6 +110,10 @@ class OwnerPipeline {
   // admitted again.
   Task<std::optional<Result<IoReply>>> execute_mutation(const IoRequest& request, Priority priority,
                                                         CachedReads& index_reads);
+  void append_mutation(Mutation mutation);
+  Task<> run_record_expiry();
+  // Deletes the expired records. It stops early during a restore, without space, or at a damaged index.
+  Task<> sweep_records(RequestRecordType type);
   Task<Result<IoReply>> execute_read(const IoRequest& request, Priority priority);
   // Yields true if the read now succeeds.
   Task<bool> repair_index(DamagedRead read);

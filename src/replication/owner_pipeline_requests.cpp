@@ -154,7 +154,6 @@ Task<std::optional<Result<IoReply>>> OwnerPipeline::execute_mutation(const IoReq
     co_await index_reads.get_load();
     co_return std::nullopt;
   }
-  const std::size_t payload_bytes = get_payload_size(mutation.operations);
   if (!result) {
     if (result.error().code == ErrorCode::no_space) schedule_flush();  // Refreshes the mirror's free space.
     if (transaction.get_damaged_read() && co_await repair_index(*transaction.get_damaged_read()))
@@ -180,12 +179,7 @@ Task<std::optional<Result<IoReply>>> OwnerPipeline::execute_mutation(const IoReq
   const bool needs_confirmation = mutation.operations.empty() && !request.request_id->is_ordered;
   if (!mutation.operations.empty()) {
     if (priority == Priority::tenant) charge_limits(request.data.size());
-    uncommitted_bytes_ += payload_bytes;
-    written_bytes_ += payload_bytes;
-    mutation.changes_snapshots = std::ranges::any_of(mutation.operations, is_snapshot_set_operation);
-    pending_keys_.add_mutation(mutation);
-    store_.append(configuration_.volume, std::move(mutation));
-    schedule_flush();
+    append_mutation(std::move(mutation));
     if (priority == Priority::maintenance && snapshot::starts_work(*snapshot::decode_command(request.snapshot_command)))
       scope_.spawn(report_snapshot_work(get_copy().get_last_sequence()));
   }
@@ -198,6 +192,16 @@ Task<std::optional<Result<IoReply>>> OwnerPipeline::execute_mutation(const IoReq
   while (has_punch && is_active() && get_copy().is_punching) co_await sleep_for(kPunchPollInterval);
   co_return IoReply{.result = std::move(*result),
                     .next_base = request.base ? recent_writes_.advance_base(*request.base, committed_) : 0};
+}
+
+void OwnerPipeline::append_mutation(Mutation mutation) {
+  const std::size_t payload_bytes = get_payload_size(mutation.operations);
+  uncommitted_bytes_ += payload_bytes;
+  written_bytes_ += payload_bytes;
+  mutation.changes_snapshots = std::ranges::any_of(mutation.operations, is_snapshot_set_operation);
+  pending_keys_.add_mutation(mutation);
+  store_.append(configuration_.volume, std::move(mutation));
+  schedule_flush();
 }
 
 Task<Result<IoReply>> OwnerPipeline::execute_read(const IoRequest& request, Priority priority) {

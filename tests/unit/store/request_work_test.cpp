@@ -4,6 +4,7 @@
 #include "store/cached_reads.h"
 #include "store/snapshots.h"
 #include "store_fixture.h"
+#include "support/acknowledging_transport.h"
 #include "volume/block/commands.h"
 #include "volume/snapshot/records.h"
 
@@ -11,16 +12,6 @@ namespace fhv {
 namespace {
 
 constexpr std::uint64_t kFragmentedSize = 128 * kKiB;
-
-// A mirror with unlimited space, which acknowledges everything at once.
-class AcknowledgingTransport final : public Transport {
- public:
-  Future<Result<Bytes>> start_call(const std::string&, std::uint16_t, ByteChain, CallOptions) override {
-    return Future<Result<Bytes>>::make_ready(encode(ReplicateReply{.is_complete = true, .free_bytes = kTiB}));
-  }
-  void disconnect(const std::string&) override {}
-  std::vector<NodeEntry> list_nodes() override { return {}; }
-};
 
 class RequestWork : public DiskStoreTest {
  protected:
