@@ -180,8 +180,10 @@ StoredReply publish_object(Bucket& bucket, std::string_view key, ObjectRecord re
                            const std::optional<ObjectInfo>& replaced, std::uint64_t start_ms, std::uint64_t copied_ms) {
   if (replaced) free_object(bucket, key, *replaced);
   bucket.get_state().object_count += 1;
-  record.info.modified_unix_ms = choose_modification_time(
-      bucket, start_ms, copied_ms, replaced ? bucket.load<ObjectRecord>(make_key(Table::objects, key)) : std::nullopt);
+  const auto previous = replaced ? bucket.load<ObjectRecord>(make_key(Table::objects, key)) : std::nullopt;
+  record.info.modified_unix_ms = choose_modification_time(bucket, start_ms, copied_ms, previous);
+  // An upload that is still open must follow a predecessor's copy too.
+  record.copied_unix_ms = std::max(copied_ms, previous ? previous->copied_unix_ms : 0);
   record.info.published_unix_ms = bucket.get_state().object_clock.time_ms;
   bucket.get_state().used_bytes += get_charge(key, record.info);
   if (Recount* recount = find_recount(bucket, make_key(Table::objects, key))) {

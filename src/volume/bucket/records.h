@@ -122,7 +122,7 @@ struct ObjectRecord {
   std::uint8_t version = kFormatVersion;
   ObjectInfo info;
   Bytes inline_data;
-  std::uint64_t copied_unix_ms = 0;  // Of the latest RecordCopy, to the second.
+  std::uint64_t copied_unix_ms = 0;  // Of the latest RecordCopy of it or a predecessor, to the second.
 };
 
 struct BlobRecord {
