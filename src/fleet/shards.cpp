@@ -104,8 +104,8 @@ std::vector<VolumeId> list_missing_relatives(const FleetView& view) {
   return {ids.begin(), ids.end()};
 }
 
-std::optional<VerbRequest> find_shard_correction(const FleetView& view, const VolumeView& shard,
-                                                 std::uint64_t unix_ms) {
+std::optional<VerbRequest> find_shard_correction(const FleetView& view, const VolumeView& shard, std::uint64_t unix_ms,
+                                                 const std::set<VolumeId>& abandoned_ids) {
   const Configuration& configuration = shard.configuration;
   if (!has_parent(configuration.properties) || !is_live(shard)) return std::nullopt;
   const Adoption adoption = find_adoption(view, configuration);
@@ -115,7 +115,9 @@ std::optional<VerbRequest> find_shard_correction(const FleetView& view, const Vo
   if (adoption == Adoption::pending) {
     // A root's claim expires by itself.
     const auto [earlier_ms, later_ms] = std::minmax(unix_ms, configuration.properties.created_unix_ms);
-    if (root.generation == 0 || later_ms - earlier_ms < kAbandonedShardAgeMs) return std::nullopt;
+    const bool is_abandoned =
+        later_ms - earlier_ms >= kAbandonedShardAgeMs || abandoned_ids.contains(configuration.volume);
+    if (root.generation == 0 || !is_abandoned) return std::nullopt;
     return VerbRequest{.target = get_owner_target(root), .verb = Verb::update, .properties = root.properties};
   }
   VerbRequest request{.target = get_owner_target(configuration), .verb = Verb::erase};
@@ -132,12 +134,26 @@ std::optional<VerbRequest> find_shard_correction(const FleetView& view, const Vo
   return request;
 }
 
-std::set<std::string> list_uncorrected_names(const FleetView& view, std::uint64_t unix_ms) {
+std::set<std::string> list_uncorrected_names(const FleetView& view, std::uint64_t unix_ms,
+                                             const std::set<VolumeId>& abandoned_ids) {
   std::set<std::string> names;
   for (const auto& [id, volume] : view.volumes) {
-    if (find_shard_correction(view, volume, unix_ms)) names.insert(volume.configuration.properties.name);
+    if (find_shard_correction(view, volume, unix_ms, abandoned_ids)) names.insert(volume.configuration.properties.name);
   }
   return names;
+}
+
+std::set<VolumeId> PendingShards::find_abandoned_ids(const FleetView& view, Instant now) {
+  std::map<VolumeId, Instant> previous_times = std::exchange(first_seen_times_, {});
+  std::set<VolumeId> ids;
+  for (const auto& [id, volume] : view.volumes) {
+    if (!has_parent(volume.configuration.properties) || !is_live(volume) ||
+        find_adoption(view, volume.configuration) != Adoption::pending)
+      continue;
+    const Instant first_seen_time = first_seen_times_[id] = previous_times.try_emplace(id, now).first->second;
+    if (now - first_seen_time >= std::chrono::milliseconds(kAbandonedShardAgeMs)) ids.insert(id);
+  }
+  return ids;
 }
 
 }  // namespace fhv

@@ -46,11 +46,22 @@ Adoption find_adoption(const FleetView& view, const Configuration& shard);
 std::vector<VolumeId> list_missing_relatives(const FleetView& view);
 
 // Returns the verb that a live shard needs from its owner, if any: the deletion of an orphan, or an update to its share
-// of the root's limits. If its creator has abandoned it before `unix_ms`, the verb is for the root instead, and
-// changes nothing but the generation, which makes the shard an orphan.
-std::optional<VerbRequest> find_shard_correction(const FleetView& view, const VolumeView& shard, std::uint64_t unix_ms);
+// of the root's limits. If its creator has abandoned it before `unix_ms`, or it is in `abandoned_ids`, the verb is for
+// the root instead, and changes nothing but the generation, which makes the shard an orphan.
+std::optional<VerbRequest> find_shard_correction(const FleetView& view, const VolumeView& shard, std::uint64_t unix_ms,
+                                                 const std::set<VolumeId>& abandoned_ids);
 
 // Returns the names of the volumes with a shard that needs a correction.
-std::set<std::string> list_uncorrected_names(const FleetView& view, std::uint64_t unix_ms);
+std::set<std::string> list_uncorrected_names(const FleetView& view, std::uint64_t unix_ms,
+                                             const std::set<VolumeId>& abandoned_ids);
+
+// Finds abandoned shards in a series of scans, whatever their creators' wall clocks showed.
+class PendingShards {
+ public:
+  std::set<VolumeId> find_abandoned_ids(const FleetView& view, Instant now);
+
+ private:
+  std::map<VolumeId, Instant> first_seen_times_;
+};
 
 }  // namespace fhv

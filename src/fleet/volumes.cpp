@@ -462,13 +462,14 @@ Task<Result<VolumeStatus>> update_volume(Transport& transport, std::string name,
   co_return reply;
 }
 
-Task<Status> correct_shards(Transport& transport, std::string name, std::string initiator) {
+Task<Status> correct_shards(Transport& transport, std::string name, std::string initiator,
+                            std::set<VolumeId> abandoned_ids) {
   const ScanOptions options{.names = {std::move(name)}, .waits_for_all = true};
   const FleetView view = co_await scan_fleet(transport, options);
   std::vector<Task<Status>> corrections;
   std::set<VolumeId> targets;
   for (const auto& [id, volume] : view.volumes) {
-    std::optional<VerbRequest> correction = find_shard_correction(view, volume, get_unix_milliseconds());
+    std::optional<VerbRequest> correction = find_shard_correction(view, volume, get_unix_milliseconds(), abandoned_ids);
     if (!correction || !targets.insert(correction->target.volume).second) continue;
     correction->initiator = initiator;
     corrections.push_back(send_correction(transport, view, std::move(*correction)));
@@ -497,9 +498,10 @@ Task<Status> displace_bucket(Transport& transport, const FleetView& view, Volume
   co_return is_sharded(properties) ? co_await correct_shards(transport, name, initiator) : Status();
 }
 
-Task<> correct_volumes(Transport& transport, std::set<std::string> names, std::string initiator) {
+Task<> correct_volumes(Transport& transport, std::set<std::string> names, std::string initiator,
+                       std::set<VolumeId> abandoned_ids) {
   for (const std::string& name : names) {
-    if (const Status status = co_await correct_shards(transport, name, initiator); !status)
+    if (const Status status = co_await correct_shards(transport, name, initiator, abandoned_ids); !status)
       log_message(LogLevel::info, "volume {}: cannot correct its shards: {}", name, status.error().message);
   }
 }

@@ -98,7 +98,8 @@ Task<Result<VolumeStatus>> update_volume(Transport& transport, std::string name,
 
 // Deletes the orphans with the root's `name`, and gives each other shard its share of the limits. Yields the first
 // failure.
-Task<Status> correct_shards(Transport& transport, std::string name, std::string initiator);
+Task<Status> correct_shards(Transport& transport, std::string name, std::string initiator,
+                            std::set<VolumeId> abandoned_ids = {});
 
 // Gives the bucket `id` of `view` and its shards the displaced name, unless they have it (R25). Sets `has_renamed`
 // once it has renamed the root.
@@ -106,7 +107,8 @@ Task<Status> displace_bucket(Transport& transport, const FleetView& view, Volume
                              bool& has_renamed);
 
 // Calls correct_shards for each of `names`, and logs the failures.
-Task<> correct_volumes(Transport& transport, std::set<std::string> names, std::string initiator);
+Task<> correct_volumes(Transport& transport, std::set<std::string> names, std::string initiator,
+                       std::set<VolumeId> abandoned_ids);
 
 // Lets a volume resume without the writes that both of its copies lost (R18), in each shard that has lost some. Fails
 // with `wrong_state` if none is lost.

@@ -261,7 +261,9 @@ Task<> Reconciler::run_scan(std::set<std::string> returned_names) {
     actions_.spawn(record_node_level(transport_, view_.nodes));
     actions_.spawn(reconcile_draining_peers(transport_, view_.nodes));
     actions_.spawn(send_record_audit(transport_, std::move(audit)));
-    actions_.spawn(correct_volumes(transport_, list_uncorrected_names(view_, get_unix_milliseconds()), "orchestrator"));
+    const std::set<VolumeId> abandoned_ids = pending_shards_.find_abandoned_ids(view_, get_time());
+    actions_.spawn(correct_volumes(transport_, list_uncorrected_names(view_, get_unix_milliseconds(), abandoned_ids),
+                                   "orchestrator", abandoned_ids));
   }
   plan_ = {};
   scan_time_ = get_time();

@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "fleet/shards.h"
 #include "orchestrator/node_monitor.h"
 #include "orchestrator/pass_schedule.h"
 #include "orchestrator/plan.h"
@@ -92,6 +93,7 @@ class Reconciler {
   std::optional<Instant> scan_time_;
   Duration scan_duration_{};
   Instant blocked_refresh_time_;
+  PendingShards pending_shards_;
   Instant full_audit_time_ = Instant::min();
   Instant audit_retry_time_;  // Until then, a node that may lack records causes no read of the archived records.
   Instant name_index_scan_time_ = get_time();  // When the name index was last compared with a scan.
