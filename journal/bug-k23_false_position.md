@@ -12,8 +12,13 @@ not restarted.
 
 **Fix:** Recovery limits the reported commit to the last sequence of a complete copy in its listed boot. A true position
 never exceeds that, so the model, whose clients are honest, is unchanged. If both copies restart together, or the volume
-was never written, a false position still stops that tenant's own volume until `fhv volume accept-loss`. Closing that
-needs positions that the owner authenticates.
+was never written, a false position still stops that tenant's own volume until `fhv volume accept-loss`.
+
+**Failed attempts:** A witness that ignores clients' positions passes the script. That is the mutation `R20-witness-not-told`, so it weakens
+the detection of lost writes. With today's messages, no rule does better: after a restart of both copies, a false position and a true one
+whose writes both disks have lost leave every node with the same records and requests. Positions that the owner authenticates were not
+built. Clients of 0.2 and 0.3 send none, and a tenant's program can claim that release, so nodes would have to ignore those clients' true
+reports.
 
 **Cost:** None.
 

@@ -1,5 +1,6 @@
 """`volume delete` erases a tree whose idle NFS client has sent UMNT but kept its mount, as after a failed `umount`.
 
+The `umount` of a bind mount sends the same call.
 Run it from the checkout. With --control, the client sends no UMNT.
 """
 
