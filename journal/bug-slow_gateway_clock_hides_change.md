@@ -10,7 +10,8 @@ The new object was older than the copy of the first, so `aws s3 sync` skipped it
 **Cause:** The owner bounded the gateway's start time only by the replaced object, and a deleted one left no bound.
 
 **Fix:** A bucket stores the latest time at which a deleted object was modified or copied. The gateway's clock counts only from the
-second after that. A bucket that is deleted and created again starts without that time, as it does without its predecessor's clock.
+second after that, [for a deleted key](bug-unrelated_deletion_postdates_put.md).
+A bucket that is deleted and created again starts without that time, as it does without its predecessor's clock.
 
 **Failed attempts:** None. Durations alone were rejected, since they omit a put's wait in the network.
 

@@ -74,6 +74,15 @@ std::optional<Bytes> OwnerTransaction::get_value(std::string_view key) {
                        [&] { return describe_scan(std::string(key), std::string(key) + '\0', 1); });
 }
 
+bool OwnerTransaction::has_tombstone(const std::string& key) {
+  if (pending_ != nullptr && pending_->get_entries().contains(key)) return !pending_->get_entries().at(key).value;
+  const ChangeRange range{.start = {.key = key}, .end = {.key = key + '\0'}};
+  const ChangeBatch batch = read_range({range.start, range.end}, [=, volume = get_volume_id()](Store& store) {
+    return store.list_changes(volume, range, kMaxValueSize);
+  });
+  return !batch.changes.empty() && batch.changes.front().operation.type == Operation::Type::delete_key;
+}
+
 std::vector<KeyValue> OwnerTransaction::scan_keys(std::string_view start, std::string_view end, std::size_t max_count) {
   if (start >= end || max_count == 0) return {};
   std::map<std::string_view, const std::optional<Bytes>*> overrides;

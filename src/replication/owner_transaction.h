@@ -63,6 +63,7 @@ class OwnerTransaction final : public Transaction {
   ChangeBatch list_changes(Sequence after, Address start, std::size_t max_bytes) override;
 
   std::optional<Bytes> get_value(std::string_view key) override;
+  bool has_tombstone(const std::string& key) override;
   std::vector<KeyValue> scan_keys(std::string_view start, std::string_view end, std::size_t max_count) override;
   std::vector<ExtentRange> list_extents(ExtentRange range, std::size_t max_count) override;
   void attach_extent(ExtentRange range) override;

@@ -40,6 +40,8 @@ class Transaction {
   virtual ChangeBatch list_changes(Sequence after, Address start, std::size_t max_bytes) = 0;
 
   virtual std::optional<Bytes> get_value(std::string_view key) = 0;
+  // Whether an earlier request has deleted `key`, and its tombstone has not expired.
+  virtual bool has_tombstone(const std::string& /*key*/) { return false; }
   // Returns the first `max_count` keys in [start, end).
   virtual std::vector<KeyValue> scan_keys(std::string_view start, std::string_view end, std::size_t max_count) = 0;
   // Returns the first `max_count` allocated ranges within `range`. Extents of uncommitted mutations are not included.

@@ -54,6 +54,13 @@ TEST_F(BucketClock, SlowGatewayDatesNoObjectBeforeADeletedPredecessorOrItsCopy) 
   EXPECT_EQ(recreate_object() / 1000, copy_ms / 1000 + 1);
 }
 
+TEST_F(BucketClock, DeletionOfAnotherKeyDoesNotPostdateADelayedPut) {
+  const std::uint64_t start_ms = put_after(0s);
+  put_after(3s);
+  execute_ok(DeleteObjects{{"key"}});
+  EXPECT_EQ(execute_ok(PutObject{.key = "delayed", .start_unix_ms = start_ms}).reply.modified_unix_ms, start_ms);
+}
+
 TEST_F(BucketClock, UploadIsDatedAfterTheCopyOfADeletedPredecessor) {
   put_after(0s);
   const BlobId upload = execute_ok(CreateUpload{"key"}).reply.blob;
