@@ -14,6 +14,17 @@ Task<FileResult<HistoryPosition>> FileClient::fetch_position() const {
   co_return HistoryPosition{volume_->get_configuration().generation, reply->committed};
 }
 
+Task<std::optional<Attributes>> FileClient::recount_extents(std::shared_ptr<VolumeClient> volume, InodeNumber inode) {
+  while (true) {
+    IoCall call{encode_request({{}, RecountExtents{inode}}), {}, RecountExtents::kIsMutation};
+    const Result<IoReply> reply = co_await volume->execute(std::move(call));
+    if (!reply) co_return std::nullopt;
+    const auto response = decode<FileResponse<Attributes>>(reply->result);
+    if (!response) co_return std::nullopt;
+    if (!response->overcounted_inode) co_return response->reply;
+  }
+}
+
 std::string FileClient::get_name() const {
   const std::string& name = volume_->get_configuration().properties.name;
   return is_snapshot() ? snapshot::format_snapshot_path({name, snapshot_name_}) : name;

@@ -62,12 +62,21 @@ class FileClient {
     if (!response) co_return std::unexpected(convert_error(*volume, response.error(), is_mutation));
     if (!response->reply) co_return std::unexpected(static_cast<int>(response->error_number));
     if (previous_attributes != nullptr) *previous_attributes = std::move(response->previous_attributes);
+    if (response->overcounted_inode) {
+      const std::optional<Attributes> file = co_await recount_extents(volume, *response->overcounted_inode);
+      if constexpr (std::is_same_v<Reply, Attributes>) {
+        if (file && file->change_time == response->reply->change_time) response->reply = file;
+      }
+    }
     if constexpr (std::is_same_v<Reply, Read::Reply>) {
       if (!reply->data.empty()) response->reply->data = reply->data.front();
     }
     co_return std::move(*response->reply);
   }
 
+  // Yields the attributes after the last RecountExtents, or nothing after an error. The file's next change then resumes
+  // the count.
+  static Task<std::optional<Attributes>> recount_extents(std::shared_ptr<VolumeClient> volume, InodeNumber inode);
   static Bytes encode_request(const FileRequest& request);
   // Logs the errors that become EIO, since an errno value cannot carry their cause.
   static int convert_error(const VolumeClient& volume, const Error& error, bool is_mutation);

@@ -350,6 +350,7 @@ Result<std::vector<ExtentRange>> MemoryStore::list_extents(ContentView view, Ext
     if (extents.empty() || extents.back().offset + extents.back().length != operation.offset) {
       if (extents.size() == max_count) return false;
       extents.push_back({operation.object, operation.offset, 0});
+      if (extents.size() > max_listed_range_count) return false;
     }
     extents.back().length += operation.data.size();
     return true;

@@ -103,6 +103,8 @@ class MemoryStore final : public Store {
   // `observer` must outlive the store.
   void set_observer(StoreObserver* observer) { observer_ = observer; }
 
+  std::size_t max_listed_range_count = SIZE_MAX;  // Beyond it, list_extents stops early with an empty range.
+
  private:
   using Modification = std::function<void(StoreImage&)>;
   struct PendingSync {

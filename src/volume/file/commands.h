@@ -439,10 +439,17 @@ struct CountNfsMount {
   bool is_uncounted = false;
 };
 
-using Command =
-    std::variant<Lookup, GetAttributes, SetAttributes, Create, Link, Remove, Rename, ReadLink, ListDirectory, Read,
-                 Write, Allocate, Seek, GetXattr, ListXattrs, SetXattr, GetUsage, OpenSession, RenewSession,
-                 CloseSession, TestLock, SetLock, GetExportRules, SetExportRules, ExpireSessions, CountNfsMount>;
+// One step of counting a file's extents again, after a punch of more than one command can count. Changes no time.
+struct RecountExtents {
+  static constexpr bool kIsMutation = true;
+  using Reply = Attributes;
+  InodeNumber inode = 0;
+};
+
+using Command = std::variant<Lookup, GetAttributes, SetAttributes, Create, Link, Remove, Rename, ReadLink,
+                             ListDirectory, Read, Write, Allocate, Seek, GetXattr, ListXattrs, SetXattr, GetUsage,
+                             OpenSession, RenewSession, CloseSession, TestLock, SetLock, GetExportRules, SetExportRules,
+                             ExpireSessions, CountNfsMount, RecountExtents>;
 
 // The encoding of IoRequest::command.
 struct FileRequest {
@@ -466,6 +473,8 @@ struct FileResponse {
   // For a caller with an export_address: the existing inodes that the command changed, as they were before it.
   // For any other caller, only the file of a SetAttributes with a size.
   std::vector<PreviousAttributes> previous_attributes;
+  // A changed file whose `allocated_bytes` is an overestimate. The client sends RecountExtents while this is set.
+  std::optional<InodeNumber> overcounted_inode;
 };
 
 }  // namespace fhv::file

@@ -7,7 +7,7 @@ namespace {
 
 // Files up to this size are stored in a key, so that reading or moving one needs no disk read of its own.
 constexpr std::uint64_t kMaxInlineSize = 4 * kKiB;
-// These bound the index work of one command. Beyond them, Attributes::allocated_bytes becomes an overestimate.
+// These bound the index work of one command. Beyond them, a punch starts an ExtentRecount.
 constexpr std::size_t kRangesPerListing = 65536;
 constexpr int kMaxListingCount = 16;
 
@@ -40,22 +40,48 @@ void convert_to_extents(Tree& tree, Inode& inode) {
   tree.transaction.delete_key(make_key(KeyType::content, inode.attributes.inode));
 }
 
-// Counts the allocated bytes in [start, end). Unless `reads_index`, a file that seems to have no holes is taken as
-// such. The count can be too low in a range of very many extents.
-std::uint64_t count_allocated_bytes(Tree& tree, const Inode& inode, std::uint64_t start, std::uint64_t end,
-                                    bool reads_index = false) {
-  const Attributes& file = inode.attributes;
-  end = std::min(end, inode.is_inline ? file.allocated_bytes : file.size);
-  if (start >= end) return 0;
-  if (inode.is_inline || (file.allocated_bytes == file.size && !reads_index)) return end - start;
+struct ExtentCount {
+  std::uint64_t allocated_bytes = 0;
+  std::optional<std::uint64_t> next_offset;  // Set if the count has stopped early.
+};
+
+ExtentCount count_extents(Tree& tree, InodeNumber inode, std::uint64_t start, std::uint64_t end,
+                          int max_listing_count = kMaxListingCount) {
   std::uint64_t total = 0;
-  for (int count = 0; count < kMaxListingCount && start < end; ++count) {
-    const auto ranges = tree.transaction.list_extents({file.inode, start, end - start}, kRangesPerListing);
+  for (int count = 0; start < end; ++count) {
+    if (count == max_listing_count) return {total, start};
+    const auto ranges = tree.transaction.list_extents({inode, start, end - start}, kRangesPerListing);
     for (const ExtentRange& range : ranges) total += range.length;
     if (ranges.empty() || (ranges.size() < kRangesPerListing && ranges.back().length != 0)) break;
     start = ranges.back().offset + ranges.back().length;
   }
-  return std::min(total, file.allocated_bytes);
+  return {total};
+}
+
+// Counts the allocated bytes in [start, end). Unless `reads_index`, a file that seems to have no holes is taken as
+// such.
+ExtentCount count_allocated_bytes(Tree& tree, const Inode& inode, std::uint64_t start, std::uint64_t end,
+                                  bool reads_index = false) {
+  const Attributes& file = inode.attributes;
+  end = std::min(end, inode.is_inline ? file.allocated_bytes : file.size);
+  if (start >= end) return {};
+  if (inode.is_inline || (file.allocated_bytes == file.size && !inode.recount && !reads_index)) return {end - start};
+  ExtentCount count = count_extents(tree, file.inode, start, end);
+  count.allocated_bytes = std::min(count.allocated_bytes, file.allocated_bytes);
+  return count;
+}
+
+// Call it before [start, end) is written or punched.
+void update_recount(Tree& tree, Inode& inode, std::uint64_t start, std::uint64_t end, bool is_write) {
+  if (!inode.recount) return;
+  ExtentRecount& recount = *inode.recount;
+  for (const auto& [part_start, part_end] :
+       {std::pair(start, std::min(end, recount.start)), std::pair(std::max(start, recount.end), end)}) {
+    if (part_start >= part_end) continue;
+    const ExtentCount replaced = count_extents(tree, inode.attributes.inode, part_start, part_end);
+    recount.allocated_bytes -= std::min(recount.allocated_bytes, replaced.allocated_bytes);
+    if (is_write) recount.allocated_bytes += part_end - part_start;
+  }
 }
 
 // Makes [start, end) read as zeros.
@@ -73,9 +99,16 @@ void punch_range(Tree& tree, Inode& inode, std::uint64_t start, std::uint64_t en
     store_inline_content(tree, file, content);
     return;
   }
+  std::uint64_t remaining = 0;
+  if (end - start == file.size) {
+    inode.recount.reset();
+  } else {
+    const ExtentCount punched = count_allocated_bytes(tree, inode, start, end);
+    remaining = file.allocated_bytes - punched.allocated_bytes;
+    if (punched.next_offset) inode.recount = ExtentRecount{.end = file.size};
+    update_recount(tree, inode, start, end, /*is_write=*/false);
+  }
   // Tools such as tar take a file with no blocks for one hole, so only a punch of all of it may reach zero.
-  const std::uint64_t remaining =
-      end - start == file.size ? 0 : file.allocated_bytes - count_allocated_bytes(tree, inode, start, end);
   file.allocated_bytes = std::min(std::max<std::uint64_t>(remaining, 1), file.size - (end - start));
   tree.transaction.punch_extent({file.inode, start, end - start});
 }
@@ -144,7 +177,8 @@ FileResult<Attributes> run_command(Tree& tree, const Write& command) {
   if (start > kMaxFileSize - data.size()) return std::unexpected(EFBIG);
   const std::uint64_t end = start + data.size();
   const bool is_near_quota = !tree.check_quota(data.size());
-  const std::uint64_t added_bytes = data.size() - count_allocated_bytes(tree, *inode, start, end, is_near_quota);
+  const std::uint64_t added_bytes =
+      data.size() - count_allocated_bytes(tree, *inode, start, end, is_near_quota).allocated_bytes;
   FHV_RETURN_IF_ERROR(tree.check_quota(added_bytes));
 
   resize_file(tree, *inode, std::max(file.size, end));
@@ -153,6 +187,7 @@ FileResult<Attributes> run_command(Tree& tree, const Write& command) {
     content.resize(std::max<std::uint64_t>(content.size(), end));
     store_inline_content(tree, file, content.replace(start, data.size(), data.view()));
   } else {
+    update_recount(tree, *inode, start, end, /*is_write=*/true);
     tree.transaction.write_extent(file.inode, start, data);
     file.allocated_bytes = std::min(file.allocated_bytes + added_bytes, file.size);
   }
@@ -176,6 +211,26 @@ FileResult<Attributes> run_command(Tree& tree, const Allocate& command) {
   record_data_change(tree, *inode);
   tree.store_inode(*inode);
   return inode->attributes;
+}
+
+FileResult<Attributes> run_command(Tree& tree, const RecountExtents& command) {
+  FileResult<Inode> inode = tree.load_inode(command.inode);
+  FHV_RETURN_IF_ERROR(inode);
+  Attributes& file = inode->attributes;
+  if (!inode->recount) return file;
+  ExtentRecount& recount = *inode->recount;
+  const ExtentCount count =
+      count_extents(tree, file.inode, recount.start, std::min(recount.end, file.size), /*max_listing_count=*/1);
+  recount.allocated_bytes += count.allocated_bytes;
+  if (count.next_offset) {
+    recount.start = *count.next_offset;
+  } else {
+    // The index lacks the uncommitted writes, so the file may have data even if none was counted.
+    file.allocated_bytes = std::min(std::max<std::uint64_t>(recount.allocated_bytes, 1), file.allocated_bytes);
+    inode->recount.reset();
+  }
+  tree.store_inode(*inode);
+  return file;
 }
 
 FileResult<std::uint64_t> run_command(Tree& tree, const Seek& command) {

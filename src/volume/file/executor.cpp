@@ -39,7 +39,7 @@ Result<Bytes> execute_request(Tree& tree, const Request& command) {
   FileResult<typename Request::Reply> reply = authorize_and_run(tree, command);
   if (tree.format_error) return std::unexpected(std::move(*tree.format_error));
   using Response = FileResponse<typename Request::Reply>;
-  return encode(reply ? Response{0, std::move(*reply), std::move(tree.previous_attributes)}
+  return encode(reply ? Response{0, std::move(*reply), std::move(tree.previous_attributes), tree.overcounted_inode}
                       : Response{static_cast<std::uint32_t>(reply.error())});
 }
 

@@ -78,6 +78,7 @@ void Tree::store_inode(const Inode& inode) {
   const InodeNumber number = inode.attributes.inode;
   const auto loaded = std::ranges::find(loaded_attributes_, number, &PreviousAttributes::inode);
   if (loaded != loaded_attributes_.end()) previous_attributes.push_back(*loaded);
+  if (inode.recount) overcounted_inode = number;
   store_record(make_key(KeyType::inode, number), inode);
 }
 

@@ -54,6 +54,13 @@ struct WritebackRun {
   Timestamp last_change_time = 0;  // The run has ended if the file has another change time.
 };
 
+// The progress of RecountExtents: `allocated_bytes` counts the file's extents outside [start, end).
+struct ExtentRecount {
+  std::uint64_t start = 0;
+  std::uint64_t end = 0;
+  std::uint64_t allocated_bytes = 0;
+};
+
 struct Inode {
   Attributes attributes;
   InodeNumber parent = 0;  // This and the next two fields describe a directory.
@@ -68,6 +75,7 @@ struct Inode {
   Timestamp foreign_change_time = 0;
   // Of the root: no owner before release 0.4, which counts no NFS mounts, has stored this record.
   bool are_mounts_counted = false;
+  std::optional<ExtentRecount> recount;
 };
 
 struct NameRecord {
@@ -128,6 +136,7 @@ class Tree {
   const Timestamp current_time;
   std::optional<Error> format_error;
   std::vector<PreviousAttributes> previous_attributes;  // See FileResponse.
+  std::optional<InodeNumber> overcounted_inode;         // See FileResponse.
 
  private:
   template <typename Record>
@@ -174,6 +183,7 @@ FileResult<ListDirectory::Reply> run_command(Tree& tree, const ListDirectory& co
 FileResult<Read::Reply> run_command(Tree& tree, const Read& command);
 FileResult<Write::Reply> run_command(Tree& tree, const Write& command);
 FileResult<Allocate::Reply> run_command(Tree& tree, const Allocate& command);
+FileResult<RecountExtents::Reply> run_command(Tree& tree, const RecountExtents& command);
 FileResult<Seek::Reply> run_command(Tree& tree, const Seek& command);
 FileResult<GetXattr::Reply> run_command(Tree& tree, const GetXattr& command);
 FileResult<ListXattrs::Reply> run_command(Tree& tree, const ListXattrs& command);

@@ -50,6 +50,25 @@ TEST_F(FileTreeTest, RefusesMalformedCommandsAndMismatchedRequestKinds) {
   EXPECT_EQ(tree.execute_raw({encode(FileRequest{{}, Read{}}), {}, true}).error().code, ErrorCode::invalid_argument);
 }
 
+TEST(FileTreeExtents, AllocatedBytesAreExactAfterAPunchOfMoreExtentsThanOneCommandCounts) {
+  constexpr std::uint64_t kRetainedCount = 35;
+  constexpr std::uint64_t kPunchedCount = 200;
+  LocalFileTree tree;
+  tree.store.max_listed_range_count = 10;
+  const InodeNumber file = tree.execute({}, Create{{kRootInode, "file"}, S_IFREG})->attributes.inode;
+  ASSERT_TRUE(tree.execute({}, SetAttributes{file, {.size = kGiB}}));
+  for (std::uint64_t index = 0; index < kRetainedCount + kPunchedCount; ++index) {
+    ASSERT_TRUE(tree.execute({}, Write{file, 2 * index}, "x"));
+  }
+  // This client stops after the first step.
+  for (const Command& command : {Command(Allocate{file, 2 * kRetainedCount, 2 * kPunchedCount, /*punches_hole=*/true}),
+                                 Command(RecountExtents{file}), Command(Allocate{file, 0, 6, /*punches_hole=*/true})}) {
+    ASSERT_TRUE(tree.execute_raw({encode(FileRequest{{}, command}), {}, true}));
+  }
+  ASSERT_TRUE(tree.execute_raw({encode(FileRequest{{}, Write{file}}), Bytes::copy_from("appended"), true}));
+  EXPECT_EQ(tree.execute({}, Write{file, 10}, "xxxx")->allocated_bytes, kRetainedCount - 3 + 8 + 2);
+}
+
 TEST(FileTreeFormat, RefusesRecordsOfAnotherVersion) {
   LocalFileTree tree;
   const Operation put{.key = std::string("i\0\0\0\0\0\0\0\1", 9), .data = Bytes::copy_from("\2")};
