@@ -2,9 +2,9 @@
 
 **Status:** open. No appended byte is zeroed any more, but a store can still be lost: a call is delayed in the kernel before it
 has applied its reply's size and dropped the pages beyond it, the file grows, and a program stores beyond the first size. The
-kernel drops that dirty page without a request. That remains for a program that stores after only a page fault has passed the growth
-on. By reading, it also remains for a getattr that is preempted before it drops pages, if it passes a growth on, or is unidentified
-and precedes the mapping.
+kernel drops that dirty page without a request. That remains on a mount without a probe, for an unidentified call that
+runs while [another caller holds a lock](bug-sqlite_commit_fails_without_probe.md). By reading, it also remains on any mount
+for a getattr that is preempted just before it drops pages, if it passes a growth on, or is unidentified and finds an empty cache.
 
 **Found by:** model-run testing of the FUSE mount, and again by a test run at a load average of 130.
 
@@ -32,21 +32,26 @@ read at a larger size meanwhile.
   (`test_mount_that_cannot_probe_fails_msync_unless_a_truncating_call_has_ended`).
 - Where such a wait is impossible or times out, the next `msync` fails with `EIO`, unless this mount made all the changes
   (`test_msync_fails_once_after_an_unobservable_truncation`, `test_unidentified_getattr_awaits_a_futimens_or_fails_the_next_msync`).
+- A page read waits for those threads too (`prepare_page_reply`), also for a setattr that passes a growth on, since recent kernels
+  drop the pages from their old size. If the thread is blocked after 100 ms, perhaps on that page, the next `msync` fails instead.
+- A probe applies every truncation of cached pages, and drops them first, so that a later store needs a page read.
+- A short page read does not lower the kernel's size while pages beyond it may be cached.
 - In a conflict, a zero never replaces a byte that another client has changed.
 
 **Failed attempts:** The raise before page reads alone still zeroed records. So did a list of the last second's replies: it
 omitted a reply with the size after the mount's own append, which does change the kernel's size until the appender runs
 again. With a low-priority appender, that zeroed 43 ranges in 190 files, and the fix none.
 Failing every writeback beyond a
-`PendingZeroing` was rejected, since that of an unidentified thread lasts as long as the inode. Waiting for the inode's lock in a page read was
-built and removed: a truncation holds that lock while it waits for the page, so stores stalled for the whole timeout, which fails
-`msync`, and other calls for 6 s. Not tried: asking in `msync` with `FUSE_NOTIFY_RETRIEVE` whether a page is still cached.
+`PendingZeroing` was rejected, since that of an unidentified thread lasts as long as the inode. A page read that waited for the inode's lock even while that was
+blocked stalled other calls for 6 s: a truncation holds the lock while it waits for the page. `FUSE_NOTIFY_RETRIEVE` was not built: by the
+kernel's source it reports only whether a page is cached, and a clean page leaves the cache as a dropped dirty one does.
 
 **Cost:** A short-lived thread for the first `stat` or `SEEK_END` after an extending write; see also
 [bug-seek_end_returns_stale_size.md](bug-seek_end_returns_stale_size.md). Zeros that a program stores across a `PendingZeroing`
 fail with `EIO`. The reply to a truncation now has the previous size for a mount too. Without a probe, the `EIO` after a setattr or truncation and
 a growth also comes when no store was lost. On any mount, so does that after a `setxattr` which is the first
-call to see the growth, and which takes 2 s.
+call to see the growth, and which takes 2 s, and that after a page read has waited for 100 ms. After another client's truncation, pages that are
+read ahead beyond the end give zeros instead of `SIGBUS` until the next `stat` or lock.
 
 **Test:** `tests/integration/test_file_mapping_delays.py`: `test_stat_that_overtakes_a_delayed_appender_zeroes_no_appended_byte`.
 `KernelSizesTest.RaiseCountsOnlyIfAnEarlierSetattrHadFinishedAtItsStart`.
@@ -55,5 +60,7 @@ call to see the growth, and which takes 2 s.
 `test_growing_a_mapped_file_keeps_another_mounts_append`, `test_truncated_bytes_of_a_mapped_page_do_not_return` and
 `test_stores_beside_appends_and_stats_of_two_mounts_zero_no_appended_byte`.
 `tests/integration/test_file_attribute_refresh.py`: `test_store_after_a_growth_survives_a_slow_truncation_of_the_cached_pages`
-and `test_store_after_a_growth_survives_a_delayed_futimens`.
+and `test_store_after_a_growth_survives_a_delayed_futimens`, the two `_is_durable_or_reported` tests,
+`test_store_survives_a_slow_unidentified_stat_that_precedes_the_writable_mapping` and
+`test_short_page_read_keeps_the_kernels_size_while_later_pages_are_cached`.
 tests/known_bugs/scripts/mapping_zeroes_appended_data.py shows the remainder, as an expected failure.

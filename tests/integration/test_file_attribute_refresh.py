@@ -7,6 +7,7 @@ import fcntl
 import mmap
 import os
 import signal
+import sqlite3
 import subprocess
 import threading
 import time
@@ -413,3 +414,136 @@ def test_store_after_a_growth_survives_a_delayed_futimens(mounts, refresh_size):
                 assert os.pread(other, 8, offset) != bytes(8)
                 if time.monotonic() > deadline:
                     break
+
+
+def store_without_signal(mapping, offset):
+    """Stores 8 random bytes with a system call, which gets EFAULT instead of SIGBUS. Returns False after EFAULT."""
+    with open("/dev/urandom", "rb", 0) as source, memoryview(mapping)[offset:offset + 8] as target:
+        try:
+            return source.readinto(target) == 8
+        except OSError as error:
+            assert error.errno == errno.EFAULT
+            return False
+
+
+def check_store_is_durable_or_reported(mapping, other, offset):
+    try:
+        mapping.flush()
+    except OSError as error:
+        assert error.errno == errno.EIO
+    else:
+        assert os.pread(other, 8, offset) != bytes(8)
+
+
+@needs_shared_mappings
+def test_msync_succeeds_after_a_page_fault_that_follows_a_finished_truncation(mounts):
+    size = 2 * mmap.PAGESIZE
+    with open_on_mounts(mounts, bytes(size)) as (mapper, other), mmap.mmap(mapper, size) as mapping:
+        with concurrent.futures.ThreadPoolExecutor(1) as executor:
+            executor.submit(os.ftruncate, mapper, 1).result()
+        os.ftruncate(other, size)
+        assert mapping[0] == 0
+        assert store_without_signal(mapping, size - 8)
+        mapping.flush()
+        assert os.pread(other, 8, size - 8) != bytes(8)
+
+
+@needs_shared_mappings
+def test_store_after_a_page_fault_beside_a_slow_truncation_is_durable_or_reported(mounts):
+    size, cpu = 96 << 20, max(os.sched_getaffinity(0))
+
+    def occupy_cpu():
+        os.sched_setaffinity(0, {cpu})
+
+    def truncate_file():
+        occupy_cpu()
+        os.setpriority(os.PRIO_PROCESS, threading.get_native_id(), 19)
+        os.ftruncate(mapper, 1)
+
+    with open_on_mounts(mounts) as (mapper, other):
+        os.ftruncate(mapper, size)
+        with mmap.mmap(mapper, size) as mapping:
+            assert not any(mapping[size // 3::mmap.PAGESIZE])  # The first page stays uncached.
+            with repeat_in_processes(occupy_cpu), concurrent.futures.ThreadPoolExecutor(1) as executor:
+                truncation = executor.submit(truncate_file)
+                while get_cached_mode_and_size(mapper)[1] != 1 and not truncation.done():
+                    time.sleep(0.001)
+                os.ftruncate(other, size)
+                assert mapping[0] == 0
+                assert store_without_signal(mapping, size - 8)
+                truncation.result()
+            check_store_is_durable_or_reported(mapping, other, size - 8)
+
+
+@needs_shared_mappings
+def test_store_after_another_mounts_truncation_and_growth_beside_stats_is_durable_or_reported(mounts):
+    size = 2 * mmap.PAGESIZE
+    with open_on_mounts(mounts, bytes(size)) as (mapper, other), mmap.mmap(mapper, size) as mapping:
+        assert mapping[-1] == 0
+        deadline = time.monotonic() + 3
+        with repeat_in_processes(*[lambda: os.fstat(mapper)] * 2):
+            while time.monotonic() < deadline:
+                os.ftruncate(other, 0)
+                os.ftruncate(other, size)
+                if store_without_signal(mapping, size - 8):
+                    check_store_is_durable_or_reported(mapping, other, size - 8)
+
+
+@needs_shared_mappings
+def test_store_survives_a_slow_unidentified_stat_that_precedes_the_writable_mapping(shared_cluster):
+    name, size, cpu = create_tree(shared_cluster), 64 << 20, max(os.sched_getaffinity(0))
+
+    def occupy_cpu():
+        os.sched_setaffinity(0, {cpu})
+
+    def apply_truncation():
+        occupy_cpu()
+        os.setpriority(os.PRIO_PROCESS, threading.get_native_id(), 19)
+        os.fstat(reader.fileno())
+
+    with (mount_in_pid_namespace(shared_cluster, name, ()) as path,
+          open_on_mounts([shared_cluster.mount(name)]) as (other,), open(path / "file", "rb", 0) as reader):
+        os.ftruncate(other, size)
+        with mmap.mmap(reader.fileno(), size, prot=mmap.PROT_READ) as mapping:
+            assert not any(mapping[::mmap.PAGESIZE])
+        os.ftruncate(other, 1)
+        with repeat_in_processes(occupy_cpu), concurrent.futures.ThreadPoolExecutor(1) as executor:
+            truncation = executor.submit(apply_truncation)
+            while get_cached_mode_and_size(reader.fileno())[1] != 1 and not truncation.done():
+                time.sleep(0.001)
+            os.ftruncate(other, size)
+            with open(path / "file", "r+b", 0) as file, mmap.mmap(file.fileno(), size) as mapping:
+                mapping[-1:] = b"s"
+                truncation.result()
+                mapping.flush()
+        assert os.pread(other, 1, size - 1) == b"s"
+
+
+@needs_shared_mappings
+def test_short_page_read_keeps_the_kernels_size_while_later_pages_are_cached(mounts):
+    """The file can grow before the reply arrives, and a smaller size would discard the stores to those pages."""
+    size = 3 * mmap.PAGESIZE
+    with open_on_mounts(mounts, b"a" * size) as (mapper, other), mmap.mmap(mapper, size) as mapping:
+        mapping.madvise(mmap.MADV_RANDOM)
+        assert mapping[-1:] == b"a"
+        os.ftruncate(other, 1)
+        assert mapping[:2] == b"a\0"
+        assert not store_without_signal(mapping, mmap.PAGESIZE)
+        assert get_cached_mode_and_size(mapper)[1] == size
+        assert os.fstat(mapper).st_size == get_cached_mode_and_size(mapper)[1] == 1
+
+
+@needs_shared_mappings
+@pytest.mark.parametrize("fixture_name", ["restricted_mounts", "contained_mounts"])
+def test_sqlite_with_a_mapping_commits_on_a_mount_that_cannot_probe(request, fixture_name):
+    with contextlib.ExitStack() as stack:
+        first, second = (stack.enter_context(contextlib.closing(sqlite3.connect(path / "file", isolation_level=None)))
+                         for path in request.getfixturevalue(fixture_name))
+        first.execute(f"PRAGMA mmap_size = {1 << 20}")
+        first.execute("CREATE TABLE items (value)")
+        for truncating, extending in [(first, second), (second, first), (second, second)] * 2:
+            truncating.execute("DELETE FROM items")
+            truncating.execute("VACUUM")
+            assert first.execute("SELECT count(*) FROM items").fetchall() == [(0,)]
+            extending.execute("INSERT INTO items VALUES (randomblob(40000))")
+            first.execute("INSERT INTO items SELECT * FROM items")

@@ -40,10 +40,12 @@ Task<> wait_for_setattr(MountState& mount, Attributes file, pid_t caller, bool m
 // Where no probe can run, a caller's own thread applies a truncation. Yields once no such thread can drop a page of the
 // mapped `file`. If that is unconfirmed after a timeout, or the thread is unidentified, the file's next msync fails
 // instead. Call it after raise_kernel_size, which cancels the replies that the kernel has yet to apply.
-Task<> wait_for_truncating_callers(MountState& mount, Attributes file);
-// On a mount that has been denied a probe, fails the next msync of `inode` if a caller that applies another client's
-// truncation may still drop pages below `end`. It starts no probe, so a page read may call it.
-Task<> report_unfinished_truncations(MountState& mount, InodeNumber inode, std::uint64_t end);
+Task<> wait_for_truncating_callers(MountState& mount, Attributes file, bool holds_page_lock = false);
+
+// Call it before a page read of `caller` is answered with the data of `file` up to `end`. Yields once the kernel's size
+// covers that data, and no thread that applies an earlier size can drop it. Such a thread can be waiting for the page,
+// so if it is blocked, the file's next msync fails instead.
+Task<> prepare_page_reply(MountState& mount, Attributes file, std::uint64_t end, pid_t caller);
 
 bool is_probe_request(const FuseRequest& request);
 // For a getattr of a probe, whose `inode` can also be the root directory.

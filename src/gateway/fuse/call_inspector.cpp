@@ -160,7 +160,7 @@ Task<SystemCall> CallInspector::wait_for_call(pid_t thread, bool is_synchronous)
   }
 }
 
-Task<bool> CallInspector::check_idle(pid_t thread) const {
+Task<bool> CallInspector::check_state(pid_t thread, std::string_view states) const {
   if (!can_identify(thread)) co_return false;
   const auto status = std::make_shared<std::string>();
   // On a worker, because the read can drop the last reference to an address space, which writes its mappings back.
@@ -169,8 +169,12 @@ Task<bool> CallInspector::check_idle(pid_t thread) const {
   };
   co_await EventLoop::get_current().run_blocking(std::move(read_on_worker));
   const auto has_state = [&](char state) { return status->contains(fmt::format("\nState:\t{}", state)); };
-  co_return std::ranges::any_of(std::string_view("STtZ"), has_state) ||
-      (::sched_getscheduler(thread) < 0 && errno == ESRCH);
+  co_return std::ranges::any_of(states, has_state);
+}
+
+Task<bool> CallInspector::check_idle(pid_t thread) const {
+  const bool is_idle = co_await check_state(thread, "STtZ");
+  co_return is_idle || (can_identify(thread) && ::sched_getscheduler(thread) < 0 && errno == ESRCH);
 }
 
 bool CallInspector::has_capability(pid_t thread, std::initializer_list<int> capabilities) const {

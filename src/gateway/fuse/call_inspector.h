@@ -54,10 +54,14 @@ class CallInspector {
   // Yields true if `thread` has ended, is stopped or sleeps interruptibly, as none does while it truncates cached
   // pages.
   Task<bool> check_idle(pid_t thread) const;
+  // Yields true if `thread` sleeps uninterruptibly, as it does while it waits for the lock of a page or an inode.
+  Task<bool> check_blocked(pid_t thread) const { return check_state(thread, "D"); }
   // True if `thread` has one of the CAP_ values `capabilities`, which are below 32, in the mount's user namespace.
   bool has_capability(pid_t thread, std::initializer_list<int> capabilities) const;
 
  private:
+  // Yields true if the state letter of `thread` in /proc is one of `states`.
+  Task<bool> check_state(pid_t thread, std::string_view states) const;
   // Uses a worker thread unless the request is known to be synchronous.
   Task<SystemCall> fetch_call(pid_t thread, bool is_synchronous);
 

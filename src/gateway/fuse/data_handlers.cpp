@@ -29,14 +29,17 @@ Task<> fill_page_cache(FuseRequest request, InodeNumber inode, std::uint32_t len
     const SystemCall call = co_await mount.call_inspector.wait_for_call(request.get_thread(), /*is_synchronous=*/false);
     if (call.is_cached_read()) co_return request.reply_status(EINVAL);
   }
-  // The kernel zeroes the bytes of a page that lie beyond its size, and omits them from writebacks.
-  if (!mount.kernel_sizes.is_at_least(inode, offset + reply->data.size())) {
-    co_await raise_kernel_size(mount, reply->attributes, CachedPages::ignore);
+  co_await prepare_page_reply(mount, reply->attributes, offset + reply->data.size(), request.get_thread());
+  // A short read lowers the kernel's size. That would discard the stores that cached pages take after a later growth.
+  if (reply->data.size() < length && mount.may_have_stores(inode) &&
+      mount.kernel_sizes.may_have_truncated_pages(reply->attributes)) {
+    if (reply->data.empty()) co_return request.reply_status(EIO);  // The page fault gets SIGBUS.
+    invalidate_replies(mount, inode);
+    mount.kernel_sizes.record_padded_pages(inode, offset + length);
+  } else {
+    suppress_outdated_size(mount, reply->attributes);
+    mount.kernel_sizes.record_size(reply->attributes);
   }
-  co_await remove_finished_zeroings(mount, inode, offset + reply->data.size());
-  co_await report_unfinished_truncations(mount, inode, offset + reply->data.size());
-  suppress_outdated_size(mount, reply->attributes);
-  mount.kernel_sizes.record_size(reply->attributes);  // A short read lowers it.
   mount.page_snapshots.record_read(offset, length, *reply, mount.kernel_sizes.list_zeroings(inode));
   fuse_reply_buf(request.release(), reply->data.data(), reply->data.size());
 }
@@ -204,6 +207,11 @@ Task<> allocate_range(FuseRequest request, InodeNumber inode, int mode, std::uin
 
 // The kernel sends it only after an earlier fsync or msync of the handle has reported every failed writeback.
 Task<> sync_file(FuseRequest request, InodeNumber inode, int, fuse_file_info file) {
+  request.mount.kernel_sizes.record_inode_lock(inode);
+  // A probe must not drop the stores that the caller repeats after the error.
+  if (request.mount.page_snapshots.get_writeback_error(inode, file.fh) != 0) {
+    co_await wait_for_refresh(request.mount, inode);
+  }
   co_return request.reply_status(request.mount.page_snapshots.clear_writeback_error(inode, file.fh));
 }
 

@@ -80,6 +80,7 @@ Task<> create_file(FuseRequest request, InodeNumber directory, std::string name,
 }
 
 Task<> flush_file(FuseRequest request, InodeNumber inode, fuse_file_info file) {
+  request.mount.kernel_sizes.record_request(inode, request.get_thread());
   co_await request.mount.locks.release_owner({inode, false, file.lock_owner});
   request.reply_status(request.mount.page_snapshots.get_writeback_error(inode, file.fh));
 }
@@ -115,6 +116,7 @@ Task<> get_lock(FuseRequest request, InodeNumber inode, fuse_file_info file, str
 }
 
 Task<> acquire_lock(FuseRequest request, LockOwner owner, std::uint64_t handle, Lock lock, bool may_wait) {
+  request.mount.kernel_sizes.record_request(owner.inode, request.get_thread());
   LockTable& locks = request.mount.locks;
   auto conflict = co_await locks.set_lock(owner, handle, lock);
   // A waiter polls with reads, which cost no disk write.

@@ -68,6 +68,7 @@ void KernelSizes::remove_handle(InodeNumber inode) {
   // The kernel may now drop the inode, and rebuild it from an older reply.
   state.lower_bound = state.confirmed_bound = state.min_size;
   state.has_read_pages = false;  // The next open empties the cache.
+  state.cached_end = 0;
   erase_if_unused(inode);
 }
 
@@ -98,15 +99,23 @@ void KernelSizes::record_exact_size(const Attributes& file, pid_t thread, std::u
                              .holds_inode_lock = true,
                              .id = ++last_zeroing_id_,
                              .is_awaited = true,
-                             .change_time = file.change_time});
+                             .change_time = file.change_time,
+                             .is_under_file_lock = thread == 0 && state->is_locked});
   // Recent kernels also zero from their old size, beyond which another client may have written.
   for (const std::uint64_t offset : state->offsets) {
     if (offset >= previous_size) break;
     const std::uint64_t last = state->offsets.size() == kMaxOffsetCount ? previous_size : offset;
-    state->zeroings.push_back({thread, {offset, last}, /*holds_inode_lock=*/true});
+    state->zeroings.push_back({.thread = thread,
+                               .offsets = {offset, last},
+                               .holds_inode_lock = true,
+                               .id = ++last_zeroing_id_,
+                               .is_awaited = offset < file.size && last >= state->confirmed_bound,
+                               .change_time = state->min_time,
+                               .is_under_file_lock = thread == 0 && state->is_locked});
   }
   record_size(file);
   state->lower_bound = state->upper_bound = state->setattr_size = file.size;
+  state->cached_end = std::min(state->cached_end, file.size);
   state->offsets = {file.size};
   state->min_time = file.change_time;
 }
@@ -246,7 +255,8 @@ bool KernelSizes::may_be_append_offset(InodeNumber inode, std::uint64_t offset) 
   return std::ranges::binary_search(offsets, offset);
 }
 
-void KernelSizes::record_possible_zeroing(const Attributes& file, pid_t thread, bool precedes_mapping) {
+void KernelSizes::record_possible_zeroing(const Attributes& file, pid_t thread, bool precedes_mapping,
+                                          bool may_truncate) {
   File* state = find_file(file.inode);
   if (state == nullptr) return;
   // Every extension of a closed file has been applied.
@@ -263,15 +273,20 @@ void KernelSizes::record_possible_zeroing(const Attributes& file, pid_t thread, 
   zeroings.push_back({.thread = thread,
                       .offsets = offsets,
                       .id = ++last_zeroing_id_,
-                      .is_awaited = has_shrunk(file),
+                      .is_awaited = may_truncate || has_shrunk(file),
                       .precedes_mapping = precedes_mapping,
-                      .change_time = file.change_time});
+                      .change_time = file.change_time,
+                      .is_under_file_lock = thread == 0 && state->is_locked});
   if (zeroings.size() <= kMaxZeroingCount) return;
   const auto oldest = std::ranges::find_if_not(zeroings, &PendingZeroing::holds_inode_lock);
   const auto next = std::ranges::find_if_not(oldest + 1, zeroings.end(), &PendingZeroing::holds_inode_lock);
   *next = {.offsets = {std::min(oldest->offsets.first, next->offsets.first),
                        std::max(oldest->offsets.last, next->offsets.last)}};
   zeroings.erase(oldest);
+}
+
+void KernelSizes::set_file_locked(InodeNumber inode, bool is_locked) {
+  if (File* state = find_file(inode)) state->is_locked = is_locked;
 }
 
 void KernelSizes::record_request(InodeNumber inode, pid_t thread) {
@@ -326,6 +341,22 @@ void KernelSizes::record_page_read(InodeNumber inode) {
   File& state = files_.at(inode);
   if (!state.has_read_pages) state.page_time = state.latest_time;
   state.has_read_pages = true;
+}
+
+void KernelSizes::record_page_data(const Attributes& file, std::uint64_t end) {
+  File& state = files_.at(file.inode);
+  state.cached_end = std::max(state.cached_end, std::min(end, file.size));
+  if (file.size >= state.latest_size) state.record_latest(file);
+}
+
+void KernelSizes::record_padded_pages(InodeNumber inode, std::uint64_t end) {
+  File& state = files_.at(inode);
+  state.cached_end = std::max(state.cached_end, std::min(end, state.upper_bound));
+}
+
+bool KernelSizes::may_have_truncated_pages(const Attributes& file) const {
+  const File* state = find_file(file.inode);
+  return state != nullptr && file.size < state->cached_end && !has_grown_since(file);
 }
 
 bool KernelSizes::may_have_cached_pages(InodeNumber inode) const {

@@ -23,9 +23,10 @@ struct PendingZeroing {
   bool holds_inode_lock = false;
   std::uint64_t id = 0;
   bool is_awaited = false;  // For a setattr or another client's truncation: a growth must await or report it.
-  // The cache was emptied between the reply and the first possible store, so the thread has few pages to drop.
+  // No page was cached at the reply, so the thread has few pages to drop.
   bool precedes_mapping = false;
-  Timestamp change_time = 0;  // In the reply, if `is_awaited`.
+  Timestamp change_time = 0;        // If `is_awaited`, no growth beyond `offsets` precedes it.
+  bool is_under_file_lock = false;  // The thread is unidentified, and the mount held a lock on the file at the reply.
 };
 
 // Tracks the values that the kernel's copy of each regular file's size can have. It cannot be known exactly, since the
@@ -90,8 +91,12 @@ class KernelSizes {
   // True if the kernel may have chosen `offset` as the end of the file.
   bool may_be_append_offset(InodeNumber inode, std::uint64_t offset) const;
 
-  // Call it before record_size, for a reply to `thread` that the kernel may apply.
-  void record_possible_zeroing(const Attributes& file, pid_t thread, bool precedes_mapping = false);
+  // Call it before record_size, for a reply to `thread` that the kernel may apply. With `may_truncate`, the zeroing is
+  // awaited even if an earlier reply had that size.
+  void record_possible_zeroing(const Attributes& file, pid_t thread, bool precedes_mapping = false,
+                               bool may_truncate = false);
+  // Sets is_under_file_lock for the zeroings that are recorded from now on.
+  void set_file_locked(InodeNumber inode, bool is_locked);
   // A request of `thread` shows that it has processed its earlier replies.
   void record_request(InodeNumber inode, pid_t thread);
   // A request that holds the inode's lock shows the same for every setattr.
@@ -109,6 +114,14 @@ class KernelSizes {
   void stop_awaiting_zeroing(InodeNumber inode, std::uint64_t id);
 
   void record_page_read(InodeNumber inode);
+  // Call it for a page read that has fetched the data of `file` up to `end`.
+  void record_page_data(const Attributes& file, std::uint64_t end);
+  // Call it for a short read whose pages stay accessible up to `end`, since the kernel keeps its size.
+  void record_padded_pages(InodeNumber inode, std::uint64_t end);
+  // Call it before all pages are dropped.
+  void record_page_invalidation(InodeNumber inode) { files_.at(inode).cached_end = 0; }
+  // True if a cached page may have data beyond the size of `file`, and no later growth explains that.
+  bool may_have_truncated_pages(const Attributes& file) const;
   bool may_have_cached_pages(InodeNumber inode) const;
   // True if a cached page may lack another client's change at `change_time`.
   bool may_have_pages_before(InodeNumber inode, Timestamp change_time) const;
@@ -129,6 +142,7 @@ class KernelSizes {
     std::uint64_t upper_bound = 0;      // Without cancelled replies.
     std::uint64_t raise_limit = 0;      // The smallest size that may have followed a raise in progress.
     std::uint64_t setattr_size = 0;     // In the reply to the last setattr.
+    std::uint64_t cached_end = 0;       // No cached page has data beyond it.
     // The possible offsets of an append, sorted. At kMaxOffsetCount, so is every value between two of them.
     std::vector<std::uint64_t> offsets;
     std::vector<PendingZeroing> zeroings;
@@ -142,6 +156,7 @@ class KernelSizes {
     std::uint64_t growth_count = 0;
     std::uint32_t handle_count = 0;
     std::uint32_t raise_count = 0;
+    bool is_locked = false;
     bool has_read_pages = false;
     bool has_pending_shrink = false;
   };

@@ -104,15 +104,13 @@ Task<> notify_kernel(MountState& mount, int code, InodeNumber inode, std::uint64
   --count;
 }
 
-// True if `file` was truncated after the last size that the kernel may have applied. Call it before begin_raise, which
-// records `file` as the latest state.
+}  // namespace
+
 bool follows_truncation(const KernelSizes& sizes, const Attributes& file) {
   if (!sizes.is_open(file.inode) || !sizes.may_have_shrunk(file) || sizes.has_grown_since(file)) return false;
   // has_shrunk does not count a growth that only a reply has passed on.
   return sizes.has_shrunk(file) || file.size < sizes.get_latest_size(file.inode);
 }
-
-}  // namespace
 
 Task<> poll_until(std::function<bool()> predicate) {
   for (Duration interval = kMinPollInterval; !predicate(); interval = std::min(2 * interval, kMaxPollInterval)) {
@@ -125,6 +123,10 @@ void invalidate_replies(const MountState& mount, InodeNumber inode) {
   write_notification(mount.device, FUSE_NOTIFY_INVAL_INODE, fuse_notify_inval_inode_out{.ino = inode, .off = -1});
 }
 
+Task<> invalidate_pages(MountState& mount, InodeNumber inode) {
+  return notify_kernel(mount, FUSE_NOTIFY_INVAL_INODE, inode);
+}
+
 Task<> raise_kernel_size(MountState& mount, Attributes file, CachedPages cached_pages) {
   // Only a write can rely on an extension, which the kernel applies when that write's caller next runs.
   const bool trusts_extensions = cached_pages == CachedPages::skip_file;
@@ -133,7 +135,7 @@ Task<> raise_kernel_size(MountState& mount, Attributes file, CachedPages cached_
     // Before begin_raise, because a truncation waits for raises while it blocks the writebacks that this awaits.
     // It would cancel a reply that has to lower the size.
     if (mount.kernel_sizes.needs_raise(file) && !mount.kernel_sizes.may_have_shrunk(file)) {
-      co_await notify_kernel(mount, FUSE_NOTIFY_INVAL_INODE, file.inode);
+      co_await invalidate_pages(mount, file.inode);
     }
   }
   // One raise at a time serves all requests that wait for its size.
@@ -172,7 +174,8 @@ void prepare_attribute_reply(MountState& mount, const Attributes& file, pid_t th
   if (sizes.has_grown_since(file) || (may_raise_size && !must_apply_reply(mount, file))) {
     invalidate_replies(mount, file.inode);
   } else {
-    sizes.record_possible_zeroing(file, thread, /*precedes_mapping=*/!mount.may_have_stores(file.inode));
+    sizes.set_file_locked(file.inode, mount.locks.may_hold_lock(file.inode));
+    sizes.record_possible_zeroing(file, thread, /*precedes_mapping=*/!sizes.may_have_cached_pages(file.inode));
     mount.page_snapshots.record_possible_zeroing(file.inode, file.size);
   }
 }
@@ -193,7 +196,7 @@ Task<std::optional<Attributes>> drop_outdated_pages(MountState& mount, InodeNumb
   if (current) std::ignore = co_await refresh_outdated_attributes(mount, current->attributes, caller);
   if (!current || mount.kernel_sizes.may_have_pages_before(
                       inode, std::min(current->foreign_change_time, current->attributes.change_time))) {
-    co_await notify_kernel(mount, FUSE_NOTIFY_INVAL_INODE, inode);
+    co_await invalidate_pages(mount, inode);
   }
   if (!current) co_return std::nullopt;
   mount.kernel_sizes.record_current_pages(current->attributes);
@@ -216,6 +219,7 @@ Task<Attributes> complete_attribute_change(MountState& mount, Attributes file, p
   if (file.size >= previous_size && mount.kernel_sizes.has_grown_since(file)) {
     previous_size = file.size = mount.kernel_sizes.get_latest_size(file.inode);
   }
+  mount.kernel_sizes.set_file_locked(file.inode, mount.locks.may_hold_lock(file.inode));
   mount.kernel_sizes.record_exact_size(file, thread, previous_size);
   mount.page_snapshots.record_possible_zeroing(file.inode, file.size);
   co_return file;

@@ -17,6 +17,10 @@ enum class CachedPages : std::uint8_t {
   skip_file,   // Leaves the size of a file that may have cached pages.
 };
 
+// True if `file` was truncated after the last size that the kernel may have applied. Call it before begin_raise, which
+// records `file` as the latest state.
+bool follows_truncation(const KernelSizes& sizes, const Attributes& file);
+
 Task<> poll_until(std::function<bool()> predicate);
 
 // Executes a GetAttributes or a Read. The mount orders a file's states by their change times, so it must notice here
@@ -33,6 +37,9 @@ Task<FileResult<typename Request::Reply>> fetch_current_state(MountState& mount,
 
 // Makes the kernel ignore the attributes in the replies to all requests in progress.
 void invalidate_replies(const MountState& mount, InodeNumber inode);
+
+// Writes the dirty pages back, and drops all pages. The request must hold no page lock, and must not block writebacks.
+Task<> invalidate_pages(MountState& mount, InodeNumber inode);
 
 // Yields once the kernel's size of `file` is at least `file.size`, or the size after a later truncation.
 Task<> raise_kernel_size(MountState& mount, Attributes file, CachedPages cached_pages);

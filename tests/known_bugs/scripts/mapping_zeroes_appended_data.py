@@ -1,52 +1,58 @@
-"""FIL-8: a store through a shared mapping is lost if the file grows while a futimens is delayed in the kernel.
+"""FIL-8: on a mount that can neither probe nor identify its callers, a delayed stat drops a store through a mapping.
 
-On the mapping's mount, a process of low priority loops over futimens, whose reply restores an earlier size. Another one
-reads the former last page after each growth, which raises the size, then stores to the new one and calls msync.
---control: no process calls futimens.
+A stat of low priority applies another mount's truncation to many cached pages. Meanwhile the file grows again, and a
+process that holds its lock opens it, maps it, and stores to its last page.
+--control: no lock is held, so msync reports the loss.
 """
 
+import fcntl
 import mmap
 import os
 import time
 
-from mount_harness import Cluster, get_error_name, run_test, start_child
+from mount_harness import MIB, Cluster, get_error_name, run_test, start_child
 
-MAX_SIZE, DURATION = 200 * mmap.PAGESIZE, 120
+IN_CONTAINER = ["unshare", "--pid", "--fork", "--kill-child", "setpriv", "--bounding-set", "-dac_read_search"]
+SIZE, LOAD_DURATION = 64 * MIB, 20
 
 
-def repeat_on_cpu(function, deadline, nice_value=0):
+def occupy_cpu():
     os.sched_setaffinity(0, {max(os.sched_getaffinity(0))})
-    os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
-    os.nice(nice_value)
+    deadline = time.monotonic() + LOAD_DURATION
     while time.monotonic() < deadline:
-        function()
+        pass
+
+
+def apply_truncation(descriptor):
+    os.sched_setaffinity(0, {max(os.sched_getaffinity(0))})
+    os.nice(19)
+    os.fstat(descriptor)
 
 
 def test_store(scratch_directory, is_control):
     cluster = Cluster(scratch_directory / "cluster")
     cluster.run_command("volume", "create", "tree", "--kind", "file")
-    mounts = [cluster.mount_tree("tree")[0] for _ in range(2)]
-    mapper, other = (os.open(mount / "file", os.O_RDWR | os.O_CREAT) for mount in mounts)
-    os.ftruncate(mapper, MAX_SIZE)
-    mapping, source = mmap.mmap(mapper, MAX_SIZE), open("/dev/urandom", "rb", 0)
-    sink, deadline = os.memfd_create("sink"), time.monotonic() + DURATION
-    for _ in range(2):
-        start_child(repeat_on_cpu, lambda: None, deadline)
+    path = cluster.mount_tree("tree", prefix=IN_CONTAINER)[0] / "file"
+    other = os.open(cluster.mount_tree("tree")[0] / "file", os.O_RDWR | os.O_CREAT)
+    os.ftruncate(other, SIZE)
+    reader, sink = os.open(path, os.O_RDONLY), os.memfd_create("sink")
     if not is_control:
-        start_child(repeat_on_cpu, lambda: os.utime(mapper, (1, 1)), deadline, 10)
-    while time.monotonic() < deadline:
-        os.ftruncate(mapper, 1)
-        for offset in range(mmap.PAGESIZE, MAX_SIZE, mmap.PAGESIZE):
-            os.ftruncate(other, offset + 8)
-            mapping.madvise(mmap.MADV_DONTNEED)
-            os.posix_fadvise(mapper, 0, 0, os.POSIX_FADV_DONTNEED)
-            get_error_name(os.pwrite, sink, memoryview(mapping)[offset - mmap.PAGESIZE:][:1], 0)
-            # A system call gets EFAULT where a store would get SIGBUS.
-            store_result = get_error_name(source.readinto, memoryview(mapping)[offset:offset + 8])
-            if store_result == get_error_name(mapping.flush) == "OK" and os.pread(other, 8, offset) == bytes(8):
-                print(f"msync succeeded, and the 8 bytes at offset {offset} are zeros; expected the stored bytes")
-                return True
-    return False
+        fcntl.flock(reader, fcntl.LOCK_EX)
+    read_mapping = mmap.mmap(reader, SIZE, prot=mmap.PROT_READ)
+    any(read_mapping[::mmap.PAGESIZE])
+    start_child(occupy_cpu)
+    os.ftruncate(other, 1)
+    process_id = start_child(apply_truncation, reader)
+    # The write gets EFAULT once the kernel has the smaller size.
+    while get_error_name(os.pwrite, sink, memoryview(read_mapping)[-1:], 0) == "OK":
+        time.sleep(0.001)
+    os.ftruncate(other, SIZE)
+    mapping = mmap.mmap(os.open(path, os.O_RDWR), SIZE)
+    mapping[-1:] = b"s"
+    os.waitpid(process_id, 0)
+    result, last_byte = get_error_name(mapping.flush), os.pread(other, 1, SIZE - 1)
+    print(f"msync: {result}; the last byte is {last_byte}; expected b's' or an error")
+    return result == "OK" and last_byte != b"s"
 
 
 run_test(test_store)
