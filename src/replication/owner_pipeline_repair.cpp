@@ -56,6 +56,7 @@ Task<OwnerPipeline::RepairOutcome> OwnerPipeline::repair_addresses(AddressRange 
   for (const Member& member : holders) {
     // A restore checks the former copies itself, and reports the one that it waits for.
     if (was_mirror_complete && priority != Priority::tenant) break;
+    if (!is_active()) co_return RepairOutcome::unanswered;
     if (events_.is_node_banned(member.id)) continue;
     const RepairSource holder = make_repair_source(store_, transport_, configuration_, member);
     const Status salvaged = co_await salvage_range(holder, addresses);

@@ -157,6 +157,39 @@ TEST_F(DoubleDamage, BlocksThatTheOwnerSalvagesDuringTheMirrorsComparisonAreNoDi
   EXPECT_FALSE(has_data(configuration.mirror));
 }
 
+// The repair outlives the owner role, which it must not consult about further sources.
+TEST_F(DoubleDamage, RepairOfAReadEndsWithItsGeneration) {
+  damage_block(configuration.owner, 3);
+  stop_node(configuration.mirror);
+  replace_mirror();
+  write_block(0);
+  const Configuration displaced = get_view().configuration;
+  int stale_pull_count = 0;
+  FunctionFilter filter;
+  filter.is_rejected = [&](const ReceivedCall& call) {
+    stale_pull_count += call.client_name == displaced.owner.name &&
+                        call.method == std::to_underlying(PullChangesRequest::kMethod) &&
+                        decode<PullChangesRequest>(call.body).value().target.generation == displaced.generation;
+    return false;
+  };
+  cluster->network.block_link(displaced.mirror.name, displaced.owner.name);
+  const IoRequest request{.target = get_owner_target(displaced),
+                          .command = encode(block::Command(block::Read{3 * kBlockSize, kBlockSize}))};
+  const auto reader = cluster->create_caller("reader");
+  reader->spawn([](Transport& transport, std::string node_name, IoRequest read) -> Task<> {
+    co_await transport.call(node_name, read, {Channel::data, 1min});
+  }(reader->get_transport(), displaced.owner.name, request));
+  cluster->simulator.run_for(100ms);
+  cluster->network.set_call_filter(&filter);
+  start_node(configuration.mirror);
+  write_block(0);
+  EXPECT_GT(get_view().configuration.generation, displaced.generation);
+  cluster->network.unblock_link(displaced.mirror.name, displaced.owner.name);
+  expect_original_content();
+  EXPECT_EQ(stale_pull_count, 0);
+  cluster->network.set_call_filter(nullptr);
+}
+
 // Makes one node delete its former copy as version 0.2.0 does: once both copies answer that they are complete.
 struct ReleaseRequestRemover final : CallFilter {
   Result<Bytes> filter_request(const ReceivedCall& call) override {
