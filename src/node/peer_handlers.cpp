@@ -62,6 +62,7 @@ Task<Result<ProbeReply>> handle_probe(HandlerContext& context, ProbeRequest requ
   for (const std::string& name : request.relayed_names)
     probes.push_back(context.node.transport.call(name, ProbeRequest{}, {.timeout = kRelayedProbeTimeout}));
   ProbeReply reply = make_probe_reply(context, request);
+  reply.padding = std::move(request.padding);
   for (Task<Result<ProbeReply>>& probe : probes) {
     if (const Result<ProbeReply> relayed = co_await probe) reply.reached_nodes.push_back(relayed->node);
   }

@@ -18,6 +18,7 @@ struct ProbeReply {
   std::uint64_t move_rate_limit = 0;  // Bytes per second for `active_move`; 0 is unlimited.
   std::uint64_t backlog_ms = 0;       // Only version 0.2 uses it.
   std::vector<Member> reached_nodes;  // Those of ProbeRequest::relayed_names that answered.
+  std::string padding;                // That of the request, which thus tests both directions.
 };
 
 // Answered without disk I/O.

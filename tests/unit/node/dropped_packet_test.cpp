@@ -56,6 +56,15 @@ TEST_F(DroppedLargePackets, NodeThatMissedNoWriteDoesNotTakeItsRoleBack) {
   EXPECT_EQ(format_members(), "n1 n2 n0");
 }
 
+TEST_F(DroppedLargePackets, OwnerThatSendsOnlySmallPacketsIsReplacedForGood) {
+  for (const char* peer : {"n1", "n2", "n3", "n4", "n5", "operator"})
+    cluster->network.limit_message_size("n0", peer, kMtu);
+  ASSERT_TRUE(write_within(90s));
+  run_for(2min);
+  EXPECT_EQ(format_members(), "n1 n2 n0");
+  EXPECT_TRUE(has_expected_data());
+}
+
 TEST_F(DroppedLargePackets, FaultyMirrorDoesNotReplaceAReportedOwner) {
   drop_large_packets("n1", /*is_symmetric=*/true);
   report_owner();
