@@ -13,3 +13,5 @@
 **Cost:** None.
 
 **Test:** `DeadHost.PlainDeletionFreesTheNameOfAnErasedVolume`.
+The original script's new disk is now refused until `fhv attachment reset`, since a [client of the lost one](bug-lost_disk_name_not_reserved.md)
+may reconnect.

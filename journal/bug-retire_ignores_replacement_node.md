@@ -17,3 +17,4 @@ behind the partition.
 **Cost:** Such a retirement must repeat the retired names that the inventory still lists.
 
 **Test:** `RetirementEvidence.UnreachableReplacementOfARetiredNodeMustBeNamed`.
+The original script's `retire` of a node with a copy now needs `--powered-off`. It passes with that flag.

@@ -15,3 +15,4 @@ unresponsive.
 **Cost:** None.
 
 **Test:** `DeadHost.RetiredWitnessThatRunsIsReplaced`.
+The original script's `retire` of a node with a copy now needs `--powered-off`. It passes with that flag.
