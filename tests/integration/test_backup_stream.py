@@ -5,6 +5,7 @@ import subprocess
 
 import pytest
 
+from harness.files import RETRY_OPTIONS
 from harness.model_disk import (KIB, MIB, ModelDisk, assert_content, import_stream, list_export_ranges,
                                 list_snapshot_names, make_name, open_export)
 
@@ -282,3 +283,24 @@ def test_increment_that_discards_and_does_not_fit_is_rolled_back(shared_cluster,
     assert result.returncode == 3 and "no_space" in result.stderr, result.stderr
     assert list_snapshot_names(target, "copy") == ["a"]
     assert_content(target.start_gateway("nbd"), "copy", disk.snapshots["a"])
+
+
+@pytest.mark.parametrize("shard_size", ["0", "36M"], ids=["whole", "sharded"])
+def test_rollback_of_an_increment_skips_what_an_earlier_restore_wrote(shared_cluster, gateway, create_cluster,
+                                                                      shard_size):
+    disk = ModelDisk(shared_cluster, gateway, 72 * MIB)
+    disk.modify([(0, 72 * MIB)])
+    disk.create_snapshot("a")
+    disk.modify([(4 * MIB, 64 * MIB)])
+    disk.create_snapshot("b")
+    target = create_cluster(3, arguments=["--capacity", "128M"])
+    target_gateway = target.start_gateway("nbd", *RETRY_OPTIONS)
+    import_stream(target, "copy", disk.export_stream("a"), "--shard-size", shard_size)
+    with open_export(target_gateway, "copy") as handle:
+        for offset in (0, 68 * MIB):
+            handle.pwrite(os.urandom(4 * MIB), offset)
+    target.run("snapshot", "restore", "copy@a")
+    target.run("snapshot", "create", "copy@local")
+    result = import_stream(target, "copy", disk.export_stream("b", "a"), expected_status=None)
+    assert result.returncode == 3 and "no_space" in result.stderr, result.stderr
+    assert_content(target_gateway, "copy", disk.snapshots["a"])

@@ -133,7 +133,11 @@ Result<CutNumber> begin_catalog_restore(Transaction& transaction, Catalog& catal
   }
   if (state.restore && state.restore->pending_import) ++state.version;  // Some shards may have made its cut.
   if (state.restore) state.superseded_restore = state.restore->number;
-  state.restore = {issue_number(transaction, state), source, std::nullopt, std::move(pending_import)};
+  const bool is_rollback = state.restore && state.restore->pending_import &&
+                           state.restore->pending_import->stage == ImportStage::writing &&
+                           state.restore->source.id == source.id;
+  const CutNumber aborted_import = is_rollback ? state.restore->number : 0;
+  state.restore = {issue_number(transaction, state), source, std::nullopt, std::move(pending_import), aborted_import};
   if (transaction.get_properties().kind == VolumeKind::block) {
     FHV_TRY(return, block::fence_open_clients(transaction));
   } else {

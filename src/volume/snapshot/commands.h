@@ -53,6 +53,7 @@ struct PendingRestore {
   SnapshotInfo source;
   std::optional<Failure> failure;               // Why it makes no progress. It is retried.
   std::optional<PendingImport> pending_import;  // The shards then copy nothing, and an importer writes them.
+  CutNumber aborted_import = 0;  // The import that this restore rolls back. It had found every shard equal to `source`.
 };
 
 // True while the outcome depends on the importer.
@@ -225,7 +226,8 @@ struct ShardRestore {
   CutNumber source_cut = 0;  // 0 is the empty shard.
   Address cursor;            // The content before it equals the source's.
   std::optional<Failure> failure;
-  bool is_import = false;  // `number` then also serves as a cut, which shows the current content.
+  bool is_import = false;       // `number` then also serves as a cut, which shows the current content.
+  Sequence start_sequence = 0;  // Of an import's lock. Its rollback inherits this, and undoes only the later changes.
 };
 
 inline bool is_copied(const ShardRestore& restore) { return restore.cursor.space == Address::Space::end; }
@@ -249,13 +251,14 @@ struct BeginRestore {
   CutNumber source_cut = 0;
   block::Attachment attachment;
   bool is_import = false;
+  CutNumber aborted_import = 0;
 };
 
 // Precondition: `catalog` has a restore.
 inline BeginRestore make_shard_restore(const Catalog& catalog, std::uint32_t shard_index) {
   const PendingRestore& restore = *catalog.state.restore;
   return {restore.number, shard_index < restore.source.shard_count ? restore.source.cut : 0,
-          catalog.attachment.value_or(block::Attachment{}), restore.pending_import.has_value()};
+          catalog.attachment.value_or(block::Attachment{}), restore.pending_import.has_value(), restore.aborted_import};
 }
 
 // Sent once every shard is copied, and to the root last.

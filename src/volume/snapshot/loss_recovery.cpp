@@ -33,10 +33,12 @@ Status drop_cuts_after(Transaction& transaction, Sequence intact_sequence) {
   return {};
 }
 
-// The shard may lack some of the importer's writes, so it must take no more of them and must not make the cut.
+// The shard may lack some of the importer's writes, so it must take no more of them and must not make the cut. It may
+// also lack earlier writes, so a rollback must undo every change since the base.
 Status revoke_import_lock(Transaction& transaction) {
   FHV_TRY_VALUE(return, restore, find_record<ShardRestore>(transaction, make_key(KeyType::restore)));
-  if (!restore || !restore->is_import) return {};
+  if (!restore || (!restore->is_import && restore->start_sequence == 0)) return {};
+  restore->start_sequence = 0;
   restore->is_import = false;
   transaction.put_value(make_key(KeyType::restore), encode(*restore));
   return {};

@@ -192,10 +192,14 @@ Result<EmptyReply> run_command(Transaction& transaction, const BeginRestore& com
   }
   state.last_restore = command.number;
   transaction.put_value(make_key(KeyType::shard_state), encode(state));
+  FHV_TRY_VALUE(return, previous, find_record<ShardRestore>(transaction, make_key(KeyType::restore)));
+  const bool is_rollback = previous && previous->is_import && previous->number == command.aborted_import;
+  const Sequence inherited_sequence = is_rollback ? previous->start_sequence : 0;
   store_restore(transaction, {.number = command.number,
                               .source_cut = command.source_cut,
                               .cursor = {command.is_import ? Address::Space::end : Address::Space::keys},
-                              .is_import = command.is_import});
+                              .is_import = command.is_import,
+                              .start_sequence = command.is_import ? transaction.get_sequence() : inherited_sequence});
   return EmptyReply{};
 }
 
@@ -221,7 +225,8 @@ Result<Difference> run_command(Transaction& transaction, const ReadDifference& c
   FHV_TRY_VALUE(return, source, restore.source_cut != 0 ? load_cut_sequence(transaction, restore.source_cut) : 0);
   using Mode = ReadDifference::Mode;
   const Address& start = command.mode == Mode::removals ? command.removal_start : restore.cursor;
-  const ChangeBatch batch = transaction.list_changes(source, start, kMaxListedKeyBytes);
+  const ChangeBatch batch =
+      transaction.list_changes(std::max(source, restore.start_sequence), start, kMaxListedKeyBytes);
   Difference difference =
       build_difference(transaction, source, start, batch,
                        std::clamp<std::uint64_t>(command.max_bytes, kSectorSize, ReadDifference::kMaxBytes));
@@ -264,7 +269,10 @@ Result<EmptyReply> run_command(Transaction& transaction, const WriteDifference& 
                         std::to_underlying(operation.type));
     }
   }
-  store_restore(transaction, {restore.number, restore.source_cut, command.difference.next});
+  store_restore(transaction, {.number = restore.number,
+                              .source_cut = restore.source_cut,
+                              .cursor = command.difference.next,
+                              .start_sequence = restore.start_sequence});
   return EmptyReply{};
 }
 
