@@ -124,6 +124,7 @@ class IncrementImporter {
     renewals.spawn(run_renewals());
     Status status = co_await lock_shards();
     if (status && input != nullptr) status = co_await write_stream(*input);
+    if (status && input != nullptr) status = co_await confirm_locks();
     const ImportStage outcome = status && input != nullptr ? ImportStage::committed : ImportStage::aborted;
     const Status decided = co_await advance_stage(outcome);
     renewals.cancel();
@@ -206,6 +207,23 @@ class IncrementImporter {
         "disk '{}' differs from snapshot '{}', on which the stream is based; `fhv snapshot restore {}` "
         "returns it to that",
         get_name(), base_.name, format_path(base_.name));
+  }
+
+  Task<Status> confirm_locks() {
+    std::vector<Task<Status>> confirmations;
+    confirmations.reserve(shards_.size());
+    for (std::uint32_t index = 0; index < shards_.size(); ++index) confirmations.push_back(confirm_lock(index));
+    return await_first_failure(std::move(confirmations), kMaxConcurrentShardCount);
+  }
+
+  // An accepted loss revokes the lock, which the importer does not otherwise notice after its last write to the shard.
+  Task<Status> confirm_lock(std::uint32_t index) {
+    FHV_TRY_VALUE(co_return, shard, co_await execute_command(*shards_[index], DescribeShard{}));
+    if (shard.restore && shard.restore->is_import && shard.restore->number == number_) co_return Status();
+    co_return make_error(
+        ErrorCode::fenced,
+        "shard {} of disk '{}' has lost the import's lock, since a loss was accepted or the import has timed out",
+        index, get_name());
   }
 
   Task<Status> write_stream(StreamInput& input) {

@@ -1,13 +1,15 @@
 """`fhv snapshot export` and `import`."""
 
+import json
 import os
 import subprocess
 
 import pytest
 
+from harness import wait_until
 from harness.files import RETRY_OPTIONS
 from harness.model_disk import (KIB, MIB, ModelDisk, assert_content, import_stream, list_export_ranges,
-                                list_snapshot_names, make_name, open_export)
+                                list_snapshot_names, make_name, open_export, start_import)
 
 LAYOUTS = pytest.mark.parametrize("shard_size", [0, 3 * MIB + 4 * KIB], ids=["whole", "sharded"])
 
@@ -304,3 +306,35 @@ def test_rollback_of_an_increment_skips_what_an_earlier_restore_wrote(shared_clu
     result = import_stream(target, "copy", disk.export_stream("b", "a"), expected_status=None)
     assert result.returncode == 3 and "no_space" in result.stderr, result.stderr
     assert_content(target_gateway, "copy", disk.snapshots["a"])
+
+
+def test_increment_is_refused_if_a_shard_is_lost_before_its_commit(create_cluster):
+    cluster = create_cluster(6, racks=6)
+    description_path = cluster.root / "volume.json"
+    description_path.write_text(json.dumps({
+        "name": "disk", "kind": "block", "size": 96 * MIB, "shard_size": 32 * MIB,
+        "shard_nodes": [{"owner": f"n{index}", "mirror": f"n{index + 1}"} for index in (0, 2, 4)]}))
+    cluster.run("volume", "create", "--from", description_path)
+    cluster.run("snapshot", "create", "disk@a")
+    with open_export(cluster.start_gateway("nbd", *RETRY_OPTIONS), "disk") as handle:
+        for offset in range(0, 32 * MIB, MIB):
+            handle.pwrite(os.urandom(MIB), offset)
+    stream_path = cluster.root / "increment"
+    with open(stream_path, "wb") as stream_file:
+        cluster.run("snapshot", "create", "disk@b")
+        cluster.run("snapshot", "export", "disk@b", "--since", "a", stdout=stream_file)
+    cluster.run("snapshot", "delete", "disk@b", "--force")
+    cluster.run("snapshot", "restore", "disk@a")
+
+    stream = stream_path.read_bytes()
+    importer = start_import(cluster, "disk")
+    importer.stdin.write(stream[:-1])  # The importer reads beyond its verified prefix only with every lock.
+    for name in ("n2", "n3"):
+        cluster.kill(name)
+    cluster.run("node", "retire", "n2", "n3", "--powered-off")
+    wait_until(lambda: cluster.run("volume", "accept-loss", "disk", expected_status=None).returncode == 0,
+               "the acceptance of the loss")
+    message = importer.communicate(stream[-1:], timeout=120)[1].decode()
+    assert importer.returncode != 0 and "shard 1 of disk 'disk' has lost the import's lock" in message, message
+    wait_until(lambda: not cluster.run_json("snapshot", "list", "disk")["restore"], "the end of the rollback")
+    assert list_snapshot_names(cluster, "disk") == ["a"]
