@@ -219,6 +219,8 @@ Task<Result<CutNumber>> send_restore(Transport& transport, VolumeClient& root, c
   const std::optional<PendingRestore>& restore = catalog.state.restore;
   if (!restore) {
     FHV_TRY_VALUE(co_return, shard, co_await execute_command(root, DescribeShard{}));
+    // An idle shard replaces a dead copy only at its next request, and the space check must see the successor.
+    FHV_TRY(co_return, co_await check_shards_restorable(root, source));
     // The measurement can take long, so the search for clients follows it. That search also explains its failures.
     const Status space = co_await check_restore_space(transport, root, source);
     FHV_TRY(co_return, co_await check_restorable(transport, root, source));

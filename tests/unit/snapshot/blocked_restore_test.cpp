@@ -209,6 +209,28 @@ TEST_F(BlockedRestore, RestoreIsRefusedIfAnIncompleteMirrorLacksSpace) {
   expect_restore_refused_for_space();
 }
 
+using ShardedRestore = SnapshotFixture;
+
+TEST_F(ShardedRestore, IsRefusedIfAnIdleShardFailsOverToAFullWitness) {
+  VolumeSpec spec = make_sharded_spec(3 * kShardSize);
+  spec.shard_nodes = {{"n0", "n1"}, {"n0", "n1"}, {"n0", "n1"}};
+  ASSERT_TRUE(create_disk(spec));
+  ASSERT_TRUE(caller->run_task(write_counter(open_disk(), 1, 1)));
+  ASSERT_TRUE(create("base"));
+  ASSERT_TRUE(caller->run_task(write_counter(open_disk(), 1, 2)));
+  ASSERT_TRUE(create("later"));
+  close_clients();
+  cluster->simulator.run_for(1min);
+  const Configuration shard = get_shard(1);
+  for (SimulatedHost& host : cluster->hosts) host.get_store().set_full(host.get_name() != shard.owner.name);
+  cluster->get_host(shard.mirror.name).crash(false);
+  const Status refused = restore("base");
+  ASSERT_FALSE(refused);
+  ASSERT_EQ(refused.error().code, ErrorCode::no_space) << refused.error().message;
+  EXPECT_TRUE(refused.error().message.starts_with("the restore ")) << refused.error().message;
+  EXPECT_EQ(read_counters("disk"), Counters({0, 2, 0}));
+}
+
 TEST_F(BlockedRestore, RestoreThatOnlyOverwritesNeedsNoFreeBytes) {
   ASSERT_NO_FATAL_FAILURE(overwrite_base());
   restart_with_small_store(get_shard(0).mirror, /*overwrite_bytes=*/3 * kMiB);
