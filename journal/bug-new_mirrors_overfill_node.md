@@ -9,12 +9,12 @@ own volume failed with `ENOSPC`, and ten writes hung.
 
 **Cause:** Each new mirror offered its owner all of the room that the node lends, and a mirror cannot refuse a write.
 
-**Fix:** A node divides that room equally among its new mirrors. Its free bytes are still offered to every volume, as on
-any node.
+**Fix:** A node divides that room equally among its new mirrors. For its free bytes, see
+bug-failover_overfills_nearly_full_witness.md.
 
 **Failed attempts:** None.
 
 **Cost:** On a full node, a write above its volume's part fails with `ENOSPC` even if the others are idle. In this case
 a part is about 320 KiB.
 
-**Test:** `FullNode.ConcurrentWritesToNewMirrorsShareTheLentRoom`.
+**Test:** `NewMirrors.ConcurrentWritesShareTheLentRoom`.

@@ -63,10 +63,14 @@ Result<ReplicateReply> MirrorRole::handle_replicate(ReplicateRequest request) {
 
 ReplicateReply MirrorRole::make_reply() const {
   const StoreUsage usage = node_.store.get_usage();
+  const std::uint64_t overwrite_bytes = get_overwrite_bytes(usage, volume_.get_copy(), node_.new_mirror_count);
+  // Dividing ample free bytes would refuse large writes that fit.
+  const bool divides_free_bytes = lacks_old_data(volume_.get_copy()) && node_.new_mirror_count > 1 &&
+                                  usage.free_bytes < usage.capacity_bytes / kGrowthMarginDivisor;
   return {.is_complete = volume_.is_complete(),
-          .free_bytes = usage.free_bytes,
+          .free_bytes = divides_free_bytes ? std::min(usage.free_bytes, overwrite_bytes) : usage.free_bytes,
           .has_active_neighbour = node_.neighbours.has_active_neighbour(volume_.get_configuration().volume),
-          .overwrite_bytes = get_overwrite_bytes(usage, volume_.get_copy(), node_.new_mirror_count),
+          .overwrite_bytes = overwrite_bytes,
           .is_reserve_exhausted = usage.is_reserve_exhausted};
 }
 

@@ -99,7 +99,7 @@ class OwnerPipeline {
   bool must_wait(bool is_mutation, Priority priority) const;
   bool exceeds_fair_share(bool is_mutation) const;
   // True if the mirror's space could refuse a mutation, and was last reported long before `arrival_time`.
-  bool is_mirror_usage_outdated(Instant arrival_time) const;
+  bool is_mirror_usage_outdated(Instant arrival_time, std::uint64_t byte_count) const;
   // True if a write fits an incomplete mirror, where even overwrites allocate, only without the uncommitted ones.
   bool may_overfill_mirror(std::uint64_t byte_count) const;
   // Charges the time since `start_time` to the volume's share of a pass of the event loop.

@@ -23,6 +23,9 @@ constexpr Duration kOverwritePollInterval = 10ms;  // Every queued write polls.
 // After a volume's requests have executed for this long, the others wait for the next pass of the event loop.
 constexpr Duration kTimeSlice = 2ms;
 constexpr Duration kMirrorUsageLifetime = 100ms;
+// A report of ample space lasts longer. After that it admits only a few bytes, whose commit brings a new report.
+constexpr Duration kAmpleMirrorUsageLifetime = 10s;
+constexpr std::size_t kMaxBytesOnExpiredUsage = 128 * kKiB;
 
 std::unexpected<Error> make_detached_error(const Configuration& configuration) {
   return make_error(ErrorCode::wrong_state, "volume '{}' is not attached at generation {}",
@@ -56,7 +59,7 @@ Task<Result<IoReply>> OwnerPipeline::execute(IoRequest request) {
       co_await *stepped_read;
     } else if (may_wait && !request.data.empty() && get_copy().is_overwriting) {
       co_await progress_.wait_until(get_time() + kOverwritePollInterval);
-    } else if (may_wait && is_mutation && is_mirror_usage_outdated(arrival_time)) {
+    } else if (may_wait && is_mutation && is_mirror_usage_outdated(arrival_time, write.byte_count)) {
       schedule_flush();
       co_await progress_.wait();
     } else if (may_wait && std::exchange(needs_space, false) && !write_queue_.try_admit(store_, write)) {
@@ -102,7 +105,10 @@ bool OwnerPipeline::exceeds_fair_share(bool is_mutation) const {
   return is_full && ((is_mutation && has_mirror_neighbour_) || neighbours_.has_active_neighbour(configuration_.volume));
 }
 
-bool OwnerPipeline::is_mirror_usage_outdated(Instant arrival_time) const {
+bool OwnerPipeline::is_mirror_usage_outdated(Instant arrival_time, std::uint64_t byte_count) const {
+  if (uncommitted_bytes_ + byte_count > kMaxBytesOnExpiredUsage &&
+      mirror_usage_time_ + kAmpleMirrorUsageLifetime < arrival_time)
+    return true;
   return mirror_usage_.free_bytes < uncommitted_bytes_ + kMaxMutationSize &&
          mirror_usage_time_ + kMirrorUsageLifetime < arrival_time;
 }

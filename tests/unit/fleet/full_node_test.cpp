@@ -53,6 +53,17 @@ TEST_F(FullNode, WriteSucceedsOnceTheMirrorHasRegainedItsSpace) {
   EXPECT_TRUE(try_write_block(kBlockCount + 1));
 }
 
+TEST_F(FullNode, LargeWriteIsRefusedIfTheMirrorBecameFullWhileTheVolumeWasIdle) {
+  cluster->simulator.run_for(20s);
+  get_store(configuration.mirror).set_full(true);
+  cluster->simulator.run_for(20s);
+  const Bytes data = Bytes::copy_from(std::string(256 * kKiB, 'x'));
+  const Result<IoReply> reply =
+      caller->run_task(execute_command(block::Write{.offset = kBlockCount * kBlockSize}, data));
+  ASSERT_FALSE(reply);
+  EXPECT_EQ(reply.error().code, ErrorCode::no_space);
+}
+
 TEST_F(FullNode, OverwriteThatAllocatesOnANewMirrorNeedsFreeBytes) {
   stop_node(configuration.witness);
   cluster->get_host(configuration.witness.name).store_options.overwrite_bytes = kMiB;
@@ -89,32 +100,57 @@ TEST_F(FullNode, FullNewMirrorLendsAPartOfItsRoomForGarbage) {
   EXPECT_EQ(reply.error().code, ErrorCode::no_space);
 }
 
-TEST_F(FullNode, ConcurrentWritesToNewMirrorsShareTheLentRoom) {
-  constexpr std::uint64_t kCapacity = 20 * kMiB, kGarbageBytes = kCapacity / 20, kLentBytes = kGarbageBytes / 4;
-  constexpr std::uint64_t kVolumeCount = 8;
-  stop_node(configuration.witness);
-  MemoryStoreOptions& options = cluster->get_host(configuration.witness.name).store_options;
-  options.capacity_bytes = kCapacity;
-  options.overwrite_bytes = kGarbageBytes;
-  start_node(configuration.witness);
-  for (const SimulatedHost& host : cluster->hosts) {
-    if (!has_copy_on(configuration, host.get_name()) && host.get_name() != configuration.witness.name)
-      start_drain({.name = host.get_name()});
+class NewMirrors : public FullNode {
+ protected:
+  static constexpr std::uint64_t kCapacity = 20 * kMiB, kGarbageBytes = kCapacity / 20, kLentBytes = kGarbageBytes / 4;
+  static constexpr std::uint64_t kVolumeCount = 8;
+
+  void create_volumes() {
+    stop_node(configuration.witness);
+    MemoryStoreOptions& options = cluster->get_host(configuration.witness.name).store_options;
+    options.capacity_bytes = kCapacity;
+    options.overwrite_bytes = kGarbageBytes;
+    start_node(configuration.witness);
+    for (const SimulatedHost& host : cluster->hosts) {
+      if (!has_copy_on(configuration, host.get_name()) && host.get_name() != configuration.witness.name)
+        start_drain({.name = host.get_name()});
+    }
+    cluster->simulator.run_for(1min);
+    while (specs.size() < kVolumeCount) {
+      VolumeSpec& spec = specs.emplace_back(make_spec(fmt::format("v{}", specs.size())));
+      spec.owner_name = configuration.owner.name;
+      spec.mirror_name = configuration.mirror.name;
+      ASSERT_TRUE(caller->run_task(create_volume(get_transport(), spec, "test")));
+    }
+    ASSERT_EQ(caller->run_task(count_concurrent_writes(kLentBytes)), kVolumeCount);
+    cluster->simulator.run_for(10s);
   }
-  cluster->simulator.run_for(1min);
-  while (specs.size() < kVolumeCount) {
-    VolumeSpec& spec = specs.emplace_back(make_spec(fmt::format("v{}", specs.size())));
-    spec.owner_name = configuration.owner.name;
-    spec.mirror_name = configuration.mirror.name;
-    ASSERT_TRUE(caller->run_task(create_volume(get_transport(), spec, "test")));
+
+  void expect_divided_room() {
+    ASSERT_EQ(caller->run_task(count_concurrent_writes(kBlockSize)), kVolumeCount);
+    ASSERT_EQ(get_view().configuration.mirror.id, configuration.witness.id);
+    EXPECT_LE(caller->run_task(count_concurrent_writes(kLentBytes / 2)), 2);
   }
-  ASSERT_EQ(caller->run_task(count_concurrent_writes(kLentBytes)), kVolumeCount);
-  cluster->simulator.run_for(10s);
+};
+
+TEST_F(NewMirrors, ConcurrentWritesShareTheLentRoom) {
+  ASSERT_NO_FATAL_FAILURE(create_volumes());
   stop_node(configuration.mirror);
   get_store(configuration.witness).set_full(true);
-  ASSERT_EQ(caller->run_task(count_concurrent_writes(kBlockSize)), kVolumeCount);
-  ASSERT_EQ(get_view().configuration.mirror.id, configuration.witness.id);
-  EXPECT_LE(caller->run_task(count_concurrent_writes(kLentBytes / 2)), 2);
+  expect_divided_room();
+}
+
+TEST_F(NewMirrors, ConcurrentWritesShareTheLastFreeBytes) {
+  ASSERT_NO_FATAL_FAILURE(create_volumes());
+  VolumeSpec filler = make_spec("filler");
+  filler.properties.size_bytes = kCapacity;
+  filler.owner_name = configuration.witness.name;
+  filler.mirror_name = configuration.owner.name;
+  ASSERT_TRUE(caller->run_task(create_volume(get_transport(), filler, "test")));
+  ASSERT_TRUE(caller->run_task(write_volume("filler", kCapacity - kLentBytes)));
+  cluster->simulator.run_for(10s);
+  stop_node(configuration.mirror);
+  expect_divided_room();
 }
 
 TEST_F(FullNode, OwnerThatCannotRepairABlockHandsTheReadToTheMirror) {
