@@ -23,7 +23,9 @@ void merge_key(ContentIndex& index, ContentSummary& head, Layers& layers, Layer&
   const std::optional<Change> newest = index.find_key_version(head, version.operation.key);
   if (!newest) return;
   if (Layer* target = layers.find_layer(version.sequence, newest->sequence)) {
-    index.store_layer_key(*target, version);
+    // An equal stamp in the target was merged later, and replaces this version.
+    const std::optional<Change> existing = index.find_key_version(target->content, version.operation.key);
+    if (!existing || existing->sequence < version.sequence) index.store_layer_key(*target, version);
   } else if (newest->operation.type == Operation::Type::delete_key) {
     index.queue_tombstone(head, newest->operation, newest->sequence);
   }

@@ -17,12 +17,19 @@ std::vector<Extent> overlay_sources(std::span<LayerVersions> sources) {
 }
 
 // Returns the keys of `sources` in order, with the newest version that each has in each layer of `snapshots`.
+// Between equal stamps the earlier source wins: a deleted layer can still hold the version that a merge has replaced.
 std::vector<Change> combine_keys(std::span<LayerVersions> sources, const std::vector<Sequence>& snapshots) {
-  std::vector<Change> keys;
-  for (LayerVersions& source : sources) std::ranges::move(source.versions.keys, std::back_inserter(keys));
-  std::ranges::sort(keys, {}, [](const Change& change) {
-    return std::pair(std::string_view(change.operation.key), ~change.sequence);
+  std::vector<std::pair<Change*, std::size_t>> entries;  // Each version, with the index of its source.
+  for (std::size_t index = 0; index < sources.size(); ++index) {
+    for (Change& change : sources[index].versions.keys) entries.emplace_back(&change, index);
+  }
+  std::ranges::sort(entries, {}, [](const auto& entry) {
+    const auto& [change, source_index] = entry;
+    return std::tuple(std::string_view(change->operation.key), ~change->sequence, source_index);
   });
+  std::vector<Change> keys;
+  keys.reserve(entries.size());
+  for (const auto& [change, source_index] : entries) keys.push_back(std::move(*change));
   const auto is_same_layer = [&](const Change& newer, const Change& older) {
     return newer.operation.key == older.operation.key &&
            find_layer(snapshots, newer.sequence) == find_layer(snapshots, older.sequence);

@@ -208,6 +208,30 @@ TEST_F(SnapshotTest, DamagedVersionIsRepairedInItsLayer) {
   EXPECT_TRUE(read_snapshot(second, {0, 0, data.size()}).value() == data);
 }
 
+TEST_F(SnapshotTest, MergedKeyReplacesAnEqualStampInADeletedLayer) {
+  constexpr int kKeyCount = 100;  // std::sort keeps the order of equal elements only in short ranges.
+  open_store();
+  const Bytes merged_value = Bytes::copy_from("merged");
+  std::vector<Operation> puts;
+  std::vector<Change> changes;
+  for (int index = 0; index < kKeyCount; ++index) {
+    puts.push_back(make_put(fmt::format("key{}", index), Bytes::copy_from("replaced")));
+    changes.push_back({1, make_put(puts.back().key, merged_value)});
+  }
+  commit(puts);
+  const Sequence first = add_snapshot(), second = add_snapshot();
+  commit(puts);
+  const auto count_merged_values = [&] {
+    return std::ranges::count(store_->scan_keys({kVolume, second}, "k", "l", kKeyCount).value(), merged_value,
+                              &KeyValue::value);
+  };
+  remove_snapshot(first);
+  wait_for_result(store_->merge(kVolume, changes));
+  EXPECT_EQ(count_merged_values(), kKeyCount);
+  ASSERT_TRUE(wait_until([&] { return !get_copy().is_merging_layers; }));
+  EXPECT_EQ(count_merged_values(), kKeyCount);
+}
+
 // The parameter's lowest bit selects the reference implementation.
 class RandomSnapshotTest : public SnapshotTest, public testing::WithParamInterface<int> {
  protected:
