@@ -1,6 +1,6 @@
 # `fstat` and `truncate` of a mapped file stalled for 20 s while another mount changed it
 
-**Status:** fixed.
+**Status:** open. The stalls are shorter, but a loaded machine still showed one of 11.7 s.
 
 **Found by:** model-run testing of the FUSE mount. No release had the bug.
 
@@ -23,3 +23,4 @@ merge admits 16 more runs that are written by themselves.
 
 **Test:** `tests/integration/test_file_attribute_refresh.py`:
 `test_fstat_after_a_chmod_returns_while_page_reads_raise_the_size_during_writebacks`. No test counts the merges.
+`probe_starves_file_calls.py` in `tests/known_bugs` shows the rest in some runs.

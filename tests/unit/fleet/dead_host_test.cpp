@@ -27,14 +27,17 @@ class DeadHost : public StaleInventoryFixture {
     return dead_nodes;
   }
 
-  void expect_restart_after_missed_generations() {
+  void restart_after_missed_generations() {
     stop_node(configuration.owner);
     ASSERT_EQ(caller->run_task(access_volumes(true)), 1);
     ASSERT_TRUE(caller->run_task(update_volume(get_transport(), "v0", {.size_bytes = 2 * kGiB}, "test")));
 
     stop_nodes(list_members());
     for (const Member& member : list_members()) start_node(member);
+  }
 
+  void expect_restart_after_missed_generations() {
+    restart_after_missed_generations();
     EXPECT_EQ(caller->run_task(access_volumes(false)), 1);
   }
 };
@@ -66,6 +69,17 @@ TEST_F(DeadHost, RemovedHostInTheInventoryOfAPeerDoesNotDelayARestartOfAllMember
   const std::vector<Member> removed_nodes = stop_host_with_three_nodes();
   for (const Member& member : list_members()) omit_from_inventory(member.name, removed_nodes);
   expect_restart_after_missed_generations();
+}
+
+TEST_F(DeadHost, RestartAfterMissedGenerationsWaitsWhileTwoHostsMayHaveALaterOne) {
+  const std::vector<Member> dead_nodes{list_other_nodes().at(0), list_other_nodes().at(1)};
+  stop_nodes(dead_nodes);
+  restart_after_missed_generations();
+  cluster->simulator.run_for(1min);
+  EXPECT_EQ(caller->run_task(access_volumes(false)), 0);
+  start_node(dead_nodes.front());
+  cluster->simulator.run_for(1min);
+  EXPECT_EQ(caller->run_task(access_volumes(false)), 1);
 }
 
 TEST_F(DeadHost, ResidualRecordReservesOnlyARegisteredName) {
