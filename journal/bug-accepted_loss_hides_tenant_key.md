@@ -15,7 +15,8 @@ concurrent `resume` cannot revive it.
 
 **Failed attempts:** None.
 
-**Cost:** `key list --tenant` reads every bucket of the tenant. It waits 10 s for an unavailable one, and then warns.
+**Cost:** `key list --tenant` reads every bucket of the tenant. It warns about an unavailable one after 10 s, or after 20 s if
+its nodes hang instead of refusing connections.
 
 **Test:** `test_key_that_only_buckets_have_recorded_is_listed_and_can_be_resumed_or_revoked` in
 `tests/integration/test_s3_accepted_loss.py`.

@@ -16,6 +16,13 @@ def is_key_accepted(endpoint, key):
     return True
 
 
+def create_bucket_apart_from_key_volume(cluster):
+    key_volume = cluster.get_volume("tenant_keys.acme")
+    owner, mirror = sorted({f"n{index}" for index in range(4)} - {key_volume["owner"], key_volume["mirror"]})[:2]
+    placement = ("--owner", owner, "--mirror", mirror)
+    cluster.run("volume", "create", "data", "--kind", "bucket", "--tenant", "acme", *placement)
+
+
 @pytest.mark.parametrize(("scope", "volume_name"), [("--volume", "data"), ("--tenant", "tenant_keys.data")])
 def test_keys_are_suspended_until_the_operator_resumes_them(cluster, scope, volume_name):
     if scope == "--volume":
@@ -40,10 +47,7 @@ def test_key_that_only_buckets_have_recorded_is_listed_and_can_be_resumed_or_rev
     endpoint = S3Endpoint(cluster, "--retry-timeout", "30s")
     first_key = cluster.run_json("key", "create", "--tenant", "acme")
     cluster.run("key", "revoke", first_key["access_key"])
-    key_volume = cluster.get_volume("tenant_keys.acme")
-    owner, mirror = sorted({f"n{index}" for index in range(4)} - {key_volume["owner"], key_volume["mirror"]})[:2]
-    placement = ("--owner", owner, "--mirror", mirror)
-    cluster.run("volume", "create", "data", "--kind", "bucket", "--tenant", "acme", *placement)
+    create_bucket_apart_from_key_volume(cluster)
     with lose_writes(cluster, "tenant_keys.acme"):
         keys = [cluster.run_json("key", "create", "--tenant", "acme") for _ in range(3)]
         kept_key, leaked_key, revoked_key = keys
@@ -62,3 +66,19 @@ def test_key_that_only_buckets_have_recorded_is_listed_and_can_be_resumed_or_rev
             endpoint.create_client(key).get_object(Bucket="data", Key="object")
     assert is_key_accepted(endpoint, kept_key)
     assert list_states() == list_states("--tenant", "acme") == {kept_key["access_key"]: "active"}
+
+
+def test_key_whose_revocation_only_a_bucket_stores_cannot_be_resumed(cluster):
+    def list_states(*arguments):
+        return [key["state"] for key in cluster.run_json("key", "list", *arguments)["keys"]]
+
+    key = cluster.run_json("key", "create", "--tenant", "acme")
+    create_bucket_apart_from_key_volume(cluster)
+    with lose_writes(cluster, "tenant_keys.acme"):
+        cluster.run("key", "revoke", key["access_key"])
+
+    assert "is revoked" in cluster.run("key", "resume", key["access_key"], expected_status=None).stderr
+    assert list_states() == list_states("--tenant", "acme") == ["revoking"]
+    assert not is_key_accepted(S3Endpoint(cluster, "--retry-timeout", "30s"), key)
+    cluster.run("key", "revoke", key["access_key"])
+    assert list_states() == []

@@ -145,7 +145,7 @@ Task<Result<std::optional<KeyState>>> find_learned_state(Transport& transport, C
 }
 
 // A key volume that has lost writes, or was deleted, can lack a key that a bucket still accepts. It refuses that key
-// like a suspended one.
+// like a suspended one. It can also lack a revocation, which may have reached only some of the buckets.
 Task<Result<std::vector<KeyEntry>>> merge_recorded_keys(Client& client, RecordedKeys recorded) {
   for (auto& [access_key, entry] : recorded.learned) {
     if (entry.state == KeyState::revoked || recorded.home.contains(access_key)) continue;
@@ -153,6 +153,11 @@ Task<Result<std::vector<KeyEntry>>> merge_recorded_keys(Client& client, Recorded
     FHV_TRY_VALUE(co_return, home_entry, co_await find_home_entry(client, *parse_access_key(access_key)));
     entry.state = KeyState::suspended;
     recorded.home.emplace(access_key, home_entry.value_or(entry));
+  }
+  for (const auto& [access_key, entry] : recorded.learned) {
+    const auto home = recorded.home.find(access_key);
+    if (entry.state == KeyState::revoked && home != recorded.home.end() && home->second.state != KeyState::revoked)
+      home->second.state = KeyState::revoking;
   }
   std::vector<KeyEntry> keys;
   keys.reserve(recorded.home.size());
@@ -271,9 +276,16 @@ Task<Status> resume_access_key(Transport& transport, Client& client, AccessKey k
   const BucketAddress home{get_home_volume(key)};
   FHV_TRY_VALUE(co_return, entry, co_await find_home_entry(client, key));
   KeyState state = entry && entry->access_key == format_access_key(key) ? entry->state : KeyState::revoked;
-  if (!entry) {
-    FHV_TRY_VALUE(co_return, learned_state, co_await find_learned_state(transport, client, key));
-    state = learned_state.value_or(state);
+  if (!entry || state == KeyState::active || state == KeyState::suspended) {
+    // The home volume can have lost the key's creation, or only its revocation.
+    const auto learned_state = co_await find_learned_state(transport, client, key);
+    if (!learned_state) {
+      co_return make_error(learned_state.error().code,
+                           "an unavailable bucket may store the revocation of access key {}; repeat the command once "
+                           "all buckets of tenant '{}' serve, or use `fhv key create`: {}",
+                           format_access_key(key), key.name, learned_state.error().message);
+    }
+    state = learned_state->value_or(state);
   }
   if (state == KeyState::revoking || state == KeyState::revoked) {
     co_return make_error(ErrorCode::not_found,

@@ -12,12 +12,13 @@ Task<Result<AccessKey>> create_access_key(Transport& transport, Client& client, 
 
 // Lists the keys of the bucket or tenant of `scope`, or with an empty name those of all, each once. Revoked keys are
 // left out. A bucket also lists the tenant keys that have been used on it. Otherwise, a tenant key that only buckets
-// have recorded is `suspended`.
+// have recorded is `suspended`, and one whose revocation only buckets have recorded is `revoking`.
 Task<Result<std::vector<bucket::KeyEntry>>> list_access_keys(Transport& transport, Client& client, AccessKey scope);
 
 // After success, no request with `key` succeeds on any gateway. After a failure, call it again.
 Task<Status> revoke_access_key(Transport& transport, Client& client, AccessKey key);
-// Ends the suspension of a key after an accepted loss. It never undoes a recorded revocation.
+// Ends the suspension of a key after an accepted loss. It never undoes a recorded revocation, so a tenant key needs
+// every bucket of its tenant.
 Task<Status> resume_access_key(Transport& transport, Client& client, AccessKey key);
 
 struct TenantUsage {
