@@ -41,6 +41,9 @@ class OwnerTransaction final : public Transaction {
   VolumeId get_volume_id() const override { return configuration_.volume; }
   Generation get_generation() const override { return configuration_.generation; }
   Generation get_loss_generation() const override { return configuration_.reported_loss.accepted_generation; }
+  std::uint64_t get_history_start_ms() const override {
+    return configuration_.history.empty() ? 0 : configuration_.history.front().unix_ms;
+  }
   bool is_read_only() const override { return pending_ == nullptr; }
   Sequence get_sequence() const override {
     const CopyState& copy = store_.get_copy(get_volume_id());

@@ -19,6 +19,8 @@ class Transaction {
   // Unlike a sequence, a generation is never used again (R19).
   virtual Generation get_generation() const { return 1; }
   virtual Generation get_loss_generation() const { return 0; }  // Of the latest accepted loss, or 0.
+  // A node's time at the oldest generation in the volume's history, which is its creation until that is trimmed.
+  virtual std::uint64_t get_history_start_ms() const { return 0; }
   virtual bool is_read_only() const = 0;
   // The sequence that this request's mutation gets. It is unique in the volume's history, so it can serve as an id.
   // A read-only request gets the one after the last mutation that it sees.

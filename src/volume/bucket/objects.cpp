@@ -60,11 +60,13 @@ std::uint64_t choose_modification_time(Bucket& bucket, std::uint64_t start_ms, s
   return std::min(clock.time_ms, std::max(start_ms + clock.lead_ms, earliest_ms));
 }
 
-// The writer's clock can be slow, and must not date an object before a deleted one of its key.
+// The writer's clock can be slow, and must not date an object before a deleted one of its key, which can have been in
+// an earlier bucket with this name.
 std::uint64_t get_start_time(Bucket& bucket, const PutObject& command) {
   const std::uint64_t now_ms = bucket.get_time_ms();
   const std::uint64_t latest_ms = now_ms - std::min(now_ms, command.elapsed_ms);
-  const std::uint64_t writer_ms = std::min(latest_ms, command.start_unix_ms.value_or(now_ms));
+  const std::uint64_t earliest_ms = bucket.get_transaction().get_history_start_ms();
+  const std::uint64_t writer_ms = std::min(latest_ms, std::max(earliest_ms, command.start_unix_ms.value_or(now_ms)));
   const std::uint64_t bound_ms = std::min(latest_ms, get_next_second(bucket.get_state().deleted_unix_ms));
   if (writer_ms >= bound_ms) return writer_ms;
   const bool may_lack_tombstone = now_ms - writer_ms > kTombstonePeriodMs;

@@ -54,6 +54,19 @@ TEST_F(BucketClock, SlowGatewayDatesNoObjectBeforeADeletedPredecessorOrItsCopy) 
   EXPECT_EQ(recreate_object() / 1000, copy_ms / 1000 + 1);
 }
 
+TEST_F(BucketClock, SlowGatewayDatesNoObjectBeforeTheCreationOfItsBucket) {
+  const std::uint64_t creation_ms = put_after(0s);
+  Configuration& configuration = bucket_.edit_configuration();
+  configuration.history = {{.generation = 1, .unix_ms = creation_ms}};
+  configuration.properties.created_unix_ms = creation_ms - 60'000;
+  scheduler_.advance_time(5s);
+  const auto put_object = [&](const char* key, std::uint64_t start_ms) {
+    return execute_ok(PutObject{.key = key, .start_unix_ms = start_ms}).reply.modified_unix_ms;
+  };
+  EXPECT_EQ(put_object("slow", creation_ms - 55'000), creation_ms);
+  EXPECT_EQ(put_object("delayed", creation_ms + 1), creation_ms + 1);
+}
+
 TEST_F(BucketClock, DeletionOfAnotherKeyDoesNotPostdateADelayedPut) {
   const std::uint64_t start_ms = put_after(0s);
   put_after(3s);
