@@ -2,8 +2,8 @@
 
 **Status:** open. No appended byte is zeroed any more, but a store can still be lost: a call is delayed in the kernel before it
 has applied its reply's size and dropped the pages beyond it, the file grows, and a program stores beyond the first size. The
-kernel drops that dirty page without a request. That remains on a mount without a probe, for an unidentified call that
-runs while [another caller holds a lock](bug-sqlite_commit_fails_without_probe.md). By reading, it also remains on any mount
+kernel drops that dirty page without a request. That remains silent on a mount without a probe, for an unidentified call that
+runs while [another caller holds a lock](bug-sqlite_commit_fails_without_probe.md), if the mapped descriptor is also used for `write`. By reading, it also remains on any mount
 for a getattr that is preempted just before it drops pages, if it passes a growth on, or is unidentified and finds an empty cache.
 
 **Found by:** model-run testing of the FUSE mount, and again by a test run at a load average of 130.
@@ -32,6 +32,8 @@ read at a larger size meanwhile.
   (`test_mount_that_cannot_probe_fails_msync_unless_a_truncating_call_has_ended`).
 - Where such a wait is impossible or times out, the next `msync` fails with `EIO`, unless this mount made all the changes
   (`test_msync_fails_once_after_an_unobservable_truncation`, `test_unidentified_getattr_awaits_a_futimens_or_fails_the_next_msync`).
+- On a locked file, that error skips only the descriptors with a `write` since their last `fsync`
+  (`test_unobservable_truncation_of_a_locked_file_fails_msync_without_a_write`).
 - A page read waits for those threads too (`prepare_page_reply`), also for a setattr that passes a growth on, since recent kernels
   drop the pages from their old size. If the thread is blocked after 100 ms, perhaps on that page, the next `msync` fails instead.
 - A probe applies every truncation of cached pages, and drops them first, so that a later store needs a page read.
@@ -45,6 +47,8 @@ Failing every writeback beyond a
 `PendingZeroing` was rejected, since that of an unidentified thread lasts as long as the inode. A page read that waited for the inode's lock even while that was
 blocked stalled other calls for 6 s: a truncation holds the lock while it waits for the page. `FUSE_NOTIFY_RETRIEVE` was not built: by the
 kernel's source it reports only whether a page is cached, and a clean page leaves the cache as a dropped dirty one does.
+An error for every descriptor of a locked file failed SQLite's commits. Neither `mmap` nor a store sends a request, and `msync` sends that of
+`fdatasync`. So a program that calls `pwrite` and loses a store causes the same requests as SQLite, whose mapping is read-only.
 
 **Cost:** A short-lived thread for the first `stat` or `SEEK_END` after an extending write; see also
 [bug-seek_end_returns_stale_size.md](bug-seek_end_returns_stale_size.md). Zeros that a program stores across a `PendingZeroing`
@@ -63,4 +67,4 @@ read ahead beyond the end give zeros instead of `SIGBUS` until the next `stat` o
 and `test_store_after_a_growth_survives_a_delayed_futimens`, the two `_is_durable_or_reported` tests,
 `test_store_survives_a_slow_unidentified_stat_that_precedes_the_writable_mapping` and
 `test_short_page_read_keeps_the_kernels_size_while_later_pages_are_cached`.
-tests/known_bugs/scripts/mapping_zeroes_appended_data.py shows the remainder, as an expected failure.
+tests/known_bugs/scripts/mapping_zeroes_appended_data.py shows the remainder, as an expected failure. It depends on timing.

@@ -547,3 +547,43 @@ def test_sqlite_with_a_mapping_commits_on_a_mount_that_cannot_probe(request, fix
             assert first.execute("SELECT count(*) FROM items").fetchall() == [(0,)]
             extending.execute("INSERT INTO items VALUES (randomblob(40000))")
             first.execute("INSERT INTO items SELECT * FROM items")
+
+
+@needs_shared_mappings
+def test_sqlite_in_wal_mode_commits_on_a_mount_that_cannot_probe(contained_mounts):
+    """WAL mode needs shared memory, so the mounts use the database in turn."""
+    for index, path in enumerate(contained_mounts * 3):
+        with contextlib.ExitStack() as stack:
+            connections = [stack.enter_context(contextlib.closing(sqlite3.connect(path / "file", isolation_level=None)))
+                           for _ in range(2)]
+            if index == 0:
+                connections[0].executescript("PRAGMA journal_mode = WAL; CREATE TABLE items (value)")
+            for writer, reader in [connections, connections[::-1]]:
+                writer.executescript(f"""
+                    PRAGMA mmap_size = {1 << 20}; DELETE FROM items; VACUUM; PRAGMA wal_checkpoint(TRUNCATE);
+                    INSERT INTO items VALUES (randomblob(40000)); PRAGMA wal_checkpoint(TRUNCATE)""")
+                assert reader.execute("SELECT length(value) FROM items").fetchall() == [(40000,)]
+
+
+@needs_shared_mappings
+@pytest.mark.parametrize("truncating_mount", [0, 1])
+def test_unobservable_truncation_of_a_locked_file_fails_msync_without_a_write(contained_mounts, truncating_mount):
+    size = 2 * mmap.PAGESIZE
+    with (open_on_mounts([*contained_mounts, contained_mounts[0]], bytes(size)) as descriptors,
+          mmap.mmap(descriptors[0], size) as mapping):
+        mapper, other, writer = descriptors
+        fcntl.flock(mapper, fcntl.LOCK_EX)
+        os.pwrite(mapper, b"\0", 0)
+        os.fsync(mapper)
+        assert not any(mapping[:])
+        os.ftruncate(descriptors[truncating_mount], 1)
+        assert os.fstat(mapper).st_size == 1
+        os.ftruncate(other, size)
+        os.fstat(mapper)
+        os.pwrite(writer, b"w", 0)
+        os.fsync(writer)
+        mapping[-1:] = b"s"
+        flush_with_conflict(mapping, mapper)
+        mapping[-1:] = b"t"
+        mapping.flush()
+        assert os.pread(other, 1, size - 1) == b"t"

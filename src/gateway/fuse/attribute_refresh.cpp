@@ -103,10 +103,16 @@ void fail_next_msync(MountState& mount, InodeNumber inode) {
 Task<> report_unfinished_zeroing(MountState& mount, InodeNumber inode, PendingZeroing zeroing) {
   const auto current = co_await fetch_current_state(mount, Read{inode, 0, 0, DataAccess::opened});
   if (!mount.may_have_stores(inode)) co_return;
-  // Without a probe, nothing shows the end of an unidentified call. One of a lock's holder ends before its next store
-  // or its unlock, and an error for each would fail every program that resizes a shared file under a lock.
-  const bool is_ordered_by_lock = zeroing.is_under_file_lock && !mount.may_open_by_handle;
-  if (!is_ordered_by_lock && (!current || current->foreign_change_time >= zeroing.change_time)) {
+  const bool has_foreign_change = !current || current->foreign_change_time >= zeroing.change_time;
+  if (has_foreign_change && zeroing.is_under_file_lock && !mount.may_open_by_handle) {
+    // No request shows the end of an unidentified call, or whether a mapping is writable. An error for every handle
+    // would fail the commits of SQLite, which locks the file, reads through a mapping, and writes with pwrite.
+    log_message(LogLevel::warning,
+                "a caller may still be dropping pages of the locked inode {}, so the next msync fails on each "
+                "descriptor without a write since its last fsync; run the mount with CAP_DAC_READ_SEARCH",
+                inode);
+    mount.page_snapshots.record_dropped_stores_unless_written(inode);
+  } else if (has_foreign_change) {
     fail_next_msync(mount, inode);
   }
   mount.kernel_sizes.stop_awaiting_zeroing(inode, zeroing.id);

@@ -146,6 +146,7 @@ void write_file(fuse_req_t raw_request, InodeNumber inode, const char* data, std
   const Bytes payload =
       mount.is_message_shared ? mount.message.slice(data - mount.message.data(), size) : Bytes::copy_from({data, size});
   if (file->writepage != 0) return mount.handlers.spawn(send_writeback(std::move(request), inode, offset, payload));
+  mount.page_snapshots.record_direct_write(inode, file->fh);
   // libfuse does not pass this flag on. Since Linux 5.2, it marks a caller without CAP_FSETID.
   const auto& arguments = *reinterpret_cast<const fuse_write_in*>(mount.message.data() + sizeof(fuse_in_header));
   const bool keeps_privilege_bits = (arguments.write_flags & FUSE_WRITE_KILL_SUIDGID) == 0 &&

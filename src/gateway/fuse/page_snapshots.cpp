@@ -49,26 +49,32 @@ void PageSnapshots::remove_handle(InodeNumber inode, std::uint64_t handle) {
 
 void PageSnapshots::record_writeback_error(InodeNumber inode, int error_number) {
   if (!may_be_mapped(inode)) return;
-  for (auto& [handle, error] : files_.at(inode).handles) error = error_number;
+  for (auto& [handle, state] : files_.at(inode).handles) state.writeback_error = error_number;
 }
 
 int PageSnapshots::get_writeback_error(InodeNumber inode, std::uint64_t handle) const {
-  const auto file = files_.find(inode);
-  return file != files_.end() && file->second.handles.contains(handle) ? file->second.handles.at(handle) : 0;
+  if (!has_handle(inode, handle)) return 0;
+  const Handle& state = files_.at(inode).handles.at(handle);
+  return state.must_report_dropped_stores() ? EIO : state.writeback_error;
 }
 
 void PageSnapshots::record_dropped_stores(InodeNumber inode) {
   if (!may_be_mapped(inode)) return;
-  record_writeback_error(inode, EIO);
-  File& file = files_.at(inode);
-  for (const auto& [handle, error] : file.handles) file.handles_with_dropped_stores.insert(handle);
+  for (auto& [handle, state] : files_.at(inode).handles) state.has_dropped_stores = true;
+}
+
+void PageSnapshots::record_dropped_stores_unless_written(InodeNumber inode) {
+  if (!may_be_mapped(inode)) return;
+  for (auto& [handle, state] : files_.at(inode).handles) state.has_dropped_stores_unless_written = true;
+}
+
+void PageSnapshots::record_direct_write(InodeNumber inode, std::uint64_t handle) {
+  if (has_handle(inode, handle)) files_.at(inode).handles.at(handle).has_direct_write = true;
 }
 
 int PageSnapshots::clear_writeback_error(InodeNumber inode, std::uint64_t handle) {
-  if (get_writeback_error(inode, handle) == 0) return 0;
-  File& file = files_.at(inode);
-  file.handles.at(handle) = 0;
-  return file.handles_with_dropped_stores.erase(handle) > 0 ? EIO : 0;
+  if (!has_handle(inode, handle)) return 0;
+  return std::exchange(files_.at(inode).handles.at(handle), {}).must_report_dropped_stores() ? EIO : 0;
 }
 
 void PageSnapshots::record_read(std::uint64_t offset, std::uint64_t length, const Read::Reply& reply,

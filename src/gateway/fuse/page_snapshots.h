@@ -2,7 +2,6 @@
 
 #include <list>
 #include <map>
-#include <set>
 #include <unordered_map>
 
 #include "base/bytes.h"
@@ -34,7 +33,7 @@ class PageSnapshots {
 
   // For a handle that is open for reading and writing. Its open has emptied the kernel's cache of the file, and its
   // mappings end before its release.
-  void add_handle(InodeNumber inode, std::uint64_t handle) { files_[inode].handles.emplace(handle, 0); }
+  void add_handle(InodeNumber inode, std::uint64_t handle) { files_[inode].handles.try_emplace(handle); }
   void remove_handle(InodeNumber inode, std::uint64_t handle);
   bool may_be_mapped(InodeNumber inode) const { return files_.contains(inode); }
 
@@ -43,6 +42,9 @@ class PageSnapshots {
   int get_writeback_error(InodeNumber inode, std::uint64_t handle) const;
   // Like a writeback error of EIO, for stores that the kernel may drop without knowing of an error.
   void record_dropped_stores(InodeNumber inode);
+  // The same, except for each handle that has a direct write between its previous fsync and its next fsync or close.
+  void record_dropped_stores_unless_written(InodeNumber inode);
+  void record_direct_write(InodeNumber inode, std::uint64_t handle);
   // For fsync. Returns the error that the kernel has not reported itself, or 0.
   int clear_writeback_error(InodeNumber inode, std::uint64_t handle);
 
@@ -64,12 +66,25 @@ class PageSnapshots {
     PageSnapshot snapshot;
     std::optional<std::list<Page*>::iterator> queue_position;
   };
+  // The events since the handle's last fsync.
+  struct Handle {
+    bool must_report_dropped_stores() const {
+      return has_dropped_stores || (has_dropped_stores_unless_written && !has_direct_write);
+    }
+
+    int writeback_error = 0;
+    bool has_dropped_stores = false;
+    bool has_dropped_stores_unless_written = false;
+    bool has_direct_write = false;
+  };
   struct File {
-    std::unordered_map<std::uint64_t, int> handles;  // With the writeback error of each, or 0.
-    std::map<std::uint64_t, Page> pages;             // By offset.
-    std::set<std::uint64_t> handles_with_dropped_stores;
+    std::unordered_map<std::uint64_t, Handle> handles;
+    std::map<std::uint64_t, Page> pages;  // By offset.
   };
 
+  bool has_handle(InodeNumber inode, std::uint64_t handle) const {
+    return may_be_mapped(inode) && files_.at(inode).handles.contains(handle);
+  }
   void set_content(Page& page, std::string_view content);
   void remove_from_queue(Page& page);
 

@@ -1,8 +1,8 @@
 """FIL-8: on a mount that can neither probe nor identify its callers, a delayed stat drops a store through a mapping.
 
 A stat of low priority applies another mount's truncation to many cached pages. Meanwhile the file grows again, and a
-process that holds its lock opens it, maps it, and stores to its last page.
---control: no lock is held, so msync reports the loss.
+process that holds its lock opens it, maps it, stores to its last page, and calls pwrite on the same descriptor.
+--control: there is no pwrite, so msync reports the loss.
 """
 
 import fcntl
@@ -36,8 +36,7 @@ def test_store(scratch_directory, is_control):
     other = os.open(cluster.mount_tree("tree")[0] / "file", os.O_RDWR | os.O_CREAT)
     os.ftruncate(other, SIZE)
     reader, sink = os.open(path, os.O_RDONLY), os.memfd_create("sink")
-    if not is_control:
-        fcntl.flock(reader, fcntl.LOCK_EX)
+    fcntl.flock(reader, fcntl.LOCK_EX)
     read_mapping = mmap.mmap(reader, SIZE, prot=mmap.PROT_READ)
     any(read_mapping[::mmap.PAGESIZE])
     start_child(occupy_cpu)
@@ -47,9 +46,12 @@ def test_store(scratch_directory, is_control):
     while get_error_name(os.pwrite, sink, memoryview(read_mapping)[-1:], 0) == "OK":
         time.sleep(0.001)
     os.ftruncate(other, SIZE)
-    mapping = mmap.mmap(os.open(path, os.O_RDWR), SIZE)
+    mapper = os.open(path, os.O_RDWR)
+    mapping = mmap.mmap(mapper, SIZE)
     mapping[-1:] = b"s"
     os.waitpid(process_id, 0)
+    if not is_control:
+        os.pwrite(mapper, b"w", 0)
     result, last_byte = get_error_name(mapping.flush), os.pread(other, 1, SIZE - 1)
     print(f"msync: {result}; the last byte is {last_byte}; expected b's' or an error")
     return result == "OK" and last_byte != b"s"
