@@ -205,6 +205,18 @@ def test_outages_promise_no_impossible_repair_and_show_no_unknown_figure_as_zero
     wait_for_text(browser, "notices", r"^Retired: n0 .*fhv volume delete")
 
 
+def test_notice_of_a_dead_copy_gives_the_steps_that_retire_it(create_cluster, browser):
+    cluster = create_cluster(3, orchestrator=True)
+    cluster.create_volume("disk", size="1M", owner="n0", mirror="n1")
+    browser.get(cluster.get_process("orchestrator")["url"])
+    cluster.kill("n1")
+    wait_for_text(browser, "notices", "Down: n1")
+    notice = get_text(browser, "notices")
+    assert re.search(r"switch it off for good.*fhv node retire n1 --powered-off", notice)
+    cluster.run(*re.search(r"fhv (node retire [^.]*)", notice)[1].split())
+    wait_for_text(browser, "notices", "^Retired: n1")
+
+
 def test_dashboard_signs_in_and_stays_compact_at_1000_nodes(create_cluster, browser):
     cluster = create_cluster(3)
     inventory = cluster.directory / "cluster.toml"

@@ -145,7 +145,8 @@ function renderNotices(fleet) {
     const name = getArgument(downNodes);
     addNotice(`Down: ${describeNodes(downNodes)}.`, `${first.error ?? `The disk of ${first.name} hangs`}. Check `,
       createCode(`systemctl status fhv-node@${name}`), " on its host. ", ...describeRepair(fleet, name),
-      ". Only if it will never return, run ", createCode(`fhv node retire ${name}`), ".");
+      ". Only if it will never return, switch it off for good, since it may only be cut off, and then run ",
+      createCode(`fhv node retire ${name} --powered-off`), ".");
   }
   const retiredNodes = nodes.filter((node) => retired.includes(node.name));
   if (retiredNodes.length) {
