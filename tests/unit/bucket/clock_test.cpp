@@ -74,6 +74,14 @@ TEST_F(BucketClock, DeletionOfAnotherKeyDoesNotPostdateADelayedPut) {
   EXPECT_EQ(execute_ok(PutObject{.key = "delayed", .start_unix_ms = start_ms}).reply.modified_unix_ms, start_ms);
 }
 
+TEST_F(BucketClock, AnyDeletionBoundsAPutThatStartedBeforeTheTombstonePeriod) {
+  const std::uint64_t deleted_ms = put_after(0s);
+  execute_ok(DeleteObjects{{"key"}});
+  scheduler_.advance_time(5s);
+  const PutObject command{.key = "delayed", .start_unix_ms = deleted_ms - kTombstonePeriodMs};
+  EXPECT_EQ(execute_ok(command).reply.modified_unix_ms / 1000, deleted_ms / 1000 + 1);
+}
+
 TEST_F(BucketClock, UploadIsDatedAfterTheCopyOfADeletedPredecessor) {
   put_after(0s);
   const BlobId upload = execute_ok(CreateUpload{"key"}).reply.blob;
