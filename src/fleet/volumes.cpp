@@ -91,6 +91,22 @@ bool has_copy_without_client_records(const LocatedVolume& located) {
   });
 }
 
+// Appends the remedy to `error` if the volume lacks two members, without which it cannot decide a deletion.
+Error add_retirement_remedy(Error error, const LocatedVolume& located) {
+  const VolumeView& volume = located.get_volume();
+  std::vector<std::string> absent_names;
+  for (const Role role : {Role::owner, Role::mirror, Role::witness}) {
+    const Member& member = get_member(volume.configuration, role);
+    if (located.view.nodes.find_status(member) == nullptr) absent_names.push_back(member.name);
+  }
+  if (volume.state != VolumeState::unknown || absent_names.size() < 2) return error;
+  error.message += fmt::format(
+      "; volume '{}' needs {}: start them on their original disks, or, if those will never run again, run "
+      "'fhv node retire {} --powered-off'",
+      get_display_name(volume.configuration.properties), fmt::join(absent_names, ", "), fmt::join(absent_names, " "));
+  return error;
+}
+
 // Appends to `reservations` those that it makes for the volume's name.
 Task<Status> send_deletion(Transport& transport, LocatedVolume located, std::string initiator, bool deletes_snapshots,
                            std::vector<NameEntry>& reservations) {
@@ -110,7 +126,8 @@ Task<Status> send_deletion(Transport& transport, LocatedVolume located, std::str
       request.initiator = initiator;
     });
     if (reply) co_return Status();
-    if (reply.error().code != ErrorCode::fenced || is_name_reserved) co_return std::unexpected(reply.error());
+    if (reply.error().code != ErrorCode::fenced || is_name_reserved)
+      co_return std::unexpected(add_retirement_remedy(reply.error(), located));
     FHV_TRY_VALUE(co_return, reservation, co_await reserve_name(transport, properties.name));
     reservations.push_back(std::move(reservation));
   }
@@ -168,11 +185,11 @@ Task<Status> send_correction(Transport& transport, const FleetView& view, VerbRe
   co_return Status();
 }
 
-// Yields `absence` if there is none. A root's claim precedes its shards, so the second query would find it.
-Task<Status> delete_rootless_shards(Transport& transport, std::string name, std::string initiator, Error absence) {
+// Yields false if there is none. A root's claim precedes its shards, so the second query would find it.
+Task<Result<bool>> delete_rootless_shards(Transport& transport, std::string name, std::string initiator) {
   const ScanOptions options{.names = {name}, .proves_absence = true, .waits_for_all = true};
   const FleetView first_view = co_await scan_fleet(transport, options);
-  if (list_live_volumes(first_view).empty()) co_return std::unexpected(std::move(absence));
+  if (list_live_volumes(first_view).empty()) co_return false;
   const FleetView view = co_await scan_fleet(transport, options);
   std::vector<Task<Status>> deletions;
   for (const auto& [id, volume] : view.volumes) {
@@ -180,13 +197,19 @@ Task<Status> delete_rootless_shards(Transport& transport, std::string name, std:
     if (!is_live(volume) || !first_view.volumes.contains(id) || view.volumes.contains(get_root_id(shard))) continue;
     if (shard.properties.name != name) continue;  // The query also returns the bucket that was displaced from `name`.
     FHV_TRY(co_return, check_inventories(view));
-    FHV_TRY(co_return, require_answers(view.nodes));
+    if (const std::vector<std::string> node_names = view.nodes.list_unreachable(); !node_names.empty()) {
+      co_return make_error(ErrorCode::unreachable,
+                           "the root of volume '{}' may exist on the unreachable nodes {}: start them, or retire them "
+                           "and remove them from the inventory",
+                           name, fmt::join(node_names, ", "));
+    }
     deletions.push_back(send_correction(
         transport, view, {.target = get_owner_target(shard), .verb = Verb::erase, .initiator = initiator}));
   }
-  if (deletions.empty()) co_return std::unexpected(std::move(absence));
-  co_return co_await await_changes(std::move(deletions), kMaxConcurrentShardCount,
-                                   fmt::format("only some shards of volume '{}' were deleted", name));
+  if (deletions.empty()) co_return false;
+  FHV_TRY(co_return, co_await await_changes(std::move(deletions), kMaxConcurrentShardCount,
+                                            fmt::format("only some shards of volume '{}' were deleted", name)));
+  co_return true;
 }
 
 // Returns `root` with `change` applied, and with a new group in its map if the change needs further shards.
@@ -406,11 +429,26 @@ Task<Result<Configuration>> fetch_history(Transport& transport, const VolumeView
 bool is_lost(const LocatedVolume& located) { return find_lost_volume_record(located) != nullptr; }
 
 Task<Status> delete_unreported_volume(Transport& transport, std::string name, std::string initiator, Error absence) {
-  FHV_TRY_VALUE(co_return, is_released, co_await release_lost_name(transport, name));
-  const Status deleted = co_await delete_rootless_shards(transport, name, initiator, std::move(absence));
-  if (deleted || !is_released) co_return deleted;
-  if (deleted.error().code == ErrorCode::not_found) co_return Status();
-  co_return make_partial_failure(deleted.error(), fmt::format("the name '{}' is free, but shards remain", name));
+  // The name is freed last: once a new volume has it, no command can select the remaining shards. The exception is
+  // `unreachable`, since retired nodes can leave the inventory only once the name is free.
+  const Result<bool> deletion = co_await delete_rootless_shards(transport, name, initiator);
+  if (!deletion && deletion.error().code != ErrorCode::unreachable) co_return std::unexpected(deletion.error());
+  const bool has_deleted_shards = deletion.value_or(false);
+  const Result<bool> release = co_await release_lost_name(transport, name);
+  if (!release && has_deleted_shards) {
+    co_return make_partial_failure(release.error(),
+                                   fmt::format("the shards are deleted, but the name '{}' may not be free", name));
+  }
+  if (!release) co_return std::unexpected(release.error());
+  const bool is_released = *release;
+  if (!deletion && is_released) {
+    co_return make_partial_failure(
+        deletion.error(),
+        fmt::format("the name '{}' is free, but shards remain, so repeat the deletion before you reuse it", name));
+  }
+  if (!deletion) co_return std::unexpected(deletion.error());
+  if (!is_released && !has_deleted_shards) co_return std::unexpected(std::move(absence));
+  co_return Status();
 }
 
 Task<Status> delete_volume(Transport& transport, std::string name, std::string initiator, VolumeId expected_id,

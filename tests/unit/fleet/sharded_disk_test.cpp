@@ -1,6 +1,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/try.h"
+#include "fleet/completeness.h"
 #include "fleet/lost_shards.h"
 #include "fleet/move.h"
 #include "fleet/retirement.h"
@@ -15,14 +16,7 @@ namespace {
 // The root's copies are on n0 and n1, and those of the two further shards on n2 to n5.
 class ShardedDisk : public ShardFixture {
  protected:
-  // The placement draws the root's witness. Tests stop or erase that node, so it must hold no other shard's copy.
-  void SetUp() override {
-    const std::set<std::string> copy_names{"n2", "n3", "n4", "n5"};
-    int skipped_draw_count = 0;
-    do {
-      start_cluster_with_disk(skipped_draw_count++);
-    } while (copy_names.contains(get_shard(0).witness.name));
-  }
+  void SetUp() override { start_cluster_with_disk(0); }
 
   void start_cluster_with_disk(int skipped_draw_count) {
     start_cluster(12, 12, 0);
@@ -184,15 +178,6 @@ TEST_F(ShardedDisk, KeepsAndShowsTheShardsOfARootThatNoNodeReported) {
   EXPECT_EQ(volumes[0]["state"], "unknown");
 }
 
-TEST_F(ShardedDisk, DeletesTheShardsOfARootWhoseRecordsAreAllErased) {
-  const Configuration root = get_shard(0);
-  crash_members(root);
-  for (const Member& member : {root.owner, root.mirror, root.witness}) cluster->get_host(member.name).replace_disk({});
-  cluster->start_hosts();
-  EXPECT_TRUE(caller->run_task(delete_volume(get_transport(), "disk", "test")));
-  EXPECT_EQ(count_live_shards(), 0);
-}
-
 TEST_F(ShardedDisk, CollectsAShardThatMissedTheDeletionUntilTheRootWasArchived) {
   const std::unique_ptr<SimulatedCaller> orchestrator = start_orchestrator("orchestrator");
   crash_nodes({"n4", "n5"});
@@ -307,6 +292,80 @@ TEST_F(LostShard, AcceptLossNamesARootWhoseCopiesAreRetired) {
   const Result<VolumeStatus> status = accept_loss();
   ASSERT_FALSE(status);
   EXPECT_TRUE(status.error().message.contains("'disk' cannot resume")) << status.error().message;
+}
+
+class LostRoot : public LostShard {
+ protected:
+  std::vector<std::string> list_member_names(std::uint32_t shard_index) {
+    const Configuration shard = get_shard(shard_index);
+    return {shard.owner.name, shard.mirror.name, shard.witness.name};
+  }
+
+  // True if the loss of the root's nodes leaves another shard one member.
+  bool has_dependent_shard() {
+    const std::vector<std::string> root_names = list_member_names(0);
+    const auto is_root_member = [&](const std::string& name) { return std::ranges::count(root_names, name) > 0; };
+    return std::ranges::any_of(std::array{1U, 2U}, [&](std::uint32_t index) {
+      return std::ranges::count_if(list_member_names(index), is_root_member) >= 2;
+    });
+  }
+
+  // Draws the witnesses until has_dependent_shard returns `is_shard_dependent`. Returns the root's nodes.
+  std::vector<std::string> select_placement(bool is_shard_dependent) {
+    for (int count = 1; has_dependent_shard() != is_shard_dependent; ++count) start_cluster_with_disk(count);
+    return list_member_names(0);
+  }
+
+  void erase_nodes(const std::vector<std::string>& names) {
+    crash_nodes(names);
+    for (const std::string& name : names) cluster->get_host(name).replace_disk({});
+    cluster->start_hosts();
+  }
+  Status delete_disk() { return caller->run_task(delete_volume(get_transport(), "disk", "test")); }
+  // A file tree is not subject to the reservation that a disk's deletion leaves.
+  Status reuse_name() { return create_disk({{.name = "disk", .kind = VolumeKind::file}}); }
+
+  void expect_failure(std::string_view remedy) {
+    const Status status = delete_disk();
+    ASSERT_FALSE(status);
+    EXPECT_TRUE(status.error().message.contains(remedy)) << status.error().message;
+  }
+  void expect_deletion() {
+    const Status status = delete_disk();
+    EXPECT_TRUE(status) << status.error().message;
+    EXPECT_EQ(count_live_shards(), 0);
+    EXPECT_TRUE(reuse_name());
+  }
+};
+
+TEST_F(LostRoot, DeletesTheShardsOfARootWhoseRecordsAreAllErased) {
+  erase_nodes(select_placement(/*is_shard_dependent=*/false));
+  expect_deletion();
+}
+
+TEST_F(LostRoot, KeepsItsNameUntilAShardWithOneMemberIsDeleted) {
+  const std::vector<std::string> node_names = select_placement(/*is_shard_dependent=*/true);
+  erase_nodes(node_names);
+  expect_failure("--powered-off");
+  ASSERT_FALSE(reuse_name());
+  const FleetView view = scan();
+  ASSERT_EQ(list_live_volumes(view).size(), 1);
+  const Result<Retirement> retirement = caller->run_task(prepare_retirement(
+      get_transport(), list_live_volumes(view).front()->needed_nodes, false, {.are_nodes_powered_off = true}));
+  ASSERT_TRUE(retirement) << retirement.error().message;
+  ASSERT_TRUE(caller->run_task(commit_retirement(get_transport(), *retirement)));
+  cluster->simulator.run_for(1min);
+  expect_deletion();
+}
+
+TEST_F(LostRoot, DeletionLetsItsRetiredNodesLeaveTheInventory) {
+  const std::vector<std::string> node_names = select_placement(/*is_shard_dependent=*/false);
+  retire_nodes(node_names);
+  expect_failure("remove them from the inventory");
+  EXPECT_TRUE(check_unreported_volumes(caller->run_task(scan_fleet(get_transport(), {.proves_absence = true}))));
+  for (const std::string& name : node_names) cluster->get_host(name).replace_disk({});
+  cluster->start_hosts();
+  expect_deletion();
 }
 
 class RewoundRoot : public ShardedDisk {
