@@ -1,19 +1,22 @@
 # The first retry of several refused NFS resends fails the others
 
-**Status:** open.
+**Status:** open. Retries no longer affect each other, but only that of a WRITE whose data the file still has succeeds.
 
 **Found by:** model-run testing of the fix for [abandoned resends](bug-stale_alias_drops_nfs_call.md).
 
 **Symptom:** Eight WRITEs run, and their late resends are refused mid-move. The first retry succeeds, and seven get `NFS3ERR_IO`.
 Each has taken effect once.
 
-**Cause:** Every successful change makes the connection's other aliases ambiguous, also a retry that only got its stored result.
+**Cause:** Every successful change made the connection's other aliases ambiguous, also a retry that only got its stored result.
 
-**Fix:** None yet. The owner's reply would have to say whether the result was a stored one.
+**Fix:** Partial. The gateway compares a WRITE with the file, so all eight succeed. None exists for a call whose effect was undone.
+Take a REMOVE that has run, whose name was created again, and whose resend was refused. Its retry and a new REMOVE of that name have the same
+bytes and timing. The first must not run, and the second must not succeed without running, so only an error is safe for both.
 
-**Failed attempts:** None was built. Ignoring every call with an alias was rejected, since a refused new call has one too. It can
-overwrite an abandoned resend's data, and a later call with that resend's contents would then be dropped.
+**Failed attempts:** Returning the stored result [dropped new calls](bug-stale_alias_drops_nfs_call.md), even when limited to the next
+change within 15 s. Not tried: comparing other calls than WRITE with the tree.
 
-**Cost:** None.
+**Cost:** One read for such a WRITE.
 
-**Test:** `first_nfs_retry_fails_the_others.py` in `tests/known_bugs`.
+**Test:** `test_write_that_equals_a_refused_late_resend_succeeds_only_if_the_file_has_its_data` in `tests/integration/test_nfs_resends.py`.
+For the remainder, `first_nfs_retry_fails_the_others.py` in `tests/known_bugs`.

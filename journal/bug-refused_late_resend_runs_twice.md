@@ -12,7 +12,7 @@ id, and it runs over later writes.
 tree's stored results tell them apart, and a detached tree serves no request.
 
 **Fix:** Partial. The connection remembers the id of each refused change that is not proven to be new. The next call with the same
-contents carries it as `RequestId::alias`, and the owner answers with that id's result if it has one. A retry on another connection
+contents carries it as `RequestId::alias`, and the owner [does not run it](bug-stale_alias_drops_nfs_call.md) if that id has a result. A retry on another connection
 has no alias.
 
 **Failed attempts:** None was built. Never refusing an unproven change would end the bug, but Linux reconnects after 5 idle minutes, so
@@ -21,5 +21,5 @@ contents alone would drop a new REMOVE of a reused name. A gateway has no storag
 
 **Cost:** One appended field. A connection hashes its changes twice while it has an alias. With 4,096 aliases, its unproven changes wait.
 
-**Test:** `test_retry_of_a_refused_late_resend_gets_the_first_reply` in `tests/integration/test_nfs_resends.py`.
+**Test:** `test_retry_of_a_refused_late_resend_does_not_run_on_another_connection` in `tests/integration/test_nfs_resends.py`.
 For the remainder, `refused_late_resend_runs_twice.py` in `tests/known_bugs`.

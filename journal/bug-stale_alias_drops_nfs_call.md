@@ -9,12 +9,14 @@ contents on that connection was acknowledged without effect.
 
 **Cause:** The connection took the next call with those contents for the retry, and the owner answered it with the first result.
 
-**Fix:** An alias becomes ambiguous 15 s after its latest refusal, or once another change has succeeded on the connection. If such an
-alias has run, the call neither runs nor succeeds: it gets `NFS3ERR_IO`, once. A new call that is the connection's next change within
-those 15 s has the bytes and the timing of the retry, and is still taken for it.
+**Fix:** A call whose alias has run neither runs nor gets the first result. The owner stores `EIO` as its result, and the next equal
+call runs. For a WRITE, the gateway then reads the range, and reports success if the file has the data.
 
-**Failed attempts:** None. Forgetting the alias was rejected, since a delayed retry would then run twice.
+**Failed attempts:** Returning the first result only to the connection's next change within 15 s still dropped a new call with that
+timing. Forgetting the alias was rejected, since a delayed retry would then run twice.
 
-**Cost:** One appended field. The true retry of a resend that had run can get `NFS3ERR_IO` instead of the first reply.
+**Cost:** The true retry of a resend that had run [can get `NFS3ERR_IO`](bug-first_nfs_retry_fails_the_others.md). A new WRITE that
+succeeds by the comparison leaves the file's times unchanged.
 
-**Test:** `test_call_that_may_follow_an_abandoned_resend_fails_once` in `tests/integration/test_nfs_resends.py`.
+**Test:** `tests/integration/test_nfs_resends.py`: `test_call_that_may_follow_an_abandoned_resend_fails_once` and
+`test_write_that_equals_a_refused_late_resend_succeeds_only_if_the_file_has_its_data`.

@@ -15,8 +15,6 @@ struct RequestAlias {
   ClientId client;
   std::uint32_t slot = 0;
   std::uint64_t number = 0;
-  // The request that carries the alias may be a new one. If the alias has run, it is refused as `fenced`.
-  bool is_ambiguous = false;
 };
 
 // Identifies a mutating request across retries (R10). The volume replicates the last request number and result of each
@@ -32,8 +30,8 @@ struct RequestId {
   // is ignored if it was stored at or before `first_use_bound`.
   HistoryPosition first_use_bound;
   std::uint32_t max_age_seconds = 0;  // Ignored. Version 0.3.0 sends it.
-  // An unordered id under which the same request was refused, although it may have run before. If it has, its result
-  // is this request's too. Owners before 0.4.0 ignore it.
+  // An unordered id under which an equal file request was refused, although it may have run before. If it has, this
+  // request does not run, and its result is EIO. Owners before 0.4.0 ignore it.
   std::optional<RequestAlias> alias;
 };
 

@@ -123,12 +123,9 @@ Result<Bytes> execute_unless_alias_has_run(Transaction& transaction, const Confi
     const RequestId id{alias->client, alias->slot, alias->number, /*is_ordered=*/false};
     if (const std::optional<Bytes> stored = transaction.get_value(make_slot_key(id.client, id.slot))) {
       FHV_TRY_VALUE(return, slot, decode<SlotValue>(*stored));
-      if (std::optional<Bytes> result = find_stored_result(id, slot)) {
-        if (!alias->is_ambiguous) return std::move(*result);
-        return make_error(ErrorCode::fenced,
-                          "the call may repeat request {}, which has run; check the file before repeating it",
-                          id.number);
-      }
+      // A retry must not run, and a new request must not succeed without running. Unlike a refusal, this result is
+      // stored, so a resend without the alias gets it too.
+      if (find_stored_result(id, slot)) return encode(file::FileResponse<Done>{.error_number = EIO});
     }
     FHV_TRY(return, check_not_evicted(transaction, id, unix_seconds));
   }

@@ -162,33 +162,39 @@ def test_resend_after_an_outage_is_not_refused(shared_cluster, gateway, tree, ev
     assert read_path(client, root, b"file") == b"later"
 
 
+def connect_and_end_resend_period(gateway, root, next_xid):
+    client = NfsClient(gateway)
+    client.next_xid = next_xid - 5000
+    for _ in range(100):  # Ends the resend period without depending on time.
+        client.call_all([(nfs.GETATTR, root)] * 50)
+    return client
+
+
 def refuse_late_resend(shared_cluster, gateway, tree):
-    """Returns both connections, the root's handle and the first reply to the resent REMOVE.
+    """Resends a REMOVE that has run. Returns both connections and the root's handle.
 
     A proxy acknowledges the keepalive probes, so an outage behind it looks like idle time.
     """
-    client, reconnected = NfsClient(gateway), NfsClient(gateway)
+    client = NfsClient(gateway)
     root = client.mount(tree)
-    xid, reply = remove_and_recreate_file(client, root)
-    reconnected.next_xid = xid - 5000
-    for _ in range(100):  # Ends the resend period without depending on time.
-        reconnected.call_all([(nfs.GETATTR, root)] * 50)
+    xid, _ = remove_and_recreate_file(client, root)
+    reconnected = connect_and_end_resend_period(gateway, root, xid)
     reconnected.next_xid = client.next_xid
     send_verb(shared_cluster, "detach", tree)
     assert reconnected.call(nfs.REMOVE, root, b"file", xid=xid)[0] == nfs.JUKEBOX
     assert reconnected.call(nfs.REMOVE, root, b"file")[0] == nfs.JUKEBOX
     send_verb(shared_cluster, "attach", tree)
     wait_until(lambda: reconnected.call(nfs.GETATTR, root)[0] == nfs.OK)
-    return client, reconnected, root, reply
+    return client, reconnected, root
 
 
-@pytest.mark.parametrize("event", ["change", "timeout"])
+@pytest.mark.parametrize("event", ["none", "change", "timeout"])
 def test_call_that_may_follow_an_abandoned_resend_fails_once(shared_cluster, gateway, tree, event):
-    client, reconnected, root, _ = refuse_late_resend(shared_cluster, gateway, tree)
+    client, reconnected, root = refuse_late_resend(shared_cluster, gateway, tree)
     if event == "change":
         reconnected.create_file(root, b"other")
-    else:
-        time.sleep(16)  # Above the gateway's timeout for the retry.
+    elif event == "timeout":
+        time.sleep(16)  # Linux retries after 5 s.
     xid = reconnected.next_xid + 100
     for _ in range(2):
         assert reconnected.call(nfs.REMOVE, root, b"file", xid=xid)[0] == nfs.IO
@@ -197,12 +203,33 @@ def test_call_that_may_follow_an_abandoned_resend_fails_once(shared_cluster, gat
     assert client.call(nfs.LOOKUP, root, b"file")[0] == nfs.NOENT
 
 
-def test_retry_of_a_refused_late_resend_gets_the_first_reply(shared_cluster, gateway, tree):
-    client, reconnected, root, reply = refuse_late_resend(shared_cluster, gateway, tree)
-    assert reconnected.call(nfs.REMOVE, root, b"file") == reply
+def test_retry_of_a_refused_late_resend_does_not_run_on_another_connection(shared_cluster, gateway, tree):
+    client, reconnected, root = refuse_late_resend(shared_cluster, gateway, tree)
+    assert reconnected.call(nfs.REMOVE, root, b"file")[0] == nfs.IO
+    assert NfsClient(gateway).call(nfs.REMOVE, root, b"file", xid=reconnected.reply_xid)[0] == nfs.IO
     assert read_path(client, root, b"file") == b"later"
     assert reconnected.call(nfs.REMOVE, root, b"file")[0] == nfs.OK
     assert client.call(nfs.LOOKUP, root, b"file")[0] == nfs.NOENT
+
+
+def test_write_that_equals_a_refused_late_resend_succeeds_only_if_the_file_has_its_data(shared_cluster, gateway, tree):
+    def send_writes(sender):
+        return [sender.call(nfs.WRITE, file, 0, offset, 4, nfs.FILE_SYNC, b"data")[0] for offset in (0, 4, 8)]
+
+    client = NfsClient(gateway)
+    root = client.mount(tree)
+    file = client.create_file(root, b"file")
+    reconnected = connect_and_end_resend_period(gateway, root, client.next_xid)
+    assert send_writes(client) == [nfs.OK] * 3
+    write_file(client, file, 0, b"next")
+    send_verb(shared_cluster, "detach", tree)
+    assert send_writes(reconnected) == [nfs.JUKEBOX] * 3
+    send_verb(shared_cluster, "attach", tree)
+    wait_until(lambda: reconnected.call(nfs.GETATTR, root)[0] == nfs.OK)
+    assert send_writes(reconnected) == [nfs.IO, nfs.OK, nfs.OK]
+    assert read_path(client, root, b"file") == b"nextdatadata"
+    assert send_writes(reconnected) == [nfs.OK] * 3
+    assert read_path(client, root, b"file") == b"data" * 3
 
 
 def test_retransmission_of_a_refused_call_is_refused(shared_cluster, gateway, tree):

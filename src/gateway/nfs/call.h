@@ -40,6 +40,7 @@ class NfsCall {
 
   std::uint64_t get_number() const { return id_.number; }
   bool is_mutation() const { return is_mutation_; }
+  bool has_alias() const { return id_.alias.has_value(); }
   // The client mounts the call's tree. Precondition: a command has succeeded.
   void record_mount() { peer.resends.record_mount(volume, arrival_.xid); }
   // Call it before a mutation is answered with NFS3ERR_JUKEBOX.

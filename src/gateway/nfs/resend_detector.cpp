@@ -7,7 +7,6 @@ namespace {
 
 // A connection can carry resends until it has been idle this long, in total and after its first call.
 constexpr Duration kResendPeriod = 5s;
-constexpr Duration kRetryTimeout = 15s;  // Linux repeats a refused call after 5 s.
 constexpr std::size_t kMaxRefusalCount = kMaxSlotCount;
 // Linux's limit on the unanswered calls of a connection.
 constexpr std::uint32_t kMaxBacklogCallCount = 65536;
@@ -70,15 +69,12 @@ std::optional<int> ResendDetector::find_refusal(std::uint64_t number) const {
 }
 
 void ResendDetector::record_alias(std::uint64_t content_hash, RequestAlias alias) {
-  aliases_.emplace(content_hash, ExpectedRetry{alias, get_time() + kRetryTimeout, executed_mutation_count_});
+  aliases_.emplace(content_hash, alias);
 }
 
 std::optional<RequestAlias> ResendDetector::take_alias(std::uint64_t content_hash) {
   const auto entry = aliases_.extract(content_hash);
-  if (!entry) return std::nullopt;
-  auto [alias, deadline, executed_mutation_count] = entry.mapped();
-  alias.is_ambiguous |= get_time() > deadline || executed_mutation_count != executed_mutation_count_;
-  return alias;
+  return entry ? std::optional(entry.mapped()) : std::nullopt;
 }
 
 void ResendDetector::record_empty_input() {

@@ -46,9 +46,8 @@ class ResendDetector {
   // A client repeats a refused call under a new transaction id. `content_hash` covers the rest of the call.
   void record_alias(std::uint64_t content_hash, RequestAlias alias);
   bool has_aliases() const { return !aliases_.empty(); }
-  // The client may have abandoned the refused call, so an alias is ambiguous after a timeout or an executed mutation.
+  // The client may have abandoned the refused call, so the call that takes the alias can also be a new one.
   std::optional<RequestAlias> take_alias(std::uint64_t content_hash);
-  void record_executed_mutation() { ++executed_mutation_count_; }
 
   // A position, a mount or a refusal says nothing about the calls that were waiting in the socket at that time.
   bool needs_empty_input() const { return needs_empty_input_; }
@@ -69,14 +68,8 @@ class ResendDetector {
     std::uint64_t position_index = kNoIndex;
     std::uint64_t mount_index = kNoIndex;
   };
-  struct ExpectedRetry {
-    RequestAlias alias;
-    Instant deadline;
-    std::uint64_t executed_mutation_count = 0;
-  };
 
   std::uint64_t call_count_ = 0;
-  std::uint64_t executed_mutation_count_ = 0;
   std::uint32_t first_xid_ = 0;
   Duration idle_time_{};
   bool needs_empty_input_ = false;
@@ -85,7 +78,7 @@ class ResendDetector {
   std::map<std::uint64_t, int> refusals_;
   std::deque<std::uint64_t> refusal_order_;
   std::size_t evictable_refusal_count_ = 0;
-  std::multimap<std::uint64_t, ExpectedRetry> aliases_;
+  std::multimap<std::uint64_t, RequestAlias> aliases_;
 };
 
 }  // namespace fhv::file

@@ -3,6 +3,7 @@
 #define XXH_INLINE_ALL
 #include <xxhash.h>
 
+#include "base/log.h"
 #include "base/metrics.h"
 #include "gateway/nfs/call.h"
 #include "volume/file/export_rules.h"
@@ -64,10 +65,15 @@ Task<FileResult<void>> run_unless_refused(const Procedure& procedure, NfsCall& c
   ResendDetector& resends = call.peer.resends;
   if (const std::optional<int> refusal = resends.find_refusal(call.get_number())) co_return std::unexpected(*refusal);
   const FileResult<void> outcome = co_await procedure.run(call);
-  if (outcome && call.is_mutation()) resends.record_executed_mutation();
   if (outcome || !call.is_mutation() || !is_unstored_error(outcome.error())) co_return outcome;
   if (!resends.record_refusal(call.get_number(), outcome.error())) co_return std::unexpected(kOutcomeUnknown);
   if (outcome.error() == kRefused) call.expect_retry();
+  if (outcome.error() == EIO && call.has_alias()) {
+    log_message(LogLevel::error,
+                "failing an NFS call from {}: it equals a refused call that may have run; check the file before "
+                "repeating it, and set --retry-timeout to avoid refusals",
+                call.peer.address);
+  }
   co_return outcome;
 }
 

@@ -1,6 +1,6 @@
-"""After several late resends are refused, the first retry makes the others fail with NFS3ERR_IO.
+"""The retry of a refused late resend fails with NFS3ERR_IO, although the call has taken effect.
 
-The client retries each call after 5 s, as Linux does, and makes no other change. --control uses one call.
+The client retries each call after 5 s, as Linux does. With --control, no later WRITE has replaced the first one's data.
 """
 
 import time
@@ -17,7 +17,7 @@ def send_verb(cluster, verb):
 
 def run_scenario(scratch_directory, is_control):
     def send_writes(connection):
-        return [connection.write_file(handle, index * 4096, b"data") for index in range(1 if is_control else 8)]
+        return [connection.write_file(handle, index * 4096, b"data") for index in range(8)]
 
     cluster = Cluster(scratch_directory / "cluster")
     cluster.run_command("volume", "create", "tree", "--kind", "file")
@@ -26,6 +26,8 @@ def run_scenario(scratch_directory, is_control):
     handle = first_connection.create_file(first_connection.mount_tree("tree"), b"file")
     client.next_xid = first_connection.next_xid - 1
     send_writes(first_connection)  # The client acts as if these replies were lost.
+    if not is_control:
+        first_connection.write_file(handle, 0, b"next")
     client.call_procedure(client.GETATTR, handle)
     time.sleep(8)  # Above the gateway's resend period.
     send_verb(cluster, "detach")
