@@ -1,6 +1,6 @@
 # The retry of a refused NFS resend runs twice
 
-**Status:** open. It now needs a second loss of the connection, between the refusal and the reply to the retry.
+**Status:** open. It now needs a retry through another or a restarted gateway, or after 65,536 later refusals.
 
 **Found by:** a model-run review of the fix for [late resends](bug-outage_after_reconnect_repeats_nfs_write.md).
 
@@ -12,14 +12,16 @@ id, and it runs over later writes.
 tree's stored results tell them apart, and a detached tree serves no request.
 
 **Fix:** Partial. The connection remembers the id of each refused change that is not proven to be new. The next call with the same
-contents carries it as `RequestId::alias`, and the owner [does not run it](bug-stale_alias_drops_nfs_call.md) if that id has a result. A retry on another connection
-has no alias.
+contents carries it as `RequestId::alias`, and the owner [does not run it](bug-stale_alias_drops_nfs_call.md) if that id has a result. `SharedAliases` keeps a copy
+for the other connections of that address until such a call has an outcome. Without that copy, a reconnection still ran it twice.
 
 **Failed attempts:** None was built. Never refusing an unproven change would end the bug, but Linux reconnects after 5 idle minutes, so
-most changes would then [wait during a move](bug-k18.md), against P5 and `test_resend_period_ends_while_a_call_waits`. Matching by
-contents alone would drop a new REMOVE of a reused name. A gateway has no storage for its aliases.
+most changes would then [wait during a move](bug-k18.md), against P5 and `test_resend_period_ends_while_a_call_waits`. Otherwise no fix exists for another
+gateway. Gateways have no storage, and a detached tree cannot record the refusal. That gateway and the tree therefore see the same calls as for
+a new REMOVE of a reused name, which must run.
 
-**Cost:** One appended field. A connection hashes its changes twice while it has an alias. With 4,096 aliases, its unproven changes wait.
+**Cost:** One appended field. The changes of an address are hashed again while it has an alias.
+With 4,096 aliases, a connection's unproven changes wait.
 
 **Test:** `test_retry_of_a_refused_late_resend_does_not_run_on_another_connection` in `tests/integration/test_nfs_resends.py`.
 For the remainder, `refused_late_resend_runs_twice.py` in `tests/known_bugs`.

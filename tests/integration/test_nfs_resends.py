@@ -203,8 +203,13 @@ def test_call_that_may_follow_an_abandoned_resend_fails_once(shared_cluster, gat
     assert client.call(nfs.LOOKUP, root, b"file")[0] == nfs.NOENT
 
 
-def test_retry_of_a_refused_late_resend_does_not_run_on_another_connection(shared_cluster, gateway, tree):
+@pytest.mark.parametrize("reconnects", [False, True])
+def test_retry_of_a_refused_late_resend_does_not_run_on_another_connection(shared_cluster, gateway, tree, reconnects):
     client, reconnected, root = refuse_late_resend(shared_cluster, gateway, tree)
+    if reconnects:
+        reconnected.close()
+        next_xid, reconnected = reconnected.next_xid, NfsClient(gateway)
+        reconnected.next_xid = next_xid
     assert reconnected.call(nfs.REMOVE, root, b"file")[0] == nfs.IO
     assert NfsClient(gateway).call(nfs.REMOVE, root, b"file", xid=reconnected.reply_xid)[0] == nfs.IO
     assert read_path(client, root, b"file") == b"later"

@@ -45,6 +45,8 @@ class NfsCall {
   void record_mount() { peer.resends.record_mount(volume, arrival_.xid); }
   // Call it before a mutation is answered with NFS3ERR_JUKEBOX.
   void expect_retry();
+  // Call it once a mutation has an outcome that the client does not retry.
+  void remove_shared_alias();
 
   // Runs `command` in the call's tree.
   //
@@ -114,7 +116,7 @@ class NfsCall {
 
   const std::uint32_t procedure_;
   RequestId id_;
-  bool needs_alias_ = false;
+  std::optional<RequestAlias> retry_alias_;  // The alias that the retry of this call must carry.
   const ResendDetector::Arrival arrival_;
   bool is_mutation_ = false;
   const Instant start_time_ = get_time();

@@ -65,6 +65,9 @@ Task<FileResult<void>> run_unless_refused(const Procedure& procedure, NfsCall& c
   ResendDetector& resends = call.peer.resends;
   if (const std::optional<int> refusal = resends.find_refusal(call.get_number())) co_return std::unexpected(*refusal);
   const FileResult<void> outcome = co_await procedure.run(call);
+  if (outcome || (outcome.error() != kRefused && outcome.error() != kOutcomeUnknown && outcome.error() != kDiscarded)) {
+    call.remove_shared_alias();
+  }
   if (outcome || !call.is_mutation() || !is_unstored_error(outcome.error())) co_return outcome;
   if (!resends.record_refusal(call.get_number(), outcome.error())) co_return std::unexpected(kOutcomeUnknown);
   if (outcome.error() == kRefused) call.expect_retry();
@@ -120,16 +123,25 @@ bool NfsCall::prepare_mutation() {
   const ResendDetector::Verdict verdict = peer.resends.classify_mutation(arrival_, volume);
   is_mutation_ = true;
   id_.first_use_bound = verdict.first_use_bound;
-  needs_alias_ = verdict.needs_alias;
-  if (peer.resends.has_aliases()) id_.alias = peer.resends.take_alias(hash_content());
+  if (peer.resends.has_aliases()) retry_alias_ = id_.alias = peer.resends.take_alias(hash_content());
+  if (!retry_alias_ && verdict.needs_alias) retry_alias_ = {id_.client, id_.slot, id_.number};
+  if (!id_.alias && service.aliases->has_aliases(peer.address)) {
+    id_.alias = service.aliases->find_alias(peer.address, hash_content());
+  }
   return verdict.may_be_resend;
 }
 
 std::uint64_t NfsCall::hash_content() const { return hash_call(/*xid=*/0, procedure_, caller, arguments.view()); }
 
 void NfsCall::expect_retry() {
-  if (id_.alias || needs_alias_)
-    peer.resends.record_alias(hash_content(), id_.alias.value_or(RequestAlias{id_.client, id_.slot, id_.number}));
+  if (!retry_alias_) return;
+  const std::uint64_t content_hash = hash_content();
+  peer.resends.record_alias(content_hash, *retry_alias_);
+  service.aliases->record_alias(peer.address, content_hash, *retry_alias_);
+}
+
+void NfsCall::remove_shared_alias() {
+  if (id_.alias) service.aliases->remove_alias(peer.address, hash_content());
 }
 
 Task<FileResult<FileClient>> NfsCall::open_tree() const {

@@ -9,6 +9,7 @@
 #include "gateway/nfs/memory_budget.h"
 #include "gateway/nfs/resend_detector.h"
 #include "gateway/nfs/session_expiry.h"
+#include "gateway/nfs/shared_aliases.h"
 #include "gateway/nfs/tree_calls.h"
 
 namespace fhv::file {
@@ -29,6 +30,7 @@ struct NfsService {
   FileHandleCodec handles;
   std::unique_ptr<MemoryBudget> memory = std::make_unique<MemoryBudget>();
   std::unique_ptr<SessionExpiry> session_expiry = std::make_unique<SessionExpiry>(client);
+  std::unique_ptr<SharedAliases> aliases = std::make_unique<SharedAliases>();
 };
 
 // Returns the same bytes, which then keep `owner` alive too, such as until a reply has been sent.
