@@ -9,12 +9,16 @@ allow the call.
 
 **Cause:** The kernel sends neither the groups nor a visible process id.
 
-**Fix:** None for this remainder of bug-mount_ignores_capabilities.md, which has the attempts.
+**Fix:** Partial, for this remainder of bug-mount_ignores_capabilities.md. Without a cache timeout, an open of an existing file or directory
+relies on the kernel's check if a [probe](file-attribute-probe.md) had confirmed the kernel's permissions before every getattr reply.
+That check has then used permissions from within the call, as on a local file system.
 
-**Failed attempts:** Trusting the kernel once a [probe](file-attribute-probe.md) has seen the new permissions in it was rejected.
+**Failed attempts:** The same trust for other calls was rejected unbuilt.
 `fchmod`, `fchown` and the checks of sticky directories and links use the cached owner without a getattr. A former owner's
-request that was checked before the probe can arrive after it, and would then be accepted.
+request that was checked before the probe can arrive after it, and would then be accepted. A create could follow the `chmod` that forbids it.
+Not tried: a second probe that takes the inode's lock. It would not help the first call, which can hold that lock itself.
 
 **Cost:** None.
 
-**Test:** tests/known_bugs/scripts/contained_mount_loses_groups.py, an expected failure.
+**Test:** `tests/integration/test_file_capabilities.py`: `test_group_of_an_unidentified_caller_applies_to_an_open_after_another_mounts_chmod` and
+`test_unidentified_open_is_denied_after_each_chmod_beside_writes`. tests/known_bugs/scripts/contained_mount_loses_groups.py shows the remainder.

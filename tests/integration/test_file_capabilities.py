@@ -7,7 +7,7 @@ import subprocess
 import pytest
 
 from harness.files import create_tree, switch_user
-from harness.mounts import expect_errno, mount_in_pid_namespace
+from harness.mounts import expect_errno, mount_in_pid_namespace, open_on_mounts, repeat_in_threads
 
 pytestmark = pytest.mark.root
 
@@ -67,3 +67,25 @@ def test_former_owner_cannot_change_the_mode_with_the_kernels_stale_attributes(m
         os.chown(mounts[1] / "file", 0, 0)
         with switch_user(1001, 1001), expect_errno(errno.EPERM):
             os.fchmod(file.fileno(), 0o4777)
+
+
+def test_group_of_an_unidentified_caller_applies_to_an_open_after_another_mounts_chmod(shared_cluster):
+    name = create_tree(shared_cluster)
+    with (mount_in_pid_namespace(shared_cluster, name) as contained,
+          open_on_mounts([contained, shared_cluster.mount(name)], b"text") as (_, other)):
+        os.fchown(other, 0, 50)
+        for mode, group, expected in [(0o640, 50, "text"), (0o640, 51, "denied"), (0o600, 50, "denied")] * 2:
+            os.fchmod(other, mode)
+            assert run_script(contained, f"{USER} --groups {group} cat file || echo denied") == expected
+
+
+@pytest.mark.parametrize("prefix", [(), ("setpriv", "--bounding-set", "-dac_read_search")], ids=["probe", "no-probe"])
+def test_unidentified_open_is_denied_after_each_chmod_beside_writes(shared_cluster, prefix):
+    name = create_tree(shared_cluster)
+    with (mount_in_pid_namespace(shared_cluster, name, prefix) as contained,
+          open_on_mounts([contained, shared_cluster.mount(name)], b"text") as (writer, other),
+          repeat_in_threads(lambda: os.pwrite(writer, b"text", 0), 3)):
+        for _ in range(20):
+            os.fchmod(writer, 0o644)
+            os.fchmod(other, 0o600)
+            assert run_script(contained, f"{USER} --clear-groups cat file || echo denied") == "denied"

@@ -23,6 +23,7 @@ void reply_attributes(FuseRequest& request, const Attributes& attributes) {
   prepare_attribute_reply(request.mount, attributes, request.get_thread());
   request.mount.kernel_sizes.record_size(attributes);
   request.mount.kernel_permissions.record_attributes(attributes);
+  request.mount.kernel_permissions.record_possible_check(attributes.inode);
   send_attributes(request, attributes);
 }
 

@@ -26,6 +26,11 @@ void KernelPermissions::record_attributes(const Attributes& file) {
   entry.permissions = get_permissions(file);
 }
 
+void KernelPermissions::record_possible_check(InodeNumber inode) {
+  const auto entry = entries_.find(inode);
+  if (entry != entries_.end()) entry->second.has_unconfirmed_check |= entry->second.is_unconfirmed;
+}
+
 void KernelPermissions::record_exact_attributes(const Attributes& file) {
   if (const auto entry = entries_.find(file.inode); entry != entries_.end()) {
     entry->second = {

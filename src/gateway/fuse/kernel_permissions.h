@@ -17,6 +17,8 @@ class KernelPermissions {
     // Only a setattr clears it, since the inode's lock orders that after every earlier check of the ownership.
     bool is_uncertain = false;
     bool is_unconfirmed = false;  // The kernel may have ignored every reply with `permissions`.
+    // A getattr was answered while `is_unconfirmed`, so its check may have used permissions from before its call.
+    bool has_unconfirmed_check = false;
     Timestamp min_time = std::numeric_limits<Timestamp>::min();  // The change time after this mount's last setattr.
     std::uint64_t lookup_count = 0;
   };
@@ -26,6 +28,8 @@ class KernelPermissions {
   void remove_lookups(InodeNumber inode, std::uint64_t lookup_count);
   // Call it before the reply to a getattr.
   void record_attributes(const Attributes& file);
+  // Call it after record_attributes, unless the getattr is a probe's.
+  void record_possible_check(InodeNumber inode);
   // Call it before the reply to a setattr, which the kernel never ignores.
   void record_exact_attributes(const Attributes& file);
   // Call it once the kernel is known to hold the permissions of `file`, and to ignore all earlier replies.

@@ -110,8 +110,14 @@ fuse_entry_param issue_entry(const FuseRequest& request, const Attributes& attri
 }
 
 Task<FileResult<Attributes>> check_open(const FuseRequest& request, InodeNumber inode, std::uint32_t mask) {
-  const Caller caller =
-      request.get_caller(mask == R_OK ? KernelCheck::read_access : KernelCheck::write_access, {inode});
+  Caller caller = request.get_caller(mask == R_OK ? KernelCheck::read_access : KernelCheck::write_access, {inode});
+  // The groups of thread 0 are unknown. The kernel's check holds if it has used permissions from within this call,
+  // since a local open also survives a chmod that follows its check.
+  const KernelPermissions::Entry* entry = request.mount.kernel_permissions.find_entry(inode);
+  if (request.get_thread() == 0 && request.mount.options.cache_timeout == 0s && entry != nullptr &&
+      !entry->is_unconfirmed && !entry->has_unconfirmed_check) {
+    caller.checked_inodes = {entry->permissions};
+  }
   // With a cache_timeout, the reply can belong to an earlier system call, so only current attributes deny access.
   if (request.follows_reply_for(inode) && has_access(caller, request.previous_reply->attributes, mask)) {
     co_return request.previous_reply->attributes;

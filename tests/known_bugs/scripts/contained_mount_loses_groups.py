@@ -11,14 +11,15 @@ from mount_harness import Cluster, get_error_name, run_test
 def test_groups(scratch_directory, is_control):
     cluster = Cluster(scratch_directory / "cluster")
     cluster.run_command("volume", "create", "tree", "--kind", "file")
-    contained = cluster.mount_tree("tree", prefix=["unshare", "--pid", "--fork", "--kill-child"])[0] / "file"
-    other = cluster.mount_tree("tree")[0] / "file"
-    os.fchown(os.open(contained, os.O_RDWR | os.O_CREAT, 0o600), 0, 50)
-    (contained if is_control else other).chmod(0o640)
+    contained = cluster.mount_tree("tree", prefix=["unshare", "--pid", "--fork", "--kill-child"])[0] / "directory"
+    other = cluster.mount_tree("tree")[0] / "directory"
+    contained.mkdir(0o700)
+    os.fchown(os.open(contained, os.O_RDONLY), 0, 50)
+    (contained if is_control else other).chmod(0o770)
     os.setgroups([50])
     os.seteuid(1000)
-    result = get_error_name(contained.read_bytes)
-    print(f"read by a member of the file's group: {result}; expected OK")
+    result = get_error_name((contained / "child").mkdir)
+    print(f"mkdir by a member of the directory's group: {result}; expected OK")
     return result != "OK"
 
 
