@@ -49,6 +49,7 @@ blocked stalled other calls for 6 s: a truncation holds the lock while it waits 
 kernel's source it reports only whether a page is cached, and a clean page leaves the cache as a dropped dirty one does.
 An error for every descriptor of a locked file failed SQLite's commits. Neither `mmap` nor a store sends a request, and `msync` sends that of
 `fdatasync`. So a program that calls `pwrite` and loses a store causes the same requests as SQLite, whose mapping is read-only.
+A probe without the capability prevented the loss, but [deadlocked](bug-stale_attributes_without_probe.md).
 
 **Cost:** A short-lived thread for the first `stat` or `SEEK_END` after an extending write; see also
 [bug-seek_end_returns_stale_size.md](bug-seek_end_returns_stale_size.md). Zeros that a program stores across a `PendingZeroing`

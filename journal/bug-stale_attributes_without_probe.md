@@ -17,7 +17,10 @@ replies (`FUSE_I_SIZE_UNSTABLE`), so its size cannot be lowered, and a refusal o
 
 **Fix:** Partial: the probe [uses the caller's descriptor](bug-probe_misses_covered_mount.md). The mount logs a warning when the kernel first denies the probe.
 
-**Failed attempts:** A path to the inode needs a lookup, which can deadlock on the directory's lock. A refusal would never
+**Failed attempts:** A probe that opens the inode under a reserved name in the root directory was built and removed. It prevented the
+hole after a truncation, and [the dropped store](bug-mapping_zeroes_appended_data.md) in 5 of 5 runs. But an `unlink` of a mapped, truncated file
+deadlocked: it holds the directory's lock while its lookup waits for the probe. Not tried: a reserved directory, whose own lookup
+needs that lock too after an eviction, with a timeout as the fallback. A refusal would never
 end, since only a descriptor shows the mount whether the kernel has applied a reply.
 
 **Cost:** None.
