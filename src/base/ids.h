@@ -20,6 +20,11 @@ using VolumeId = StrongId<struct VolumeIdTag>;  // Never reused, even when the n
 using MoveId = StrongId<struct MoveIdTag>;
 using ClientId = StrongId<struct ClientIdTag>;
 
+// A drawn id is odd. Release 0.4 clears that bit in the id of a disk that it creates on upgraded nodes, whose owners
+// record every handshake. A field of the configuration would be undecodable for earlier programs.
+inline bool may_predate_client_records(VolumeId disk) { return (disk.value & 1) != 0; }
+inline std::uint64_t get_drawn_value(VolumeId volume) { return volume.value | 1; }
+
 // Counts a volume's configurations. Generation 0 is a name claim that has never served.
 using Generation = std::uint64_t;
 // Numbers a volume's mutations from 1. The numbering continues across generations.

@@ -80,6 +80,14 @@ NodesByRack group_answering_nodes(const NodeTable& nodes) {
   return nodes_by_rack;
 }
 
+// See may_predate_client_records.
+VolumeId draw_volume_id(const VolumeSpec& spec, const NodeTable& nodes) {
+  const auto id = draw_id<VolumeId>();
+  const bool records_clients = spec.properties.kind == VolumeKind::block &&
+                               require_feature_level(nodes, FeatureLevel::strict_fencing, "a client record");
+  return records_clients && id.value != 1 ? VolumeId{id.value - 1} : id;
+}
+
 // Returns one node in each of enough further racks that the records of `claim` span three, as far as racks answer.
 std::vector<std::string> choose_record_holders(const Configuration& claim, const NodeTable& nodes,
                                                const NodesByRack& nodes_by_rack) {
@@ -89,7 +97,7 @@ std::vector<std::string> choose_record_holders(const Configuration& claim, const
   std::vector<std::string> names;
   for (auto rack = nodes_by_rack.begin(); rack != nodes_by_rack.end() && racks.size() < 3; ++rack) {
     if (racks.insert(rack->first).second)
-      names.push_back(rack->second[claim.volume.value % rack->second.size()]->entry.name);
+      names.push_back(rack->second[get_drawn_value(claim.volume) % rack->second.size()]->entry.name);
   }
   return names;
 }
@@ -382,7 +390,7 @@ class BatchCreator {
     ShardsByRoot shards_by_root;
     const auto place_item = [&](Item& item) -> Status {
       FHV_TRY_VALUE(return, spec, make_root_spec(*item.spec, uses_sharding(*item.spec) ? shard_support : node_support));
-      FHV_TRY_VALUE(return, claim, place_volume(spec, draw_id<VolumeId>(), nodes, placement, content_));
+      FHV_TRY_VALUE(return, claim, place_volume(spec, draw_volume_id(spec, nodes), nodes, placement, content_));
       item.claim = std::move(claim);
       own_claims_.insert(item.claim.volume);
       if (!is_sharded(spec.properties)) return {};

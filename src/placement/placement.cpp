@@ -18,7 +18,7 @@ constexpr double kExpectedGrowthShare = 0.5;
 
 // Returns a pseudo-random number in [0, 1) that depends only on the volume and the node.
 double hash_pair(VolumeId volume, const Candidate& candidate) {
-  std::uint64_t hash = (volume.value * 0x9e3779b97f4a7c15) ^ candidate.node->status->node.id.value;
+  std::uint64_t hash = (get_drawn_value(volume) * 0x9e3779b97f4a7c15) ^ candidate.node->status->node.id.value;
   for (int round = 0; round < 2; ++round) hash = (hash ^ hash >> 32) * 0xd6e8feb86659fd93;
   return static_cast<double>(hash >> 11) * 0x1p-53;
 }

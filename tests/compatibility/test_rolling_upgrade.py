@@ -386,3 +386,25 @@ def test_idle_client_is_recorded_once_the_owner_is_upgraded(create_cluster, buil
     wait_until(lambda: cluster.get_volume("disk")["allocated_bytes"] > 0, "the storage of the record")
     gateway.kill()
     assert "attachment reset" in cluster.run("volume", "delete", "disk", expected_status=3).stderr
+
+
+def test_deletion_of_an_unwritten_disk_from_before_the_upgrade_reserves_its_name(create_cluster, build_release):
+    cluster = create_cluster(len(NODE_NAMES), binary=build_release(RELEASE_COMMITS["0.3.0"]))
+    names = ["previous-command", "reset", "previous-nodes"]
+    for name in names[:2]:
+        cluster.create_volume(name)
+    cluster.binary = BINARY
+    cluster.create_volume("previous-nodes")
+    for node_name in NODE_NAMES:
+        cluster.restart(node_name)
+        for name in names:
+            cluster.wait_until_healthy(name)
+    cluster.create_volume("current")
+    cluster.run("attachment", "reset", "reset")
+    cluster.run("volume", "delete", *names, "current")
+    for name in ("previous-command", "previous-nodes"):
+        refusal = cluster.run("volume", "create", name, "--kind", "block", "--size", "1M", expected_status=3)
+        assert f"fhv attachment reset {name}" in refusal.stderr
+        cluster.run("attachment", "reset", name)
+    for name in (*names, "current"):
+        cluster.create_volume(name)

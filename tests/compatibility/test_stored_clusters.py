@@ -166,6 +166,21 @@ def test_snapshots_of_a_sharded_disk_are_read_exported_deleted_and_restored(clus
 
 
 @use_snapshot_samples
+@pytest.mark.parametrize("is_reset", [False, True])
+def test_deletion_of_an_unwritten_disk_reserves_its_name_until_a_reset(cluster, manifest, request, is_reset):
+    cluster.run("node", "uncordon", manifest["cordoned_node"])
+    cluster.wait_until_healthy("clone")
+    if is_reset:
+        cluster.run("attachment", "reset", "clone")
+    cluster.run("volume", "delete", "clone")
+    if "cluster_0.3." in request.node.name and not is_reset:  # That release did not record a handshake.
+        refusal = cluster.run("volume", "create", "clone", "--kind", "block", "--size", "1M", expected_status=3)
+        assert "fhv attachment reset clone" in refusal.stderr
+        cluster.run("attachment", "reset", "clone")
+    cluster.create_volume("clone")
+
+
+@use_snapshot_samples
 @pytest.mark.root
 def test_tree_snapshot_opens_through_a_mount(cluster):
     root = cluster.start_mount("tree@early", "--retry-timeout", "30s").path

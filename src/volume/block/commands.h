@@ -88,6 +88,7 @@ struct Attachment {
   Generation unconfirmed_loss = 0;
   // False if a writer may have attached without a record, until ResetWriters. An owner before version 0.4 drops it.
   bool are_writers_recorded = false;
+  bool was_reset = false;  // By ResetWriters. An owner before version 0.4 drops it too.
 };
 
 // True if a connection that was opened at `open_epoch` may write, or claim the volume by writing.

@@ -129,7 +129,7 @@ class Executor {
     FHV_TRY(return, check_attachment_change(/*is_for_root=*/true));
     FHV_TRY(return, reset_writers(transaction_));
     FHV_TRY_VALUE(return, attachment, load_attachment(transaction_));
-    attachment.are_writers_recorded = true;
+    attachment.are_writers_recorded = attachment.was_reset = true;
     fence_connections(attachment);
     require_spreading(attachment);
     return store_attachment(attachment);
@@ -421,6 +421,8 @@ Status check_no_writers(Store& store, VolumeId volume, const std::string& volume
 Result<bool> may_have_unbound_client(Store& store, VolumeId volume) {
   FHV_TRY_VALUE(return, attachment, load_attachment(store, volume));
   FHV_TRY_VALUE(return, writers, load_writers(store, volume));
+  // An owner before version 0.4 stored nothing for a client that had not written.
+  if (may_predate_client_records(volume) && !attachment.was_reset) return true;
   return !attachment.are_writers_recorded || !std::ranges::all_of(writers, &Writer::is_process);
 }
 
