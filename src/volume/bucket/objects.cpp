@@ -280,7 +280,7 @@ Handled<NoReply> handle_command(Bucket& bucket, RecordCopy& command) {
   auto record = bucket.load<ObjectRecord>(make_key(Table::objects, command.key));
   if (!record) return {};
   const std::uint64_t time_ms = advance_object_clock(bucket).time_ms;
-  if (time_ms < get_next_second(std::max(record->info.modified_unix_ms, record->copied_unix_ms))) return {};
+  if (time_ms < get_next_second(record->copied_unix_ms)) return {};
   record->copied_unix_ms = time_ms;
   bucket.store(make_key(Table::objects, command.key), *record);
   return {};

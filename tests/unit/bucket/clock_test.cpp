@@ -94,6 +94,16 @@ TEST_F(BucketClock, UploadIsDatedAfterTheCopyOfADeletedPredecessor) {
   EXPECT_EQ(execute_ok(CompleteUpload{"key", upload, 1, {{0, 100}}}).reply.modified_unix_ms / 1000, copy_ms / 1000 + 1);
 }
 
+TEST_F(BucketClock, UploadIsDatedAfterACopyInTheSecondOfItsDeletedSource) {
+  const BlobId upload = execute_ok(CreateUpload{"key"}).reply.blob;
+  put_part(upload, 1, 100, 'a');
+  const std::uint64_t copy_ms = put_after(5s);
+  execute_ok(RecordCopy{"key"});
+  execute_ok(DeleteObjects{{"key"}});
+  scheduler_.advance_time(5s);
+  EXPECT_EQ(execute_ok(CompleteUpload{"key", upload, 1, {{0, 100}}}).reply.modified_unix_ms / 1000, copy_ms / 1000 + 1);
+}
+
 TEST_F(BucketClock, UploadIsDatedAfterTheCopyOfAPredecessorThatWasReplacedBeforeItsDeletion) {
   put_after(0s);
   const BlobId upload = execute_ok(CreateUpload{"key"}).reply.blob;
