@@ -13,7 +13,9 @@ or a failover, an abandoned put stays 30 s longer than its minute, and an idle u
 get short. A new owner cannot tell elapsed time from its clock's lead (R8), so without the extension it ends running puts, and removes
 acknowledged parts. Both are worse than the delay.
 
-**Failed attempts:** The promised periods are those of 0.3.0, which had both of those bugs.
+**Failed attempts:** The promised periods are those of 0.3.0, which had both of those bugs. In a build without the extension, the script
+passed, and `BucketClock.FasterOwnerEndsNoLeaseAtOnce` failed. Counting the extension from the new owner's first write would spare
+only the leases with more time left than that, and was not tried.
 
 **Cost:** None.
 

@@ -14,7 +14,9 @@ wall-clock time.
 only when the owner finds the first one expired. It thus outlasts the 15 s for which a gateway retries, and a clock jump
 of less than the one-hour limit.
 
-**Failed attempts:** None was built for the remainder, which the client sees as a closed connection.
+**Failed attempts:** A prototype requested the lease at the start of every get, and the script passed 6 of 6 times. It was
+dropped: it adds a lease and a release to every get of over 1 MiB, and a partition can still begin before that lease is stored.
+Awaiting the lease would make gets fail on a bucket that takes no writes. The client sees the remainder as a closed connection.
 
 **Cost:** Such a get writes once per 3 s, and replaced data stays 20 s after it, not 10 s. A partition that begins in a
 get's first second still has only the grace period: a lease from the start would make every get of over 1 MiB a write,

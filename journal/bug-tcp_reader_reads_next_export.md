@@ -17,6 +17,10 @@ one interrupted backup would stop all later ones that reuse the name until `atta
 guest to be stopped. A persistent link for each address: one interrupted reader would give `EIO` to every later client
 of that address and name, with no event that ends it.
 
+A prototype counted a disk's snapshots as open while the disk has a reader's record. The script then passed, but not with
+`--force`. One interrupted reader also blocked the disk's restores, and every deletion of its snapshots without that flag, so
+a backup job would have to pass it. A record for each snapshot would narrow that, and was not tried.
+
 **Cost:** None.
 
 **Test:** tests/known_bugs/scripts/tcp_reader_reads_next_export.py, an expected failure.
