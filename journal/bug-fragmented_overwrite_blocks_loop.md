@@ -14,8 +14,9 @@ one stall.
 have to overlay, or an owner that extends small writes to whole sectors.
 
 **Failed attempts:** a26d5a8 deferred such writes, which cut another disk's slowest read from 1.9 s to 15 ms. It was reverted for two
-faults. Under a sanitizer, a checkpoint in its `Snapshots/ReferenceComparisonTest.AgreesWhileWritesAreDeferred/1` never ended, for an
-unknown reason. And such writes overfilled a node by up to 89 MiB, since the free space omitted their bytes.
+faults. Under a sanitizer, a checkpoint in its `Snapshots/ReferenceComparisonTest.AgreesWhileWritesAreDeferred/1` never ended. That was
+an [older bug of the checkpointer](bug-idle_tick_drops_checkpoint_request.md), which is fixed. And
+such writes overfilled a node by up to 89 MiB, since the free space omitted their bytes.
 
 **Cost:** None.
 

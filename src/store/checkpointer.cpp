@@ -122,7 +122,8 @@ Task<> Checkpointer::run() {
   for (;;) {
     if (get_time() >= tick_time) {
       co_await handle_tick();
-      while (!is_active_) co_await wake_.wait();
+      // An idle tick clears is_active_, even if require_checkpoint has just set it.
+      while (!is_active_ && committed_number_ >= required_number_) co_await wake_.wait();
       tick_time = get_time() + tick_interval_;
     } else if (exceeds_limits(1) || committed_number_ < required_number_ || should_free_segments() ||
                should_punch_log()) {

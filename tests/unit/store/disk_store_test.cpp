@@ -1,4 +1,5 @@
 #include <fstream>
+#include <thread>
 
 #include "store_fixture.h"
 
@@ -43,6 +44,16 @@ TEST_F(DiskStoreTest, StopsItsTimerWhenIdle) {
   ASSERT_TRUE(wait_until([&] { return loop_.get_next_deadline().has_value(); }));
   int idle_count = 0;
   EXPECT_TRUE(wait_until([&] { return (idle_count = loop_.get_next_deadline() ? 0 : idle_count + 1) == 100; }));
+}
+
+TEST_F(DiskStoreTest, TakesACheckpointThatIsRequiredWhileAnIdleTickIsDue) {
+  open_store();
+  for (int round = 0; round < 3; ++round) {
+    // The event loop is blocked, so the checkpointer finds the tick and the request together.
+    std::this_thread::sleep_for(2 * options_.maintenance_interval);
+    const Future<Done> checkpoint = store_->take_checkpoint();
+    ASSERT_TRUE(wait_until([&] { return checkpoint.is_ready(); })) << round;
+  }
 }
 
 TEST_F(DiskStoreTest, StoresTheLargestMutationKeyAndValue) {
