@@ -14,7 +14,9 @@ is gone.
 **Fix:** None. It needs a reservation that binds the owners of all other volumes on those nodes, or a restore that
 shares the snapshot's extents.
 
-**Failed attempts:** The [check before the first write](bug-restore_begins_without_space.md) reserves nothing.
+**Failed attempts:** The [check before the first write](bug-restore_begins_without_space.md) reserves nothing, and counts
+the [backfill](bug-restore_space_check_omissions.md) of no other volume. A trial build let a restore also use the 5% of a node that is kept
+for overwrites. The restore of `k24.py` still stopped.
 
 **Cost:** None.
 

@@ -134,9 +134,11 @@ Task<Status> measure_shard_growth(VolumeClient& root, std::uint32_t index, const
   co_return Status();
 }
 
-// Fails unless each step of a restore can pass check_space on `node`. `demands` has one element per copy there.
-Status check_node_space(const NodeStatus& node, const std::vector<RestoreDemand>& demands) {
-  std::int64_t growth = 0;
+// Fails unless each step of a restore can pass check_space on `node`. `demands` has one element per copy there, and the
+// backfill of those copies takes `backfill_bytes` more.
+Status check_node_space(const NodeStatus& node, const std::vector<RestoreDemand>& demands,
+                        std::uint64_t backfill_bytes) {
+  auto growth = static_cast<std::int64_t>(backfill_bytes);
   std::uint64_t step_bytes = 0;
   bool adds_content = false;
   for (const RestoreDemand& demand : demands) {
@@ -159,9 +161,9 @@ Status check_node_space(const NodeStatus& node, const std::vector<RestoreDemand>
   }
   if (!adds_content || std::cmp_less_equal(growth, node.free_bytes)) return {};
   return make_error(ErrorCode::no_space,
-                    "the restore needs {} bytes on node {}, which has {} bytes free: free space there, move the "
+                    "the restore needs {} bytes{} on node {}, which has {} bytes free: free space there, move the "
                     "volume, or delete other snapshots",
-                    growth, node.node.name, node.free_bytes);
+                    growth, backfill_bytes > 0 ? ", with the volume's backfill," : "", node.node.name, node.free_bytes);
 }
 
 // Fails with `no_space` if a node that answers lacks the space to finish the restore of `source`.
@@ -186,18 +188,23 @@ Task<Status> check_restore_space(Transport& transport, VolumeClient& root, const
   }
   const auto check_growths = [&]() -> Status {
     std::map<const NodeStatus*, std::vector<RestoreDemand>> node_demands;
+    std::map<const NodeStatus*, std::uint64_t> backfill_bytes;
     for (std::size_t index = 0; index < shards.size(); ++index) {
       for (const Member& copy : {shards[index]->configuration.owner, shards[index]->configuration.mirror}) {
         const NodeStatus* node = located.view.nodes.find_status(copy);
         if (node == nullptr) continue;
         RestoreDemand& demand = node_demands[node].emplace_back(demands[index]);
         if (std::ranges::count(shards[index]->complete_copies, copy.name) > 0) continue;
-        // An incomplete copy can lack the replaced data.
+        // An incomplete copy can lack the replaced data, and receives the rest while the restore runs.
+        const std::uint64_t missing_bytes =
+            copy == shards[index]->configuration.mirror ? get_backfill_bytes(*shards[index]) : 0;
+        backfill_bytes[node] += missing_bytes - std::min(missing_bytes, demand.freed_bytes);
         demand.freed_bytes = 0;
         demand.added_bytes = demand.written_bytes;
       }
     }
-    for (const auto& [node, copy_demands] : node_demands) FHV_TRY(return, check_node_space(*node, copy_demands));
+    for (const auto& [node, copy_demands] : node_demands)
+      FHV_TRY(return, check_node_space(*node, copy_demands, backfill_bytes[node]));
     return {};
   };
   // A restore writes at most what the shards hold, so nodes with that much space need no measurement.
@@ -209,6 +216,18 @@ Task<Status> check_restore_space(Transport& transport, VolumeClient& root, const
     measurements.push_back(measure_shard_growth(root, index, source, demands[index]));
   FHV_TRY(co_return, co_await await_first_failure(std::move(measurements), kMaxConcurrentShardCount));
   co_return check_growths();
+}
+
+// Fails if `source` does not fit although the blocked `restore` does. One that lacks space can always be replaced,
+// since its snapshot can be deleted only then.
+Task<Status> check_replacement_space(Transport& transport, VolumeClient& root, const PendingRestore& restore,
+                                     const SnapshotInfo& source) {
+  if (restore.failure->code == ErrorCode::no_space) co_return Status();
+  const Status space = co_await check_restore_space(transport, root, source);
+  if (space || space.error().code != ErrorCode::no_space) co_return Status();
+  // Only the first failure is stored, and a lack of space can have followed it.
+  if (!co_await check_restore_space(transport, root, restore.source)) co_return Status();
+  co_return space;
 }
 
 Task<Result<CutNumber>> send_restore(Transport& transport, VolumeClient& root, const SnapshotPath& path,
@@ -234,6 +253,7 @@ Task<Result<CutNumber>> send_restore(Transport& transport, VolumeClient& root, c
                          format_snapshot_path({path.volume_name, restore->source.name}));
   }
   FHV_TRY(co_return, co_await check_shards_restorable(root, source));
+  FHV_TRY(co_return, co_await check_replacement_space(transport, root, *restore, source));
   // The clients of a restore in progress are fenced already.
   co_return co_await execute_command(root, Restore{source.name, source.id, restore->number, /*is_restoring=*/true});
 }

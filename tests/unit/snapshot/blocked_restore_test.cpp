@@ -40,7 +40,7 @@ class BlockedRestore : public SnapshotFixture {
     cluster->simulator.run_for(30s);
     SimulatedHost& owner = cluster->get_host(configuration.owner.name);
     const ProcessContext context(owner.get_process());
-    const Sequence layer = owner.get_store().get_copy(configuration.volume).snapshots.sequences.at(0);
+    const Sequence layer = owner.get_store().get_copy(configuration.volume).snapshots.sequences.back();
     owner.get_store().inject_corruption(configuration.volume, make_extent_address(0, 0), layer);
     return configuration.mirror;
   }
@@ -53,10 +53,11 @@ class BlockedRestore : public SnapshotFixture {
     close_clients();
   }
 
-  void restart_with_small_store(const Member& node, std::uint64_t overwrite_bytes) {
+  void restart_with_small_store(const Member& node, std::uint64_t overwrite_bytes,
+                                std::uint64_t capacity_bytes = kMiB) {
     SimulatedHost& host = cluster->get_host(node.name);
     for (SimulatedHost& other : cluster->hosts) other.crash(false);
-    host.store_options.capacity_bytes = kMiB;
+    host.store_options.capacity_bytes = capacity_bytes;
     host.store_options.overwrite_bytes = overwrite_bytes;
     cluster->start_hosts();
     cluster->simulator.run_for(2min);
@@ -207,6 +208,70 @@ TEST_F(BlockedRestore, RestoreIsRefusedIfAnIncompleteMirrorLacksSpace) {
   close_clients();
   cluster->simulator.run_for(30s);
   expect_restore_refused_for_space();
+}
+
+TEST_F(BlockedRestore, RestoreIsRefusedIfThePendingBackfillNeedsItsSpace) {
+  ASSERT_TRUE(write_text(open_disk(), 8 * kMiB, std::string(4 * kMiB, 'c')));
+  close_clients();
+  ASSERT_NO_FATAL_FAILURE(overwrite_base());
+  ASSERT_TRUE(create("later"));
+  // The witness has room for the copy of 10 MiB, or for the restore of 3 MiB.
+  const Member witness = get_shard(0).witness;
+  restart_with_small_store(witness, /*overwrite_bytes=*/3 * kMiB, /*capacity_bytes=*/12 * kMiB);
+  SimulatedHost& mirror = cluster->get_host(get_shard(0).mirror.name);
+  mirror.crash(false);
+  ASSERT_TRUE(write_text(open_disk(), 0, "b"));
+  close_clients();
+  ASSERT_EQ(get_shard(0).mirror.name, witness.name);
+  ASSERT_NO_FATAL_FAILURE(expect_restore_refused_for_space());
+  close_clients();
+
+  // The restore now frees as much as it writes.
+  ASSERT_TRUE(remove("later"));
+  cluster->simulator.run_for(1s);
+  const Status restored = restore("base");
+  ASSERT_TRUE(restored) << restored.error().message;
+}
+
+TEST_F(BlockedRestore, IsNotReplacedByARestoreThatDoesNotFit) {
+  block::DiskClient& disk = open_disk();
+  ASSERT_TRUE(write_text(disk, 8 * kMiB, std::string(3 * kMiB, 'a')));
+  ASSERT_TRUE(create("large"));
+  ASSERT_TRUE(caller->run_task(disk.zero_range(8 * kMiB, 3 * kMiB)));
+  close_clients();
+  for (SimulatedHost& host : cluster->hosts) {
+    host.crash(false);
+    host.store_options.capacity_bytes = 5 * kMiB;
+  }
+  cluster->start_hosts();
+  cluster->simulator.run_for(2min);
+  const Member mirror = damage_owner_without_mirror();
+  expect_restore_to_wait_for(mirror);
+  const Status refused = restore("large");
+  ASSERT_FALSE(refused);
+  ASSERT_EQ(refused.error().code, ErrorCode::no_space) << refused.error().message;
+  cluster->get_host(mirror.name).start();
+  cluster->simulator.run_for(2min);
+  EXPECT_EQ(read_text(open_disk(), 0, 3), "old");
+}
+
+TEST_F(BlockedRestore, ThatLacksSpaceIsReplacedSoThatItsSnapshotCanBeDeleted) {
+  ASSERT_NO_FATAL_FAILURE(overwrite_base());
+  ASSERT_TRUE(create("later"));
+  ASSERT_TRUE(caller->run_task(open_disk().zero_range(0, 3 * kMiB)));
+  close_clients();
+  ASSERT_TRUE(caller->run_task(begin_restore(get_transport(), {"disk", "base"})));
+  for (SimulatedHost& host : cluster->hosts) {
+    host.crash(false);
+    host.store_options.capacity_bytes = 7 * kMiB;
+  }
+  cluster->start_hosts();
+  cluster->simulator.run_for(2min);
+  ASSERT_FALSE(remove("base"));
+  EXPECT_FALSE(restore("later"));
+  ASSERT_TRUE(remove("base"));
+  cluster->simulator.run_for(2min);
+  EXPECT_EQ(read_text(open_disk(), 0, 1), "b");
 }
 
 using ShardedRestore = SnapshotFixture;
