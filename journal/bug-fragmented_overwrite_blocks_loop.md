@@ -18,6 +18,17 @@ faults. Under a sanitizer, a checkpoint in its `Snapshots/ReferenceComparisonTes
 an [older bug of the checkpointer](bug-idle_tick_drops_checkpoint_request.md), which is fixed. And
 such writes overfilled a node by up to 89 MiB, since the free space omitted their bytes.
 
+Two smaller changes were tried with the script:
+
+- Sending the overwrite as 64 KiB writes, as a gateway could. The slowest read took 1.4 s if they were concurrent, and 64 ms if
+  each waited for the last. That adds a commit's latency per 64 KiB to every large write, and a tenant can still send them
+  concurrently itself.
+- A minimum NBD block size of 512. libnbd then refuses unaligned writes, which [block.md](../docs/block.md) allows, and
+  files need writes of single bytes anyway.
+
+A punch before the write was ruled out from the code. In the same mutation, `DeferredPunches::prepare_write` completes it
+in one step. As a mutation of its own, it would leave zeros after a crash.
+
 **Cost:** None.
 
 **Test:** `fragmented_overwrite_blocks_loop.py` in `tests/known_bugs`.
