@@ -279,6 +279,19 @@ def test_detached_tree_gives_jukebox_except_to_a_possible_resend(shared_cluster,
         assert b"fhv_nfs_jukebox_total 3\n" in response.read()
 
 
+@pytest.mark.parametrize("mode, modify_time, expected_status",
+                         [(0o666, (1,), nfs.OK), (0o644, (1,), nfs.ACCES), (0o666, (2, 5, 0), nfs.PERM)],
+                         ids=["server_time", "no_write_access", "client_time"])
+def test_write_access_permits_setting_only_the_modify_time_to_the_server_time(gateway, tree, mode, modify_time,
+                                                                              expected_status):
+    """Linux sends this SETATTR for O_TRUNC of an empty file."""
+    client = NfsClient(gateway)
+    file = client.create_file(client.mount(tree), b"file")
+    assert client.call(nfs.SETATTR, file, 1, mode, *nfs.NO_ATTRIBUTES)[0] == nfs.OK
+    client.uid += 1
+    assert client.call(nfs.SETATTR, file, *nfs.NO_ATTRIBUTES[:-1], *modify_time, 0)[0] == expected_status
+
+
 def test_setattr_with_a_mismatched_guard_is_refused(gateway, tree):
     client = NfsClient(gateway)
     file = client.create_file(client.mount(tree), b"file")

@@ -8,12 +8,16 @@
 namespace fhv::file {
 namespace {
 
-FileResult<void> check_time_changes(const Caller& caller, const Attributes& file, const AttributeChanges& changes) {
+FileResult<void> check_time_changes(const Caller& caller, const Attributes& file, const AttributeChanges& changes,
+                                    DataAccess access) {
   if (is_owner_or_root(caller, file) || (!changes.access_time && !changes.modify_time)) return {};
   const auto is_current = [](const std::optional<TimeChange>& time) { return time && time->uses_current_time; };
   const bool is_truncation = changes.size && !changes.access_time && is_current(changes.modify_time);
   if (is_truncation) return {};
-  if (!is_current(changes.access_time) || !is_current(changes.modify_time)) return std::unexpected(EPERM);
+  // For O_TRUNC of an empty file, Linux's NFS client sets only the modification time.
+  const bool is_access_time_allowed =
+      changes.access_time ? is_current(changes.access_time) : access == DataAccess::by_mode_or_owner;
+  if (!is_access_time_allowed || !is_current(changes.modify_time)) return std::unexpected(EPERM);
   if (!has_access(caller, file, W_OK)) return std::unexpected(EACCES);
   return {};
 }
@@ -75,7 +79,7 @@ FileResult<void> check_changes(const Caller& caller, const Attributes& file, con
   if (changes.gid && *changes.gid != file.gid && !is_member_or_root(caller, *changes.gid)) {
     return std::unexpected(EPERM);
   }
-  return check_time_changes(caller, file, changes);
+  return check_time_changes(caller, file, changes, access);
 }
 
 void clear_privilege_bits(const Caller& caller, Attributes& file) {
