@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/log.h"
 #include "base/try.h"
 #include "cli/fleet_output.h"
 #include "cli/units.h"
@@ -9,6 +10,7 @@
 #include "fleet/intent.h"
 #include "fleet/maintenance.h"
 #include "fleet/move.h"
+#include "fleet/names.h"
 #include "fleet/scan.h"
 #include "orchestrator/draining_peers.h"
 #include "orchestrator/json.h"
@@ -129,6 +131,12 @@ Task<Status> run_retire(const Arguments& arguments, Transport& transport) {
   if (!arguments.is_json) print_table({"VOLUME", "GENERATION", "SURVIVING COPIES", "CROSS-CHECKED"}, rows);
   if (!is_dry_run) {
     if (Status status = co_await commit_retirement(transport, *retirement); !status) co_return status;
+    if (const Status replaced = co_await replace_retired_registrars(transport); !replaced) {
+      log_message(LogLevel::warning,
+                  "the name index keeps retired registrars: {}. It tolerates fewer failures until an orchestrator or "
+                  "'fhv volume create' rebuilds it while the remaining nodes answer",
+                  replaced.error().message);
+    }
   }
   std::string text =
       fmt::format("{} {}", is_dry_run ? "Would retire" : "Retired", join_names(arguments.get_list("NODE")));

@@ -259,10 +259,10 @@ std::size_t count_racks(const NodeTable& nodes, const std::vector<Member>& membe
 bool is_improvement(const NodeTable& nodes, const NameRoster& current, const std::vector<Member>& registrars,
                     const NameIndexUpdate& update) {
   const auto is_awaited = [&](const Member& registrar) { return update.awaited_names.contains(registrar.name); };
-  if (registrars == current.registrars || std::ranges::any_of(current.registrars, is_awaited)) return false;
   std::vector<Member> remaining = current.registrars;
   const std::set<std::string> vacant_names = nodes.list_vacant_names();
   std::erase_if(remaining, [&](const Member& registrar) { return vacant_names.contains(registrar.name); });
+  if (registrars == current.registrars || std::ranges::any_of(remaining, is_awaited)) return false;
   const auto is_answering = [&](const Member& registrar) { return nodes.get_status(registrar.name).has_value(); };
   return update.may_shrink || std::ranges::all_of(remaining, is_answering) ||
          (registrars.size() >= remaining.size() && count_racks(nodes, registrars) >= count_racks(nodes, remaining));

@@ -256,6 +256,25 @@ Task<Status> release_registrars(Transport& transport, std::set<std::string> node
   }
 }
 
+Task<Status> replace_retired_registrars(Transport& transport) {
+  for (const Instant deadline = get_time() + kRebuildTimeout;;) {
+    const NodeTable nodes = co_await query_nodes(transport, transport.list_nodes());
+    const std::set<std::string> vacant_names = nodes.list_vacant_names();
+    const NameRoster roster = co_await fetch_roster(transport, nodes);
+    if (!has_registrar(roster, vacant_names) ||
+        choose_registrars({nodes.begin(), nodes.end()}, roster.registrars).empty())
+      co_return Status();
+    if (!has_quorum_without(roster, vacant_names, nodes))
+      co_return make_error(ErrorCode::unreachable, "those that answer and are not draining lack a majority");
+    const Result<NameRoster> updated = co_await update_name_index(transport, nodes);
+    if (updated && has_registrar(*updated, vacant_names))
+      co_return make_error(ErrorCode::unreachable, "another registrar is unreachable, and no host can replace it");
+    if (updated) co_return Status();
+    if (updated.error().code != ErrorCode::busy || get_time() >= deadline) co_return std::unexpected(updated.error());
+    co_await sleep_for(draw_jitter(kMaxBackoff));
+  }
+}
+
 Task<Result<std::vector<NameEntry>>> list_tenant_buckets(Transport& transport, std::string tenant) {
   const NameRoster roster = co_await discover_roster(transport);
   Result<NameEntries> entries = co_await query_current_index(transport, {.roster = roster, .tenant = tenant});

@@ -50,6 +50,11 @@ Task<bool> needs_registrars(Transport& transport, std::set<std::string> node_nam
 Task<Status> release_registrars(Transport& transport, std::set<std::string> node_names, NodeTable nodes,
                                 bool keeps_minority);
 
+// Rebuilds the name index without its retired registrars, which count as failed ones until then. It does nothing if
+// fewer than three hosts remain, and otherwise fails if one stays a registrar. It needs a quorum of the others: a
+// rebuild from a scan would trust the inventory and the lone copies, which a later retirement must still check (R21).
+Task<Status> replace_retired_registrars(Transport& transport);
+
 // Yields the buckets of `tenant`, sorted by their names in S3. It includes each that may exist, and fails rather than
 // omit one. It asks the registrars, and the other nodes only about an unfinished creation or deletion. Without an index
 // it scans.

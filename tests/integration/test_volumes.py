@@ -137,6 +137,28 @@ def test_retire_prints_its_warning_on_a_separate_line(cluster):
     assert "\nThe name index cannot be read" in cluster.run(*command, "--powered-off").stdout
 
 
+def test_retire_replaces_the_registrars(create_cluster):
+    cluster = create_cluster(7, racks=7)
+    cluster.create_volume("first", owner="n5", mirror="n6")
+    for name in ("n0", "n1", "n2"):
+        cluster.kill(name)
+    assert "keeps retired registrars" not in cluster.run("node", "retire", "n0", "n1", "n2", "--powered-off").stderr
+    cluster.kill("n3")
+    cluster.create_volume("second")
+    assert "exists" in cluster.run("volume", "create", "first", "--kind", "file", expected_status=3).stderr
+
+
+def test_retire_warns_of_a_retired_majority_of_registrars(create_cluster):
+    cluster = create_cluster(7, racks=7)
+    cluster.create_volume("first", owner="n5", mirror="n6")
+    names = ("n0", "n1", "n2", "n3")
+    for name in names:
+        cluster.kill(name)
+    assert "keeps retired registrars" in cluster.run("node", "retire", *names, "--powered-off").stderr
+    cluster.create_volume("second")
+    assert "keeps retired registrars" not in cluster.run("node", "retire", *names, "--powered-off").stderr
+
+
 def test_retire_does_not_count_an_erased_copy_as_a_survivor(cluster):
     cluster.create_volume("disk", owner="n0", mirror="n1")
     cluster.run("cluster", "down")

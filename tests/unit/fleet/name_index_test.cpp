@@ -198,6 +198,18 @@ TEST_F(NameIndex, OrchestratorRemovesTheEntryOfADeletionThatMissedTheIndex) {
   EXPECT_EQ(list_buckets(), Names{});
 }
 
+TEST_F(NameIndex, RebuildAwaitsOnlyRegistrarsThatAreNotRetired) {
+  start_cluster(7, 7, 0);
+  ASSERT_TRUE(create_bucket("bucket"));
+  cut_power(Names{"n0"});
+  const NameIndexUpdate update{.may_shrink = true, .awaited_names = {"n0"}};
+  ASSERT_TRUE(caller->run_task(update_name_index(get_transport(), scan().nodes, update)));
+  EXPECT_EQ(std::ranges::count(list_registrars(), "n0"), 1);
+  ASSERT_TRUE(retire_nodes({"n0"}));
+  ASSERT_TRUE(caller->run_task(update_name_index(get_transport(), scan().nodes, update)));
+  EXPECT_EQ(std::ranges::count(list_registrars(), "n0"), 0);
+}
+
 TEST_F(NameIndex, DrainMovesAMajorityOfRegistrars) {
   start_cluster(8, 8, 0);
   ASSERT_TRUE(create_bucket("bucket"));
