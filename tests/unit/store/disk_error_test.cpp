@@ -155,6 +155,9 @@ TEST_F(DescriptorLimitTest, AReadIsRefusedAsBusy) {
   const Bytes data = make_random_bytes(100);
   commit({make_write(0, data)});
   wait_for_result(store_->take_checkpoint());
+  // UBSan needs a pipe for its first check of each dynamic type, so one read precedes the exhaustion.
+  open_store();
+  ASSERT_TRUE(read_extent({0, 0, data.size()}).value() == data);
   ASSERT_TRUE(wait_until([&] {
     open_store();  // Closes the segment, which an attempt has opened if a background job freed a descriptor.
     take_all_descriptors();
