@@ -14,6 +14,8 @@ from harness.mounts import expect_errno, needs_shared_mappings, open_on_mounts, 
 pytestmark = [pytest.mark.root, needs_shared_mappings]
 
 MS_SYNC = 4
+PUNCH_HOLE_MODE = 3  # FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE
+MAX_SNAPSHOT_CONTENT_SIZE = 256 << 20
 
 
 @contextlib.contextmanager
@@ -149,3 +151,24 @@ def test_new_private_mapping_shows_an_append_beside_overwrites(mounts, tmp_path)
                     with memoryview(mapping)[-len(record):] as last_page:
                         (tmp_path / "page").write_bytes(last_page)
                 assert (tmp_path / "page").read_bytes() == record
+
+
+def test_truncation_and_hole_punch_keep_stores_to_pages_with_evicted_snapshots(mounts):
+    page_size = mmap.PAGESIZE
+    expected = bytearray(b"o" * 3 * page_size)
+    with open_on_mounts(mounts, expected) as (mapper, other), mmap.mmap(mapper, 0) as mapping:
+        assert mapping[:] == expected
+        with open_on_mounts(mounts[:1], name="large") as (large_file,):
+            os.ftruncate(large_file, MAX_SNAPSHOT_CONTENT_SIZE)
+            with mmap.mmap(large_file, 0) as large_mapping:
+                assert not any(large_mapping[::page_size])
+        mapping[2 * page_size] = expected[2 * page_size] = ord("T")
+        del expected[2 * page_size + 100:]
+        os.ftruncate(mapper, len(expected))
+        mapping.flush()
+        assert LIBC.fallocate(mapper, PUNCH_HOLE_MODE, ctypes.c_long(100), ctypes.c_long(page_size)) == 0
+        expected[100:100 + page_size] = bytes(page_size)
+        for offset in 0, page_size:
+            mapping[offset] = expected[offset] = ord("P")
+        mapping.flush()
+        assert os.pread(other, 3 * page_size, 0) == expected

@@ -5,6 +5,7 @@
 
 #include "base/metrics.h"
 #include "gateway/fuse/attribute_refresh.h"
+#include "gateway/fuse/page_io.h"
 #include "gateway/fuse/size_refresh.h"
 #include "volume/file/permissions.h"
 
@@ -160,7 +161,11 @@ Task<> set_attributes(FuseRequest request, InodeNumber inode, struct stat status
   }
   const DataAccess access = file.fh != 0 ? DataAccess::opened : DataAccess::by_mode;
   Caller caller = request.get_caller(changes.size ? KernelCheck::write_access : KernelCheck::ownership, {inode});
-  if (changes.size) caller.keeps_privilege_bits = request.may_keep_privilege_bits();
+  if (changes.size) {
+    caller.keeps_privilege_bits = request.may_keep_privilege_bits();
+    const auto restored = co_await restore_boundary_snapshots(mount, inode, *changes.size, kMaxFileSize + 1);
+    if (!restored) co_return request.reply_status(restored);
+  }
   std::vector<PreviousAttributes> previous;
   const SetAttributes command{.inode = inode, .changes = changes, .access = access, .must_not_shrink = may_be_rollback};
   const auto reply = co_await mount.session.execute(caller, command, {}, /*awaits_outcome=*/false, &previous);

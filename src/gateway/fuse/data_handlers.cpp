@@ -196,6 +196,10 @@ Task<> allocate_range(FuseRequest request, InodeNumber inode, int mode, std::uin
   const Allocate command{inode, offset, length, (mode & kPunchingModes) != 0, (mode & FALLOC_FL_KEEP_SIZE) == 0};
   Caller caller = request.get_caller();
   caller.keeps_privilege_bits = request.may_keep_privilege_bits();
+  if (command.punches_hole) {
+    const auto restored = co_await restore_boundary_snapshots(request.mount, inode, offset, offset + length);
+    if (!restored) co_return request.reply_status(restored);
+  }
   const auto reply = co_await request.mount.session.execute(caller, command);
   // Recent kernels zero the cached bytes from their own size to the end of the range.
   if (reply && request.mount.page_snapshots.may_be_mapped(inode)) {

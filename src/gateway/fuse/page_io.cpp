@@ -1,6 +1,7 @@
 #include "gateway/fuse/page_io.h"
 
 #include <algorithm>
+#include <array>
 
 #include "base/log.h"
 
@@ -205,6 +206,20 @@ Task<FileResult<void>> write_back_pages(MountState& mount, InodeNumber inode, st
   const FileResult<void> written = co_await writeback.run();
   if (!written) mount.page_snapshots.record_writeback_error(inode, written.error());
   co_return written;
+}
+
+Task<FileResult<void>> restore_boundary_snapshots(MountState& mount, InodeNumber inode, std::uint64_t start,
+                                                  std::uint64_t end) {
+  const std::array positions{start, end};
+  for (const std::uint64_t position : positions) {
+    const std::uint64_t offset = position - position % get_page_size();
+    if (offset == position || !mount.page_snapshots.is_evicted(inode, offset)) continue;
+    const Read command{inode, offset, static_cast<std::uint32_t>(get_page_size()), DataAccess::opened};
+    const auto reply = co_await mount.session.execute({}, command);
+    if (!reply && reply.error() == kRefused) co_return std::unexpected(kRefused);
+    if (reply) mount.page_snapshots.restore_content(inode, offset, reply->data.view());
+  }
+  co_return FileResult<void>{};
 }
 
 }  // namespace fhv::file

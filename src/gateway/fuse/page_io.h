@@ -15,4 +15,9 @@ Task<FileResult<Read::Reply>> read_pages(MountState& mount, InodeNumber inode, s
 // Fails with EIO afterwards if another client has changed one of them, since a store may then have gone unnoticed.
 Task<FileResult<void>> write_back_pages(MountState& mount, InodeNumber inode, std::uint64_t offset, Bytes data);
 
+// Call it before a truncation or a hole punch zeroes [start, end). Restores the evicted snapshots of the partly zeroed
+// pages, whose hashes cannot follow that change. Fails only with kRefused, so that unreadable data can be removed.
+Task<FileResult<void>> restore_boundary_snapshots(MountState& mount, InodeNumber inode, std::uint64_t start,
+                                                  std::uint64_t end);
+
 }  // namespace fhv::file

@@ -108,6 +108,19 @@ void PageSnapshots::record_writeback(InodeNumber inode, std::uint64_t offset, st
   }
 }
 
+bool PageSnapshots::is_evicted(InodeNumber inode, std::uint64_t offset) const {
+  const auto file = files_.find(inode);
+  if (file == files_.end()) return false;
+  const auto page = file->second.pages.find(offset);
+  return page != file->second.pages.end() && page->second.snapshot.content.empty();
+}
+
+void PageSnapshots::restore_content(InodeNumber inode, std::uint64_t offset, std::string_view content) {
+  if (!is_evicted(inode, offset)) return;
+  Page& page = files_.at(inode).pages.at(offset);
+  if (hash_page(content) == page.snapshot.hash) set_content(page, content);
+}
+
 void PageSnapshots::record_zeroing(InodeNumber inode, std::uint64_t start, std::uint64_t end) {
   const auto file = files_.find(inode);
   if (file == files_.end()) return;

@@ -53,7 +53,11 @@ class PageSnapshots {
                    const std::vector<PendingZeroing>& zeroings);
   // `data` starts at a page.
   void record_writeback(InodeNumber inode, std::uint64_t offset, std::string_view data);
-  // The kernel zeroes the cached bytes in [start, end) after a truncation or a hole punch.
+  // True if the snapshot of the page that starts at `offset` has only its hash.
+  bool is_evicted(InodeNumber inode, std::uint64_t offset) const;
+  // Undoes that eviction if `content` matches the hash.
+  void restore_content(InodeNumber inode, std::uint64_t offset, std::string_view content);
+  // The kernel zeroes the cached bytes in [start, end) after a truncation or a hole punch. Skips evicted snapshots.
   void record_zeroing(InodeNumber inode, std::uint64_t start, std::uint64_t end);
   // The kernel may zero the cached page at `position` from there to its end.
   void record_possible_zeroing(InodeNumber inode, std::uint64_t position);
