@@ -3,13 +3,15 @@
 import contextlib
 import ctypes
 import errno
+import fcntl
 import mmap
 import os
 
 import pytest
 
 from harness.files import LIBC
-from harness.mounts import expect_errno, needs_shared_mappings, open_on_mounts, repeat_in_threads
+from harness.mounts import (expect_errno, get_cached_mode_and_size, needs_shared_mappings, open_on_mounts,
+                            repeat_in_threads)
 
 pytestmark = [pytest.mark.root, needs_shared_mappings]
 
@@ -172,3 +174,12 @@ def test_truncation_and_hole_punch_keep_stores_to_pages_with_evicted_snapshots(m
             mapping[offset] = expected[offset] = ord("P")
         mapping.flush()
         assert os.pread(other, 3 * page_size, 0) == expected
+
+
+@pytest.mark.parametrize("lock_file", [fcntl.flock, fcntl.lockf])
+def test_lock_extends_a_mapping_without_cached_pages(mounts, lock_file):
+    with open_on_mounts(mounts, b"header") as (mapper, other), map_without_fstat(mapper, 2 * mmap.PAGESIZE) as address:
+        os.pwrite(other, b"record", mmap.PAGESIZE)
+        lock_file(mapper, fcntl.LOCK_EX)
+        assert get_cached_mode_and_size(mapper)[1] == mmap.PAGESIZE + 6  # Otherwise the next line gets SIGBUS.
+        assert ctypes.string_at(address + mmap.PAGESIZE, 6) == b"record"

@@ -191,7 +191,7 @@ Task<> remove_finished_zeroings(MountState& mount, InodeNumber inode, std::uint6
 }
 
 Task<std::optional<Attributes>> drop_outdated_pages(MountState& mount, InodeNumber inode, pid_t caller) {
-  if (!mount.kernel_sizes.may_have_cached_pages(inode)) co_return std::nullopt;
+  // Also without a cached page: a page fault beyond the kernel's size gives SIGBUS, and sends no request.
   const auto current = co_await fetch_current_state(mount, Read{inode, 0, 0, DataAccess::opened});
   if (current) std::ignore = co_await refresh_outdated_attributes(mount, current->attributes, caller);
   if (!current || mount.kernel_sizes.may_have_pages_before(

@@ -58,8 +58,8 @@ void prepare_attribute_reply(MountState& mount, const Attributes& file, pid_t th
 // which cancels those that have yet to start.
 Task<> remove_finished_zeroings(MountState& mount, InodeNumber inode, std::uint64_t end);
 
-// Yields once no cached page lacks an earlier change of another client. As for CachedPages::invalidate, the request
-// must hold no page lock, and must not block writebacks. Yields the attributes, if it has fetched them.
+// Yields once the cached pages have all earlier changes of other clients, and the kernel's size their growth. The
+// request must hold no page lock, and must not block writebacks. Yields the attributes, unless their fetch has failed.
 Task<std::optional<Attributes>> drop_outdated_pages(MountState& mount, InodeNumber inode, pid_t caller);
 
 // Call it before the reply to a write, a copy or a fallocate. `file` is its result, and the kernel extends its size to
