@@ -9,7 +9,8 @@ import os
 
 import pytest
 
-from harness.files import LIBC
+from harness.accepted_loss import lose_writes
+from harness.files import LIBC, create_tree
 from harness.mounts import (expect_errno, get_cached_mode_and_size, needs_shared_mappings, open_on_mounts,
                             repeat_in_threads)
 
@@ -183,3 +184,15 @@ def test_lock_extends_a_mapping_without_cached_pages(mounts, lock_file):
         lock_file(mapper, fcntl.LOCK_EX)
         assert get_cached_mode_and_size(mapper)[1] == mmap.PAGESIZE + 6  # Otherwise the next line gets SIGBUS.
         assert ctypes.string_at(address + mmap.PAGESIZE, 6) == b"record"
+
+
+def test_lock_drops_the_pages_of_an_accepted_loss_after_a_later_write(cluster):
+    name = create_tree(cluster)
+    mount = cluster.start_mount(name, "--retry-timeout", "60s")
+    with open_on_mounts([mount.path], b"kept" * mmap.PAGESIZE) as (mapper,), mmap.mmap(mapper, 0) as mapping:
+        with lose_writes(cluster, name):
+            os.pwrite(mapper, b"lost", 0)
+            assert mapping[:4] == b"lost"
+        os.pwrite(mapper, b"x", mmap.PAGESIZE)
+        fcntl.flock(mapper, fcntl.LOCK_EX)
+        assert mapping[:4] == b"kept"

@@ -19,7 +19,7 @@ constexpr std::uint64_t kNoAppendFlag = 0x20;  // RWF_NOAPPEND, of Linux 6.9.
 
 Task<> fill_page_cache(FuseRequest request, InodeNumber inode, std::uint32_t length, std::uint64_t offset) {
   MountState& mount = request.mount;
-  mount.kernel_sizes.record_page_read(inode);
+  mount.kernel_sizes.record_page_read(inode, mount.session.get_generation());
   mount.kernel_sizes.record_request(inode, request.get_thread());
   const auto reply = co_await read_pages(mount, inode, offset, length);
   if (!reply) co_return request.reply_status(reply);

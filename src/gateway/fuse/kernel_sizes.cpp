@@ -337,10 +337,11 @@ void KernelSizes::stop_awaiting_zeroing(InodeNumber inode, std::uint64_t id) {
   for (PendingZeroing& zeroing : files_.at(inode).zeroings) zeroing.is_awaited &= zeroing.id != id;
 }
 
-void KernelSizes::record_page_read(InodeNumber inode) {
+void KernelSizes::record_page_read(InodeNumber inode, Generation generation) {
   File& state = files_.at(inode);
-  if (!state.has_read_pages) state.page_time = state.latest_time;
-  state.has_read_pages = true;
+  if (std::exchange(state.has_read_pages, true)) return;
+  state.page_time = state.latest_time;
+  state.page_generation = generation;
 }
 
 void KernelSizes::record_page_data(const Attributes& file, std::uint64_t end) {
@@ -368,8 +369,15 @@ bool KernelSizes::may_have_pages_before(InodeNumber inode, Timestamp change_time
   return may_have_cached_pages(inode) && files_.at(inode).page_time < change_time;
 }
 
-void KernelSizes::record_current_pages(const Attributes& file) {
-  if (File* state = find_file(file.inode)) state->page_time = std::max(state->page_time, file.change_time);
+bool KernelSizes::may_have_pages_of_other_generation(InodeNumber inode, Generation generation) const {
+  return may_have_cached_pages(inode) && files_.at(inode).page_generation != generation;
+}
+
+void KernelSizes::record_current_pages(const Attributes& file, Generation generation) {
+  File* state = find_file(file.inode);
+  if (state == nullptr) return;
+  state->page_time = std::max(state->page_time, file.change_time);
+  state->page_generation = generation;
 }
 
 }  // namespace fhv::file

@@ -4,6 +4,7 @@
 
 #include <unordered_map>
 
+#include "base/ids.h"
 #include "volume/file/commands.h"
 
 namespace fhv::file {
@@ -113,7 +114,8 @@ class KernelSizes {
   void remove_zeroing(InodeNumber inode, std::uint64_t id);
   void stop_awaiting_zeroing(InodeNumber inode, std::uint64_t id);
 
-  void record_page_read(InodeNumber inode);
+  // `generation` is the volume's, as known before the read.
+  void record_page_read(InodeNumber inode, Generation generation);
   // Call it for a page read that has fetched the data of `file` up to `end`.
   void record_page_data(const Attributes& file, std::uint64_t end);
   // Call it for a short read whose pages stay accessible up to `end`, since the kernel keeps its size.
@@ -125,7 +127,10 @@ class KernelSizes {
   bool may_have_cached_pages(InodeNumber inode) const;
   // True if a cached page may lack another client's change at `change_time`.
   bool may_have_pages_before(InodeNumber inode, Timestamp change_time) const;
-  void record_current_pages(const Attributes& file);
+  // True if a cached page may be from another generation. It can then have writes that an accepted loss has removed,
+  // which change times no longer show after the file's next change.
+  bool may_have_pages_of_other_generation(InodeNumber inode, Generation generation) const;
+  void record_current_pages(const Attributes& file, Generation generation);
 
  private:
   static constexpr std::size_t kMaxOffsetCount = 16;
@@ -152,6 +157,7 @@ class KernelSizes {
     // The kernel ignores attributes with an earlier change time, since a later reply has overtaken them.
     Timestamp min_time = std::numeric_limits<Timestamp>::min();
     Timestamp page_time = 0;  // The cached pages have all changes of other clients up to this change time.
+    Generation page_generation = 0;
     std::uint64_t lookup_count = 0;
     std::uint64_t growth_count = 0;
     std::uint32_t handle_count = 0;

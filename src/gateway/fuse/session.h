@@ -56,6 +56,7 @@ class MountSession {
 
   SessionId get_id() const { return id_; }
   const FileClient& get_client() const { return client_; }
+  Generation get_generation() const { return client_.get_volume().get_configuration().generation; }
   // False if the owner that answered the last renewal implements the must_not_ fields of Write and SetAttributes.
   bool may_have_outdated_owner() const { return owner_level_ < FeatureLevel::strict_fencing; }
   // While set, reads and mutations fail with EIO, since a lock on one file may protect any other.

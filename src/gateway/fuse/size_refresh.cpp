@@ -194,12 +194,14 @@ Task<std::optional<Attributes>> drop_outdated_pages(MountState& mount, InodeNumb
   // Also without a cached page: a page fault beyond the kernel's size gives SIGBUS, and sends no request.
   const auto current = co_await fetch_current_state(mount, Read{inode, 0, 0, DataAccess::opened});
   if (current) std::ignore = co_await refresh_outdated_attributes(mount, current->attributes, caller);
-  if (!current || mount.kernel_sizes.may_have_pages_before(
-                      inode, std::min(current->foreign_change_time, current->attributes.change_time))) {
+  const Generation generation = mount.session.get_generation();
+  if (!current || mount.kernel_sizes.may_have_pages_of_other_generation(inode, generation) ||
+      mount.kernel_sizes.may_have_pages_before(
+          inode, std::min(current->foreign_change_time, current->attributes.change_time))) {
     co_await invalidate_pages(mount, inode);
   }
   if (!current) co_return std::nullopt;
-  mount.kernel_sizes.record_current_pages(current->attributes);
+  mount.kernel_sizes.record_current_pages(current->attributes, generation);
   co_await raise_kernel_size(mount, current->attributes, CachedPages::invalidate);
   co_return current->attributes;
 }
