@@ -196,3 +196,13 @@ def test_lock_drops_the_pages_of_an_accepted_loss_after_a_later_write(cluster):
         os.pwrite(mapper, b"x", mmap.PAGESIZE)
         fcntl.flock(mapper, fcntl.LOCK_EX)
         assert mapping[:4] == b"kept"
+
+
+def test_seek_data_and_seek_hole_count_dirty_pages_as_data(mounts):
+    with open_on_mounts(mounts[:1]) as (mapper,):
+        os.ftruncate(mapper, 4 << 20)
+        with mmap.mmap(mapper, 0) as mapping:
+            mapping[1 << 20] = 1
+            assert os.lseek(mapper, 0, os.SEEK_DATA) == 1 << 20
+            mapping[3 << 20] = 1
+            assert os.lseek(mapper, 3 << 20, os.SEEK_HOLE) > 3 << 20

@@ -221,6 +221,8 @@ Task<> sync_file(FuseRequest request, InodeNumber inode, int, fuse_file_info fil
 }
 
 Task<> seek_file(FuseRequest request, InodeNumber inode, std::uint64_t offset, int whence, fuse_file_info) {
+  // The kernel writes no dirty page back for this call, so the owner would report its stores as a hole.
+  if (request.mount.may_have_stores(inode)) co_await invalidate_pages(request.mount, inode);
   FileResult<std::uint64_t> found = offset | Seek::kUnfinishedFlag;
   while (found && (*found & Seek::kUnfinishedFlag) != 0) {
     const Seek command{inode, *found & ~Seek::kUnfinishedFlag, whence == SEEK_HOLE, /*may_stop_early=*/true};
