@@ -7,19 +7,29 @@ import errno
 import os
 import platform
 import re
+import shutil
 import struct
 import subprocess
 import threading
 
 import pytest
 
-from harness.environment import wait_until
+from harness.environment import BINARY, wait_until
 from harness.files import LIBC
+from harness.guest import Guest
 
 AT_EMPTY_PATH, AT_STATX_DONT_SYNC, STATX_BASIC_STATS = 0x1000, 0x4000, 0x7FF
 KERNEL_VERSION = tuple(int(part) for part in re.findall(r"\d+", platform.release())[:2])
 needs_shared_mappings = pytest.mark.skipif(KERNEL_VERSION < (6, 6), reason="shared mappings need Linux 6.6")
 needs_system_call_numbers = pytest.mark.skipif(platform.machine() != "x86_64", reason="the numbers are those of x86-64")
+GUEST_MOUNT_SCRIPT = """
+set -x
+export FHV_CLUSTER=/tmp/cluster
+/bin/fhv cluster up --nodes 3 --no-orchestrator
+/bin/fhv volume create tree --kind file
+/bin/fhv mount tree /mnt --retry-timeout 60s &
+until grep -q ' /mnt ' /proc/mounts; do kill -0 $!; sleep 1; done
+"""
 
 
 @contextlib.contextmanager
@@ -82,3 +92,13 @@ def repeat_in_threads(function, thread_count):
             is_stopped.set()
     for future in futures:
         future.result()
+
+
+def run_on_guest_mount(directory, script, files=None):
+    """Runs `script` on Debian's kernel, with a new tree mounted on /mnt. `files` is as for Guest."""
+    program = shutil.copy(BINARY, directory / "fhv")
+    subprocess.run(["strip", program], check=True)
+    libraries = [word for word in subprocess.check_output(["ldd", program], text=True).split() if word.startswith("/")]
+    files = {"/bin/fhv": program, **{library: library for library in libraries}, **(files or {})}
+    with Guest(directory, GUEST_MOUNT_SCRIPT + script, modules=["fuse"], files=files) as guest:
+        guest.wait_for_success()

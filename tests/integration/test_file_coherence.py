@@ -16,13 +16,28 @@ import pytest
 from harness.environment import read_process_state, wait_until
 from harness.files import LIBC, RETRY_OPTIONS, create_tree
 from harness.mounts import (KERNEL_VERSION, expect_errno, flush_with_conflict, needs_shared_mappings,
-                            needs_system_call_numbers)
+                            needs_system_call_numbers, run_on_guest_mount)
 
 pytestmark = pytest.mark.root
 
 PAGE_SIZE = mmap.PAGESIZE
 MIB = 1 << 20
 RWF_NOAPPEND = 0x20
+PRIVATE_MAPPING_PROGRAM = """
+#include <assert.h>
+#include <fcntl.h>
+#include <sys/file.h>
+#include <sys/mman.h>
+#include <unistd.h>
+
+int main(void) {
+  const int descriptor = open("/mnt/file", O_RDWR);
+  const volatile char* mapping = mmap(NULL, 1, PROT_READ, MAP_PRIVATE, descriptor, 0);
+  assert(*mapping == 'o');
+  assert(write(descriptor, "new", 3) == 3 && flock(descriptor, LOCK_EX) == 0);
+  assert(*mapping == 'n');
+}
+"""
 PUNCH_HOLE_MODE = 3
 IO_SETUP, IO_DESTROY, IO_SUBMIT, IOCB_CMD_PWRITE = 206, 207, 209, 1
 WRITTEN_BYTE = ctypes.create_string_buffer(b"w")
@@ -297,3 +312,9 @@ def test_writeback_without_a_saved_page_fails_only_if_that_page_changed(open_on_
         mapping[MIB:MIB + 4] = b"lost"
         flush_with_conflict(mapping, mapper)
     assert (os.pread(other, 4, 0), os.pread(other, 105, MIB)) == (b"kept", bytes(100) + b"other")
+
+
+def test_locked_private_mapping_shows_writes_of_its_own_mount_on_debian_kernel(tmp_path):
+    program = tmp_path / "check_mapping"
+    subprocess.run(["cc", "-static", "-o", program, "-xc", "-"], input=PRIVATE_MAPPING_PROGRAM, text=True, check=True)
+    run_on_guest_mount(tmp_path, "echo old > /mnt/file\n/bin/check_mapping\n", {"/bin/check_mapping": program})

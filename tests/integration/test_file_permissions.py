@@ -5,27 +5,18 @@ import contextlib
 import errno
 import os
 import random
-import shutil
 import stat
-import subprocess
 
 import pytest
 
-from harness import BINARY
 from harness.files import LIBC, switch_user
-from harness.guest import Guest
+from harness.mounts import run_on_guest_mount
 
 pytestmark = pytest.mark.root
 
 IN_CREATE = 0x100
 USER = (1001, 1001)
 GUEST_SCRIPT = """
-set -x
-export FHV_CLUSTER=/tmp/cluster
-/bin/fhv cluster up --nodes 3 --no-orchestrator
-/bin/fhv volume create tree --kind file
-/bin/fhv mount tree /mnt --retry-timeout 60s &
-until grep -q ' /mnt ' /proc/mounts; do kill -0 $!; sleep 1; done
 mkdir -p /etc /mnt/private/cwd /mnt/private/submount
 chmod 700 /mnt/private
 chmod 755 /
@@ -166,9 +157,4 @@ def test_lookup_sees_a_write_that_was_in_progress_at_the_previous_one(mounts):
 
 def test_denied_stat_keeps_submounts_and_working_directories_on_debian_kernel(tmp_path):
     """Linux 6.1 drops a directory entry whose lookup fails for any user."""
-    program = shutil.copy(BINARY, tmp_path / "fhv")
-    subprocess.run(["strip", program], check=True)
-    libraries = [word for word in subprocess.check_output(["ldd", program], text=True).split() if word.startswith("/")]
-    files = {"/bin/fhv": program, **{library: library for library in libraries}}
-    with Guest(tmp_path, GUEST_SCRIPT, modules=["fuse"], files=files) as guest:
-        guest.wait_for_success()
+    run_on_guest_mount(tmp_path, GUEST_SCRIPT)

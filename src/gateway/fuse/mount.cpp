@@ -21,8 +21,11 @@ constexpr int kMaxMessagesPerPass = 8;
 constexpr std::uint32_t kAllowSharedMappings = 1U << (36 - 32);
 // FOPEN_PARALLEL_DIRECT_WRITES, of Linux 6.2. Without it, a file has one write in progress at a time.
 constexpr std::uint32_t kParallelDirectWrites = 1U << 6;
+// The minor FUSE version of Linux 6.6, since which a direct write drops the cached pages of its range.
+constexpr unsigned kWriteInvalidationVersion = 39;
 
-void configure_connection(void*, fuse_conn_info* connection) {
+void configure_connection(void* user_data, fuse_conn_info* connection) {
+  static_cast<MountState*>(user_data)->writes_keep_cached_pages = connection->proto_minor < kWriteInvalidationVersion;
   connection->want &= ~FUSE_CAP_SPLICE_READ;
   // With it, the parts of an asynchronous write run in any order, without the inode's lock, and one part's error
   // becomes that of the whole call.

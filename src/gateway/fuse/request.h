@@ -54,6 +54,8 @@ struct MountState {
   std::unordered_map<InodeNumber, AttributeRefresh> attribute_refreshes;
   bool may_open_by_handle = true;  // False once an AttributeProbe has failed because the kernel denies that.
   dev_t file_system = 0;           // The st_dev of the mount's files.
+  // If true, cached pages can lack this mount's own writes too. Such a kernel has no shared mappings.
+  bool writes_keep_cached_pages = false;
   std::uint64_t last_handle = 0;
   std::map<std::pair<InodeNumber, std::uint64_t>, pid_t> opening_threads;   // By inode and handle.
   std::unordered_map<std::uint64_t, ListDirectory::Reply> directory_pages;  // The latest page of each handle.

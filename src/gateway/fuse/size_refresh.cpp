@@ -104,6 +104,12 @@ Task<> notify_kernel(MountState& mount, int code, InodeNumber inode, std::uint64
   --count;
 }
 
+// Returns the time of the file's last change for which the kernel may not have dropped its pages.
+Timestamp get_min_page_time(const MountState& mount, const Read::Reply& current) {
+  const Timestamp change_time = current.attributes.change_time;
+  return mount.writes_keep_cached_pages ? change_time : std::min(current.foreign_change_time, change_time);
+}
+
 }  // namespace
 
 bool follows_truncation(const KernelSizes& sizes, const Attributes& file) {
@@ -196,8 +202,7 @@ Task<std::optional<Attributes>> drop_outdated_pages(MountState& mount, InodeNumb
   if (current) std::ignore = co_await refresh_outdated_attributes(mount, current->attributes, caller);
   const Generation generation = mount.session.get_generation();
   if (!current || mount.kernel_sizes.may_have_pages_of_other_generation(inode, generation) ||
-      mount.kernel_sizes.may_have_pages_before(
-          inode, std::min(current->foreign_change_time, current->attributes.change_time))) {
+      mount.kernel_sizes.may_have_pages_before(inode, get_min_page_time(mount, *current))) {
     co_await invalidate_pages(mount, inode);
   }
   if (!current) co_return std::nullopt;
