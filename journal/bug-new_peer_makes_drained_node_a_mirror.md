@@ -14,7 +14,7 @@ of them stores its drain.
 
 **Failed attempts:** None.
 
-**Cost:** One durable write at a start that finds such a drain. If both nodes missed the drain while frozen or partitioned, and neither
-restarts with a peer in reach, they still learn of it only from an orchestrator, a drain or an uncordon.
+**Cost:** One durable write at a start that finds such a drain. For two nodes that miss the drain and do not restart, see
+bug-partitioned_owner_misses_drain.md.
 
 **Test:** The two `FailoverSkipsIt` tests in tests/unit/node/drained_destination_test.cpp.

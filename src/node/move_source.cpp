@@ -34,6 +34,11 @@ bool is_move_stalled(const MoveStatus& move) {
          (!move.last_error.empty() && std::chrono::milliseconds(move.idle_ms) >= kMoveCheckInterval);
 }
 
+std::unexpected<Error> refuse_drained_destination(const Volume& volume, const std::string& node_name) {
+  return volume.refuse(ErrorCode::not_found, "destination {0} is drained; 'fhv node uncordon {0}' ends that",
+                       node_name);
+}
+
 }  // namespace
 
 MoveSource::MoveSource(Volume& volume, OwnerPipeline& pipeline, GenerationChanger& changer)
@@ -87,8 +92,7 @@ Result<SubscribeReply> MoveSource::handle_subscribe(const SubscribeRequest& requ
   // A node that was unresponsive during its drain is not cordoned. That drain waits for the current move, or aborts it.
   if (!machine_.has_move(plan.id) &&
       is_peer_drained(node_.intent, request.destination, request.own_drain ? &*request.own_drain : nullptr)) {
-    return volume_.refuse(ErrorCode::not_found, "destination {0} is drained; 'fhv node uncordon {0}' ends that",
-                          request.destination.name);
+    return refuse_drained_destination(volume_, request.destination.name);
   }
   if (has_move_ended(volume_.get_record(), plan.id) ||
       (!machine_.has_move(plan.id) && is_move_obsolete(request.move, volume_.get_configuration()))) {
@@ -235,6 +239,18 @@ Task<> MoveSource::open_vote_channels() {
   co_await destination.wait_until(deadline);
 }
 
+// A drain to which neither this node nor the destination answered has not seen the move, and may have succeeded.
+Task<bool> MoveSource::has_missed_drain_of(std::string destination_name) {
+  constexpr CallOptions kStatusCall{.timeout = kConnectWaitLimit};
+  const Result<NodeStatus> mirror =
+      co_await node_.transport.call(volume_.get_other_copy().name, GetNodeRequest{}, kStatusCall);
+  if (!mirror) co_return false;
+  const std::vector<PeerDrain> drains = list_requested_drains(mirror->intent);
+  if (std::ranges::count(drains, destination_name, &PeerDrain::node_name) == 0) co_return false;
+  const Result<NodeStatus> destination = co_await node_.transport.call(destination_name, GetNodeRequest{}, kStatusCall);
+  co_return destination.has_value() && has_missed_drain(node_.intent, drains, *destination);
+}
+
 Task<Result<EmptyReply>> MoveSource::prepare_destination() {
   SeedStream& stream = *pipeline_.get_seed_stream();
   const Duration wait_limit = kClientWaitLimit * (1 << get_move()->failed_handoff_count) +
@@ -262,6 +278,12 @@ Task<Status> MoveSource::run_handoff(VerbRequest request, Provenance provenance)
   const Topology topology(node_.transport.list_nodes(), volume_.get_configuration(),
                           {plan.destination_name, plan.new_witness_name});
   co_await open_vote_channels();
+  // The destination of a repair is a former copy, whose drain waits until the volume is redundant.
+  if (!plan.is_repair && co_await has_missed_drain_of(plan.destination_name)) {
+    provenance.cause = Cause::rollback;
+    if (Status aborted = co_await run_abort(plan.id, std::move(provenance)); !aborted) co_return aborted;
+    co_return refuse_drained_destination(volume_, plan.destination_name);
+  }
   // A witness that cannot be resolved is left for the orchestrator to replace later.
   Result<Member> witness = make_error(ErrorCode::not_found, "no new witness");
   if (!plan.new_witness_name.empty()) witness = co_await changer_.resolve_witness(plan.new_witness_name);

@@ -171,7 +171,11 @@ Task<std::optional<Configuration>> Proposer::choose_successor(const Round& round
         is_incomplete && !input.holds_every_commit
             ? !input.witness && input.is_other_copy_retired
             : current.generation > 0 && !can_witness_become_mirror(node_, current, round.witness_reply);
-    if (needs_spare) input.spare = co_await find_spare(node_, current, !input.witness);
+    if (needs_spare) {
+      std::vector<PeerDrain> witness_drains;
+      if (round.witness_reply) witness_drains = round.witness_reply->requested_drains;
+      input.spare = co_await find_spare(node_, current, !input.witness, std::move(witness_drains));
+    }
     if (input.spare && !co_await reserve_role(volume_, *input.spare)) co_return std::nullopt;
   }
   std::optional<Configuration> successor = draft_recovery_successor(volume_.get_record(), input);

@@ -68,7 +68,8 @@ bool supports_volume(NodeContext& node, const Configuration& current, const Node
 
 }  // namespace
 
-Task<std::optional<Member>> find_spare(NodeContext& node, Configuration current, bool may_use_headroom) {
+Task<std::optional<Member>> find_spare(NodeContext& node, Configuration current, bool may_use_headroom,
+                                       std::vector<PeerDrain> witness_drains) {
   auto [nodes, query_count, avoided_names] = sample_nodes(node, current);
   const PlacementRequest request{
       .purpose = Purpose::moved_copy,
@@ -90,7 +91,7 @@ Task<std::optional<Member>> find_spare(NodeContext& node, Configuration current,
     if (!status || node.is_banned(status->node.id) || find_role(current, status->node.id) != Role::none) continue;
     if (status->node.name != nodes[index].entry.name) continue;  // Another node has that address now.
     if (!supports_volume(node, current, *status)) continue;
-    if (is_peer_drained(node.intent, *status)) continue;
+    if (is_peer_drained(node.intent, *status) || has_missed_drain(node.intent, witness_drains, *status)) continue;
     nodes[index].status = std::move(*status);
     Placement placement(nodes);
     if (const Candidate* best = choose_spare(placement, request, current.witness)) {

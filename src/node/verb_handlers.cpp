@@ -10,6 +10,7 @@
 #include "ownership/shards.h"
 #include "ownership/successor.h"
 #include "placement/topology.h"
+#include "protocol/peer_drain.h"
 
 namespace fhv {
 namespace {
@@ -194,6 +195,14 @@ Task<Result<VolumeStatus>> await_verb(Volume& volume, const VerbRequest& request
   co_return volume.get_status();
 }
 
+// Like the ballot, it skips the nodes whose drain the witness stores.
+Task<bool> has_spare(NodeContext& node, Configuration configuration) {
+  const Result<NodeStatus> witness =
+      co_await node.transport.call(configuration.witness.name, GetNodeRequest{}, {.timeout = kPeerTimeout});
+  if (!witness) co_return false;
+  co_return (co_await find_spare(node, configuration, false, list_requested_drains(witness->intent))).has_value();
+}
+
 Task<Result<VolumeStatus>> run_failover(Volume& volume, const VerbRequest& request) {
   NodeContext& node = volume.get_node();
   const auto can_take_over = [&] {
@@ -207,7 +216,7 @@ Task<Result<VolumeStatus>> run_failover(Volume& volume, const VerbRequest& reque
       co_await node.transport.call(witness.name, ProbeRequest{}, {.timeout = kPeerTimeout});
   // Otherwise two nodes in maintenance would rotate each other in without end.
   const bool lacks_new_mirror =
-      request.is_planned && probe && !probe->can_host_copy && !co_await find_spare(node, volume.get_configuration());
+      request.is_planned && probe && !probe->can_host_copy && !co_await has_spare(node, volume.get_configuration());
   if (Status checked = volume.check_generation(request.target.generation); !checked)
     co_return std::unexpected(checked.error());
   if (!can_take_over()) co_return volume.refuse_in_state("fail over");

@@ -11,6 +11,7 @@
 #include "node/proposer.h"
 #include "node/spare.h"
 #include "node/volume.h"
+#include "protocol/peer_drain.h"
 #include "replication/copy.h"
 
 namespace fhv {
@@ -95,6 +96,7 @@ Task<Result<ExchangeReply>> VolumeExchange::handle_exchange(ExchangeRequest requ
     FHV_CHECK(!record.vote || record.vote->ballot <= record.promise);
     reply.promise = record.promise;
     if (request.action == Action::catch_up || request.action == Action::prepare) reply.vote = record.vote;
+    if (request.action == Action::prepare) reply.requested_drains = list_requested_drains(node_.intent);
     reply.copy = get_copy_report(volume_.get_copy());
     reply.is_complete = volume_.is_active_copy() && volume_.is_complete();
     reply.is_detached = record.is_detached;

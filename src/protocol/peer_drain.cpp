@@ -34,6 +34,20 @@ bool is_peer_drained(const NodeIntent& intent, const NodeStatus& peer) {
   return is_peer_drained(intent, peer.node, find_peer_drain(peer.intent, peer.node.name));
 }
 
+std::vector<PeerDrain> list_requested_drains(const NodeIntent& intent) {
+  std::vector<PeerDrain> drains;
+  std::ranges::copy_if(intent.draining_peers, std::back_inserter(drains),
+                       [](const PeerDrain& drain) { return drain.state == PeerDrain::State::requested; });
+  return drains;
+}
+
+bool has_missed_drain(const NodeIntent& intent, const std::vector<PeerDrain>& drains, const NodeStatus& peer) {
+  const auto drain = std::ranges::find(drains, peer.node.name, &PeerDrain::node_name);
+  if (drain == drains.end()) return false;
+  const PeerDrain* stored = find_peer_drain(intent, peer.node.name);
+  return (stored == nullptr || stored->version < drain->version) && is_requested_for(*drain, peer);
+}
+
 void merge_peer_drain(std::vector<PeerDrain>& drains, PeerDrain drain, const std::string& own_name) {
   if (const auto stored = std::ranges::find(drains, drain.node_name, &PeerDrain::node_name); stored != drains.end()) {
     if (stored->version >= drain.version) return;

@@ -14,6 +14,11 @@ bool is_requested_for(const PeerDrain& drain, const NodeStatus& status);
 bool is_peer_drained(const NodeIntent& intent, const Member& peer, const PeerDrain* own_drain);
 bool is_peer_drained(const NodeIntent& intent, const NodeStatus& peer);
 
+std::vector<PeerDrain> list_requested_drains(const NodeIntent& intent);
+
+// True if one of `drains`, which another node reports, is requested for `peer` and is later than `intent`'s version.
+bool has_missed_drain(const NodeIntent& intent, const std::vector<PeerDrain>& drains, const NodeStatus& peer);
+
 // Replaces a lower version. Never evicts the end of the drain of `own_name`, which overrides any holder that has missed
 // it.
 void merge_peer_drain(std::vector<PeerDrain>& drains, PeerDrain drain, const std::string& own_name);

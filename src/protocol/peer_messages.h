@@ -56,6 +56,7 @@ struct ExchangeReply {
   std::vector<Mutation> tail;  // Consecutive, from ExchangeRequest::tail_after + 1.
   std::optional<DetachingMove> detaching_move;
   std::vector<MoveId> started_moves;
+  std::vector<PeerDrain> requested_drains;  // For prepare: those of NodeIntent::draining_peers that have not ended.
 };
 
 // Every step of the ownership protocol. Whichever side has the earlier generation learns the other's. Everything that

@@ -19,20 +19,35 @@ class DrainedDestination : public VolumeFixture {
   }
 
   // The owner and n3 miss the drain.
-  void restart_after_missed_drain(const std::string& restarted_name) {
+  void store_missed_drain() {
     for (const char* name : {"n1", "n2", "n4", "n5"}) store_drain(name, 1, PeerDrain::State::requested);
+  }
+
+  void restart_after_missed_drain(const std::string& restarted_name) {
+    store_missed_drain();
     stop_node(restarted_name);
     start_node(restarted_name);
     run_for(1min);
   }
 
   // A cordoned witness becomes the mirror only if there is no spare.
-  void expect_failover_to_witness() {
+  void expect_failover_to(const std::string& expected_members) {
     ASSERT_EQ(format_members(), "n0 n1 n2");
     for (const char* name : {"n2", "n4", "n5"}) set_node_intent(name, {.is_cordoned = true});
     stop_node("n1");
     ASSERT_TRUE(write_data());
-    EXPECT_EQ(format_members(), "n0 n2 n1");
+    EXPECT_EQ(format_members(), expected_members);
+  }
+
+  void expect_failover_to_witness() { expect_failover_to("n0 n2 n1"); }
+
+  void drain_while_frozen_with_owner() {
+    for (const char* name : {"n0", "n3"}) cluster->get_host(name).get_process().freeze(false);
+    ASSERT_TRUE(caller->run_task(drain_nodes(get_transport(), get_entries("n3"), {}, {})));
+    filter.is_rejected = [](const ReceivedCall& call) { return call.client_name == "operator"; };
+    for (const char* name : {"n0", "n3"}) cluster->get_host(name).get_process().resume();
+    run_for(1min);
+    filter.is_rejected = nullptr;
   }
 };
 
@@ -64,7 +79,7 @@ TEST_F(DrainedDestination, MoveThatTheOwnerHasForgottenDoesNotResume) {
 }
 
 TEST_F(DrainedDestination, CommandRefusesAMoveIfTheOwnerHasMissedTheDrain) {
-  for (const char* name : {"n1", "n2", "n4", "n5"}) store_drain(name, 1, PeerDrain::State::requested);
+  store_missed_drain();
   EXPECT_FALSE(caller->run_task(move_volume(get_transport(), {"v0", "n3"})));
   EXPECT_EQ(format_members(), "n0 n1 n2");
 }
@@ -77,6 +92,39 @@ TEST_F(DrainedDestination, FailoverSkipsItAfterTheOwnerHasRestarted) {
 TEST_F(DrainedDestination, FailoverSkipsItAfterItHasRestarted) {
   restart_after_missed_drain("n3");
   expect_failover_to_witness();
+}
+
+TEST_F(DrainedDestination, FailoverSkipsItIfNeitherHasRestarted) {
+  store_missed_drain();
+  expect_failover_to_witness();
+}
+
+TEST_F(DrainedDestination, FailoverUsesItIfTheOwnerStoresALaterCancellation) {
+  store_missed_drain();
+  store_drain("n0", 2, PeerDrain::State::cancelled);
+  expect_failover_to("n0 n3 n2");
+}
+
+TEST_F(DrainedDestination, FailoverUsesItIfItStoresALaterCancellation) {
+  store_missed_drain();
+  store_drain("n3", 2, PeerDrain::State::cancelled);
+  expect_failover_to("n0 n3 n2");
+}
+
+TEST_F(DrainedDestination, PlannedFailoverIsRefusedIfItIsTheOnlySpare) {
+  store_missed_drain();
+  for (const char* name : {"n2", "n4", "n5"}) set_node_intent(name, {.is_cordoned = true});
+  const VerbRequest request{
+      .target = get_owner_target(get_configuration()), .verb = Verb::failover, .is_planned = true};
+  EXPECT_EQ(get_error_code(caller->call_node("n0", request)), ErrorCode::wrong_state);
+  EXPECT_EQ(format_members(), "n0 n1 n2");
+}
+
+TEST_F(DrainedDestination, MoveEndsIfItsOwnerHasMissedTheDrain) {
+  start_slow_move();
+  drain_while_frozen_with_owner();
+  EXPECT_EQ(format_members(), "n0 n1 n2");
+  EXPECT_EQ(scan().nodes.get_status("n3")->incoming_move_count, 0);
 }
 
 TEST_F(DrainedDestination, DrainWithoutNodeIdsEndsOnlyWithANewDisk) {
