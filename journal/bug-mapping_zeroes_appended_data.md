@@ -2,8 +2,8 @@
 
 **Status:** open. No appended byte is zeroed any more, but a store can still be lost: a call is delayed in the kernel before it
 has applied its reply's size and dropped the pages beyond it, the file grows, and a program stores beyond the first size. The
-kernel drops that dirty page without a request. That remains silent on a mount without a probe, for an unidentified call that
-runs while [another caller holds a lock](bug-sqlite_commit_fails_without_probe.md), if the mapped descriptor is also used for `write`. By reading, it also remains on any mount
+kernel drops that dirty page without a request. That remains silent if the call outlasts [its report by 5 s](bug-later_descriptor_misses_dropped_store.md),
+or if the file [is an SQLite database](bug-sqlite_commit_fails_without_probe.md). By reading, it also remains on any mount
 for a getattr that is preempted just before it drops pages, if it passes a growth on, or is unidentified and finds an empty cache.
 
 **Found by:** model-run testing of the FUSE mount, and again by a test run at a load average of 130.
@@ -32,8 +32,7 @@ read at a larger size meanwhile.
   (`test_mount_that_cannot_probe_fails_msync_unless_a_truncating_call_has_ended`).
 - Where such a wait is impossible or times out, the next `msync` fails with `EIO`, unless this mount made all the changes
   (`test_msync_fails_once_after_an_unobservable_truncation`, `test_unidentified_getattr_awaits_a_futimens_or_fails_the_next_msync`).
-- On a locked file, that error skips only the descriptors with a `write` since their last `fsync`
-  (`test_unobservable_truncation_of_a_locked_file_fails_msync_without_a_write`).
+- That error skips only SQLite databases (`test_unobservable_truncation_of_a_locked_file_fails_msync`).
 - A page read waits for those threads too (`prepare_page_reply`), also for a setattr that passes a growth on, since recent kernels
   drop the pages from their old size. If the thread is blocked after 100 ms, perhaps on that page, the next `msync` fails instead.
 - A probe applies every truncation of cached pages, and drops them first, so that a later store needs a page read.
@@ -48,7 +47,7 @@ Failing every writeback beyond a
 blocked stalled other calls for 6 s: a truncation holds the lock while it waits for the page. `FUSE_NOTIFY_RETRIEVE` was not built: by the
 kernel's source it reports only whether a page is cached, and a clean page leaves the cache as a dropped dirty one does.
 An error for every descriptor of a locked file failed SQLite's commits. Neither `mmap` nor a store sends a request, and `msync` sends that of
-`fdatasync`. So a program that calls `pwrite` and loses a store causes the same requests as SQLite, whose mapping is read-only.
+`fdatasync`. So a program that calls `pwrite` and loses a store differs only in its lock ranges from SQLite, whose mapping is read-only.
 A probe without the capability prevented the loss, but [deadlocked](bug-stale_attributes_without_probe.md).
 
 **Cost:** A short-lived thread for the first `stat` or `SEEK_END` after an extending write; see also

@@ -11,13 +11,14 @@
 it has not seen. It ignored that the caller had unlocked the file since.
 
 **Fix:** A lock, an unlock or a close shows that its thread's earlier calls have ended, and an `fsync` that every setattr has.
-Without a probe, an unidentified call that was answered while the mount held a lock on the file fails no `fsync` that follows a `write`
-on the same descriptor.
+A file on which the exact range of SQLite's shared lock has been locked gets no such error until its last close, since SQLite's mapping is read-only.
 
 **Failed attempts:** Exempting every descriptor of a locked file made the loss silent for programs that only store through a mapping.
+Exempting only those with a `write` still hid losses, and failed SQLite after [a `stat` without a lock](bug-sqlite_commit_fails_after_unlocked_stat.md)
+and in [a rollback](bug-sqlite_hot_journal_fails_query.md).
 
-**Cost:** Another program's call can drop a store without an error, as in 0.3.0, if the mapped descriptor is also used for `write`.
-Any other read-write descriptor gets `EIO` from its next `fsync` or `close`, even if its mapping is read-only. SQLite ignores that of `close`.
+**Cost:** A store through a mapping of an SQLite database can be dropped without an error, as in 0.3.0. On any other file, a read-write descriptor gets
+`EIO` from its next `fsync` or `close`, even if its mapping is read-only. By reading, so does SQLite with `mmap_size` but without its POSIX locks.
 
 **Test:** `tests/integration/test_file_attribute_refresh.py`: `test_sqlite_with_a_mapping_commits_on_a_mount_that_cannot_probe` and
 `test_sqlite_in_wal_mode_commits_on_a_mount_that_cannot_probe`.

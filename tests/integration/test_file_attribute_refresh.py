@@ -8,6 +8,7 @@ import mmap
 import os
 import signal
 import sqlite3
+import struct
 import subprocess
 import threading
 import time
@@ -18,11 +19,12 @@ from harness.accepted_loss import lose_writes
 from harness.asynchronous_io import write_with_io_submit, write_with_io_uring
 from harness.environment import wait_until
 from harness.files import create_tree, switch_user
-from harness.mounts import (flush_with_conflict, get_cached_mode_and_size, mount_in_pid_namespace,
+from harness.mounts import (expect_errno, flush_with_conflict, get_cached_mode_and_size, mount_in_pid_namespace,
                             needs_shared_mappings, needs_system_call_numbers, open_on_mounts, repeat_in_threads)
 
 pytestmark = pytest.mark.root
 WITHOUT_HANDLES = ["setpriv", "--bounding-set", "-dac_read_search"]  # Denies open_by_handle_at.
+SQLITE_JOURNAL_MAGIC = bytes.fromhex("d9d505f920a163d7")
 
 
 @contextlib.contextmanager
@@ -566,12 +568,12 @@ def test_sqlite_in_wal_mode_commits_on_a_mount_that_cannot_probe(contained_mount
 
 
 @needs_shared_mappings
+@pytest.mark.parametrize("has_write", [False, True])
 @pytest.mark.parametrize("truncating_mount", [0, 1])
-def test_unobservable_truncation_of_a_locked_file_fails_msync_without_a_write(contained_mounts, truncating_mount):
+def test_unobservable_truncation_of_a_locked_file_fails_msync(contained_mounts, truncating_mount, has_write):
     size = 2 * mmap.PAGESIZE
-    with (open_on_mounts([*contained_mounts, contained_mounts[0]], bytes(size)) as descriptors,
-          mmap.mmap(descriptors[0], size) as mapping):
-        mapper, other, writer = descriptors
+    with open_on_mounts(contained_mounts, bytes(size)) as descriptors, mmap.mmap(descriptors[0], size) as mapping:
+        mapper, other = descriptors
         fcntl.flock(mapper, fcntl.LOCK_EX)
         os.pwrite(mapper, b"\0", 0)
         os.fsync(mapper)
@@ -580,10 +582,63 @@ def test_unobservable_truncation_of_a_locked_file_fails_msync_without_a_write(co
         assert os.fstat(mapper).st_size == 1
         os.ftruncate(other, size)
         os.fstat(mapper)
-        os.pwrite(writer, b"w", 0)
-        os.fsync(writer)
+        if has_write:
+            os.pwrite(mapper, b"w", 0)
         mapping[-1:] = b"s"
         flush_with_conflict(mapping, mapper)
         mapping[-1:] = b"t"
         mapping.flush()
         assert os.pread(other, 1, size - 1) == b"t"
+
+
+@needs_shared_mappings
+def test_unobservable_truncation_fails_msync_of_a_later_descriptor_after_the_timeout(contained_mounts):
+    size, timeout = 2 * mmap.PAGESIZE, 5
+    with open_on_mounts(contained_mounts, bytes(size)) as (earlier, other):
+        with mmap.mmap(earlier, size) as mapping:
+            assert not any(mapping[:])
+        os.ftruncate(other, 1)
+        assert os.fstat(earlier).st_size == 1
+        os.ftruncate(other, size)
+        deadline = time.monotonic() + timeout
+        os.fstat(earlier)
+        with open(contained_mounts[0] / "file", "r+b", 0) as file, mmap.mmap(file.fileno(), size) as mapping:
+            mapping[-1:] = b"s"
+            is_within_timeout = time.monotonic() < deadline
+            try:
+                mapping.flush()
+            except OSError as error:
+                assert error.errno == errno.EIO and time.monotonic() >= deadline
+            else:
+                assert not is_within_timeout
+            mapping[-1:] = b"t"
+            mapping.flush()
+        with expect_errno(errno.EIO):
+            os.fsync(earlier)
+        with open(contained_mounts[0] / "file", "r+b", 0) as file, mmap.mmap(file.fileno(), size) as mapping:
+            mapping[-2:-1] = b"u"
+            mapping.flush()
+        assert os.pread(other, 2, size - 2) == b"ut"
+
+
+@needs_shared_mappings
+@pytest.mark.parametrize("has_hot_journal", [False, True], ids=["unlocked-stat", "hot-journal"])
+def test_sqlite_gets_no_error_after_an_unobservable_truncation(contained_mounts, has_hot_journal):
+    with contextlib.ExitStack() as stack:
+        local, other = (stack.enter_context(contextlib.closing(sqlite3.connect(path / "file", isolation_level=None)))
+                        for path in contained_mounts)
+        other.executescript("CREATE TABLE items (value); INSERT INTO items VALUES (randomblob(40000))")
+        local.executescript(f"PRAGMA mmap_size = {1 << 20}; SELECT * FROM items")
+        other.executescript("DELETE FROM items; VACUUM")
+        if has_hot_journal:
+            assert local.execute("SELECT * FROM items").fetchall() == []
+        else:
+            sqlite3.connect(contained_mounts[0] / "file").close()
+        other.execute("INSERT INTO items VALUES (randomblob(40000))")
+        if has_hot_journal:
+            # The rollback of a journal without page records calls fsync without a write.
+            (page_count, page_size), = other.execute("SELECT * FROM pragma_page_count, pragma_page_size").fetchall()
+            header = SQLITE_JOURNAL_MAGIC + struct.pack(">5I", 0, 0, page_count, 512, page_size)
+            (contained_mounts[1] / "file-journal").write_bytes(header.ljust(512, b"\0"))
+        local.execute("INSERT INTO items VALUES (1)")
+        assert other.execute("SELECT count(*) FROM items").fetchall() == [(2,)]

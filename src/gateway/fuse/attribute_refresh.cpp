@@ -12,6 +12,8 @@ constexpr Duration kTruncatingCallerTimeout = 10s;
 constexpr Duration kTruncatingCallerPollInterval = 1ms;
 // Truncating an almost empty page cache takes microseconds of CPU time, however long its thread is preempted.
 constexpr Duration kMaxShortTruncationCpuTime = 20ms;
+// A call whose end the mount cannot observe counts as running for this long after it was reported.
+constexpr Duration kReportedZeroingTimeout = 5s;
 constexpr Duration kInodeLockTimeout = 2s;
 // For a page read that waits for a blocked thread, which may itself be waiting for that page.
 constexpr Duration kBlockedThreadTimeout = 100ms;
@@ -90,12 +92,20 @@ Task<FileResult<Attributes>> refresh_kernel_attributes(MountState& mount, InodeN
 }
 
 void fail_next_msync(MountState& mount, InodeNumber inode) {
+  // No request shows whether a mapping is writable. That of SQLite is read-only, and the error would fail its commit.
+  if (!mount.kernel_sizes.is_sqlite_database(inode)) mount.page_snapshots.record_dropped_stores(inode);
+}
+
+// Fails the next msync instead of awaiting `zeroing`. So does each page read beyond it until its assumed_end.
+void report_zeroing(MountState& mount, InodeNumber inode, const PendingZeroing& zeroing) {
+  mount.kernel_sizes.stop_awaiting_zeroing(inode, zeroing.id, get_time() + kReportedZeroingTimeout);
+  fail_next_msync(mount, inode);
+  if (mount.kernel_sizes.is_sqlite_database(inode)) return;
   log_message(LogLevel::error,
               "failing the next msync of inode {}: a caller may still be dropping its pages beyond an earlier size; "
               "repeat the stores; to avoid this, lock the file before accessing the mapping, and run the mount with "
               "CAP_DAC_READ_SEARCH in its callers' PID namespace",
               inode);
-  mount.page_snapshots.record_dropped_stores(inode);
 }
 
 // Fails the next msync, unless only this mount has changed `inode` since the state in the reply of `zeroing`. The
@@ -103,19 +113,11 @@ void fail_next_msync(MountState& mount, InodeNumber inode) {
 Task<> report_unfinished_zeroing(MountState& mount, InodeNumber inode, PendingZeroing zeroing) {
   const auto current = co_await fetch_current_state(mount, Read{inode, 0, 0, DataAccess::opened});
   if (!mount.may_have_stores(inode)) co_return;
-  const bool has_foreign_change = !current || current->foreign_change_time >= zeroing.change_time;
-  if (has_foreign_change && zeroing.is_under_file_lock && !mount.may_open_by_handle) {
-    // No request shows the end of an unidentified call, or whether a mapping is writable. An error for every handle
-    // would fail the commits of SQLite, which locks the file, reads through a mapping, and writes with pwrite.
-    log_message(LogLevel::warning,
-                "a caller may still be dropping pages of the locked inode {}, so the next msync fails on each "
-                "descriptor without a write since its last fsync; run the mount with CAP_DAC_READ_SEARCH",
-                inode);
-    mount.page_snapshots.record_dropped_stores_unless_written(inode);
-  } else if (has_foreign_change) {
-    fail_next_msync(mount, inode);
+  if (!current || current->foreign_change_time >= zeroing.change_time) {
+    report_zeroing(mount, inode, zeroing);
+  } else {
+    mount.kernel_sizes.stop_awaiting_zeroing(inode, zeroing.id);
   }
-  mount.kernel_sizes.stop_awaiting_zeroing(inode, zeroing.id);
 }
 
 // Yields true if a page read that has waited for `thread` since `start_time` may be in a deadlock with it.
@@ -240,10 +242,7 @@ Task<> wait_for_truncating_callers(MountState& mount, Attributes file, bool hold
   std::map<std::uint64_t, Duration> first_cpu_times;  // By PendingZeroing::id.
   while (mount.may_have_stores(file.inode) && !list_truncations().empty()) {
     if (may_be_deadlocked || get_time() >= start_time + kTruncatingCallerTimeout) {
-      fail_next_msync(mount, file.inode);
-      for (const PendingZeroing& zeroing : list_truncations()) {
-        mount.kernel_sizes.stop_awaiting_zeroing(file.inode, zeroing.id);
-      }
+      for (const PendingZeroing& zeroing : list_truncations()) report_zeroing(mount, file.inode, zeroing);
       break;
     }
     co_await remove_finished_zeroings(mount, file.inode, file.size);
@@ -275,6 +274,15 @@ Task<> prepare_page_reply(MountState& mount, Attributes file, std::uint64_t end,
   co_await report_unfinished_truncations(mount, file.inode, end);
   file.size = std::min(file.size, end);
   co_await wait_for_truncating_callers(mount, file, /*holds_page_lock=*/true);
+  // For a handle that was opened after the report. Its open has emptied the cache, so a page read precedes its stores.
+  if (get_time() < mount.kernel_sizes.get_assumed_zeroing_end(file.inode, file.size))
+    fail_next_msync(mount, file.inode);
+}
+
+Task<> wait_for_reported_zeroings(MountState& mount, InodeNumber inode) {
+  const Instant deadline = get_time() + kReportedZeroingTimeout;
+  co_await poll_until(
+      [&] { return get_time() >= std::min(deadline, mount.kernel_sizes.get_assumed_zeroing_end(inode)); });
 }
 
 bool is_probe_request(const FuseRequest& request) { return find_probed_inode(request) != 0; }

@@ -47,6 +47,9 @@ Task<> wait_for_truncating_callers(MountState& mount, Attributes file, bool hold
 // so if it is blocked, the file's next msync fails instead.
 Task<> prepare_page_reply(MountState& mount, Attributes file, std::uint64_t end, pid_t caller);
 
+// Yields once each call for which an msync of `inode` fails has ended, or has reached its assumed_end.
+Task<> wait_for_reported_zeroings(MountState& mount, InodeNumber inode);
+
 bool is_probe_request(const FuseRequest& request);
 // For a getattr of a probe, whose `inode` can also be the root directory.
 Task<> answer_probe(FuseRequest request, InodeNumber inode);

@@ -146,7 +146,6 @@ void write_file(fuse_req_t raw_request, InodeNumber inode, const char* data, std
   const Bytes payload =
       mount.is_message_shared ? mount.message.slice(data - mount.message.data(), size) : Bytes::copy_from({data, size});
   if (file->writepage != 0) return mount.handlers.spawn(send_writeback(std::move(request), inode, offset, payload));
-  mount.page_snapshots.record_direct_write(inode, file->fh);
   // libfuse does not pass this flag on. Since Linux 5.2, it marks a caller without CAP_FSETID.
   const auto& arguments = *reinterpret_cast<const fuse_write_in*>(mount.message.data() + sizeof(fuse_in_header));
   const bool keeps_privilege_bits = (arguments.write_flags & FUSE_WRITE_KILL_SUIDGID) == 0 &&
@@ -213,8 +212,9 @@ Task<> allocate_range(FuseRequest request, InodeNumber inode, int mode, std::uin
 // The kernel sends it only after an earlier fsync or msync of the handle has reported every failed writeback.
 Task<> sync_file(FuseRequest request, InodeNumber inode, int, fuse_file_info file) {
   request.mount.kernel_sizes.record_inode_lock(inode);
-  // A probe must not drop the stores that the caller repeats after the error.
+  // Neither a reported call nor a probe may drop the stores that the caller repeats after the error.
   if (request.mount.page_snapshots.get_writeback_error(inode, file.fh) != 0) {
+    co_await wait_for_reported_zeroings(request.mount, inode);
     co_await wait_for_refresh(request.mount, inode);
   }
   co_return request.reply_status(request.mount.page_snapshots.clear_writeback_error(inode, file.fh));

@@ -13,6 +13,8 @@ namespace {
 constexpr int kExecuteFlag = 040;  // The kernel's __FMODE_EXEC, which marks an open by execve.
 constexpr Duration kMinLockPollInterval = 500us;
 constexpr Duration kMaxLockPollInterval = 50ms;
+// Every SQLite process locks exactly this range of the lock-byte page before it reads a database.
+constexpr OffsetRange kSqliteSharedLockRange{0x4000'0002, 0x4000'01ff};
 
 std::uint32_t get_access_mask(int flags) {
   if ((flags & kExecuteFlag) != 0) return X_OK;
@@ -117,6 +119,10 @@ Task<> get_lock(FuseRequest request, InodeNumber inode, fuse_file_info file, str
 
 Task<> acquire_lock(FuseRequest request, LockOwner owner, std::uint64_t handle, Lock lock, bool may_wait) {
   request.mount.kernel_sizes.record_request(owner.inode, request.get_thread());
+  if (OffsetRange{lock.first_byte, lock.last_byte} == kSqliteSharedLockRange) {
+    request.mount.kernel_sizes.mark_sqlite_database(owner.inode);
+    request.mount.page_snapshots.clear_dropped_stores(owner.inode);
+  }
   LockTable& locks = request.mount.locks;
   auto conflict = co_await locks.set_lock(owner, handle, lock);
   // A waiter polls with reads, which cost no disk write.

@@ -69,6 +69,7 @@ void KernelSizes::remove_handle(InodeNumber inode) {
   state.lower_bound = state.confirmed_bound = state.min_size;
   state.has_read_pages = false;  // The next open empties the cache.
   state.cached_end = 0;
+  state.is_sqlite_database = false;
   erase_if_unused(inode);
 }
 
@@ -99,8 +100,7 @@ void KernelSizes::record_exact_size(const Attributes& file, pid_t thread, std::u
                              .holds_inode_lock = true,
                              .id = ++last_zeroing_id_,
                              .is_awaited = true,
-                             .change_time = file.change_time,
-                             .is_under_file_lock = thread == 0 && state->is_locked});
+                             .change_time = file.change_time});
   // Recent kernels also zero from their old size, beyond which another client may have written.
   for (const std::uint64_t offset : state->offsets) {
     if (offset >= previous_size) break;
@@ -110,8 +110,7 @@ void KernelSizes::record_exact_size(const Attributes& file, pid_t thread, std::u
                                .holds_inode_lock = true,
                                .id = ++last_zeroing_id_,
                                .is_awaited = offset < file.size && last >= state->confirmed_bound,
-                               .change_time = state->min_time,
-                               .is_under_file_lock = thread == 0 && state->is_locked});
+                               .change_time = state->min_time});
   }
   record_size(file);
   state->lower_bound = state->upper_bound = state->setattr_size = file.size;
@@ -275,18 +274,14 @@ void KernelSizes::record_possible_zeroing(const Attributes& file, pid_t thread, 
                       .id = ++last_zeroing_id_,
                       .is_awaited = may_truncate || has_shrunk(file),
                       .precedes_mapping = precedes_mapping,
-                      .change_time = file.change_time,
-                      .is_under_file_lock = thread == 0 && state->is_locked});
+                      .change_time = file.change_time});
   if (zeroings.size() <= kMaxZeroingCount) return;
   const auto oldest = std::ranges::find_if_not(zeroings, &PendingZeroing::holds_inode_lock);
   const auto next = std::ranges::find_if_not(oldest + 1, zeroings.end(), &PendingZeroing::holds_inode_lock);
   *next = {.offsets = {std::min(oldest->offsets.first, next->offsets.first),
-                       std::max(oldest->offsets.last, next->offsets.last)}};
+                       std::max(oldest->offsets.last, next->offsets.last)},
+           .assumed_end = std::max(oldest->assumed_end, next->assumed_end)};
   zeroings.erase(oldest);
-}
-
-void KernelSizes::set_file_locked(InodeNumber inode, bool is_locked) {
-  if (File* state = find_file(inode)) state->is_locked = is_locked;
 }
 
 void KernelSizes::record_request(InodeNumber inode, pid_t thread) {
@@ -333,8 +328,20 @@ void KernelSizes::remove_zeroing(InodeNumber inode, std::uint64_t id) {
   std::erase_if(files_.at(inode).zeroings, [id](const PendingZeroing& zeroing) { return zeroing.id == id; });
 }
 
-void KernelSizes::stop_awaiting_zeroing(InodeNumber inode, std::uint64_t id) {
-  for (PendingZeroing& zeroing : files_.at(inode).zeroings) zeroing.is_awaited &= zeroing.id != id;
+void KernelSizes::stop_awaiting_zeroing(InodeNumber inode, std::uint64_t id, Instant assumed_end) {
+  for (PendingZeroing& zeroing : files_.at(inode).zeroings) {
+    if (zeroing.id != id) continue;
+    zeroing.is_awaited = false;
+    zeroing.assumed_end = std::max(zeroing.assumed_end, assumed_end);
+  }
+}
+
+Instant KernelSizes::get_assumed_zeroing_end(InodeNumber inode, std::uint64_t end) const {
+  Instant latest{};
+  for (const PendingZeroing& zeroing : list_zeroings(inode)) {
+    if (zeroing.offsets.first < end) latest = std::max(latest, zeroing.assumed_end);
+  }
+  return latest;
 }
 
 void KernelSizes::record_page_read(InodeNumber inode, Generation generation) {

@@ -5,6 +5,7 @@
 #include <unordered_map>
 
 #include "base/ids.h"
+#include "io/scheduler.h"
 #include "volume/file/commands.h"
 
 namespace fhv::file {
@@ -26,8 +27,8 @@ struct PendingZeroing {
   bool is_awaited = false;  // For a setattr or another client's truncation: a growth must await or report it.
   // No page was cached at the reply, so the thread has few pages to drop.
   bool precedes_mapping = false;
-  Timestamp change_time = 0;        // If `is_awaited`, no growth beyond `offsets` precedes it.
-  bool is_under_file_lock = false;  // The thread is unidentified, and the mount held a lock on the file at the reply.
+  Timestamp change_time = 0;  // If `is_awaited`, no growth beyond `offsets` precedes it.
+  Instant assumed_end{};      // Set once it is reported. The thread counts as running until then.
 };
 
 // Tracks the values that the kernel's copy of each regular file's size can have. It cannot be known exactly, since the
@@ -96,8 +97,6 @@ class KernelSizes {
   // awaited even if an earlier reply had that size.
   void record_possible_zeroing(const Attributes& file, pid_t thread, bool precedes_mapping = false,
                                bool may_truncate = false);
-  // Sets is_under_file_lock for the zeroings that are recorded from now on.
-  void set_file_locked(InodeNumber inode, bool is_locked);
   // A request of `thread` shows that it has processed its earlier replies.
   void record_request(InodeNumber inode, pid_t thread);
   // A request that holds the inode's lock shows the same for every setattr.
@@ -112,7 +111,12 @@ class KernelSizes {
   void confirm_truncation(const Attributes& file);
   std::vector<PendingZeroing> list_zeroings(InodeNumber inode) const;
   void remove_zeroing(InodeNumber inode, std::uint64_t id);
-  void stop_awaiting_zeroing(InodeNumber inode, std::uint64_t id);
+  void stop_awaiting_zeroing(InodeNumber inode, std::uint64_t id, Instant assumed_end = {});
+  // Returns the latest assumed_end of the zeroings that start below `end`.
+  Instant get_assumed_zeroing_end(InodeNumber inode, std::uint64_t end = kMaxFileSize) const;
+  // The mark lasts until the last handle of the open file `inode` is removed.
+  void mark_sqlite_database(InodeNumber inode) { files_.at(inode).is_sqlite_database = true; }
+  bool is_sqlite_database(InodeNumber inode) const { return files_.at(inode).is_sqlite_database; }
 
   // `generation` is the volume's, as known before the read.
   void record_page_read(InodeNumber inode, Generation generation);
@@ -162,7 +166,7 @@ class KernelSizes {
     std::uint64_t growth_count = 0;
     std::uint32_t handle_count = 0;
     std::uint32_t raise_count = 0;
-    bool is_locked = false;
+    bool is_sqlite_database = false;
     bool has_read_pages = false;
     bool has_pending_shrink = false;
   };

@@ -28,11 +28,6 @@ class LockTable {
   Task<> release_owner(LockOwner owner);
   Task<> release_handle(InodeNumber inode, std::uint64_t handle);
 
-  bool may_hold_lock(InodeNumber inode) const {
-    const auto entry = entries_.lower_bound({inode});
-    return entry != entries_.end() && entry->first.inode == inode;
-  }
-
   // Call it when the session was fenced. A lost lock blocks the mount's I/O until its owner releases it.
   void update_lost_locks();
 

@@ -55,7 +55,7 @@ void PageSnapshots::record_writeback_error(InodeNumber inode, int error_number) 
 int PageSnapshots::get_writeback_error(InodeNumber inode, std::uint64_t handle) const {
   if (!has_handle(inode, handle)) return 0;
   const Handle& state = files_.at(inode).handles.at(handle);
-  return state.must_report_dropped_stores() ? EIO : state.writeback_error;
+  return state.has_dropped_stores ? EIO : state.writeback_error;
 }
 
 void PageSnapshots::record_dropped_stores(InodeNumber inode) {
@@ -63,18 +63,14 @@ void PageSnapshots::record_dropped_stores(InodeNumber inode) {
   for (auto& [handle, state] : files_.at(inode).handles) state.has_dropped_stores = true;
 }
 
-void PageSnapshots::record_dropped_stores_unless_written(InodeNumber inode) {
+void PageSnapshots::clear_dropped_stores(InodeNumber inode) {
   if (!may_be_mapped(inode)) return;
-  for (auto& [handle, state] : files_.at(inode).handles) state.has_dropped_stores_unless_written = true;
-}
-
-void PageSnapshots::record_direct_write(InodeNumber inode, std::uint64_t handle) {
-  if (has_handle(inode, handle)) files_.at(inode).handles.at(handle).has_direct_write = true;
+  for (auto& [handle, state] : files_.at(inode).handles) state.has_dropped_stores = false;
 }
 
 int PageSnapshots::clear_writeback_error(InodeNumber inode, std::uint64_t handle) {
   if (!has_handle(inode, handle)) return 0;
-  return std::exchange(files_.at(inode).handles.at(handle), {}).must_report_dropped_stores() ? EIO : 0;
+  return std::exchange(files_.at(inode).handles.at(handle), {}).has_dropped_stores ? EIO : 0;
 }
 
 void PageSnapshots::record_read(std::uint64_t offset, std::uint64_t length, const Read::Reply& reply,

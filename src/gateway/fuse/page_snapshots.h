@@ -42,9 +42,7 @@ class PageSnapshots {
   int get_writeback_error(InodeNumber inode, std::uint64_t handle) const;
   // Like a writeback error of EIO, for stores that the kernel may drop without knowing of an error.
   void record_dropped_stores(InodeNumber inode);
-  // The same, except for each handle that has a direct write between its previous fsync and its next fsync or close.
-  void record_dropped_stores_unless_written(InodeNumber inode);
-  void record_direct_write(InodeNumber inode, std::uint64_t handle);
+  void clear_dropped_stores(InodeNumber inode);
   // For fsync. Returns the error that the kernel has not reported itself, or 0.
   int clear_writeback_error(InodeNumber inode, std::uint64_t handle);
 
@@ -72,14 +70,8 @@ class PageSnapshots {
   };
   // The events since the handle's last fsync.
   struct Handle {
-    bool must_report_dropped_stores() const {
-      return has_dropped_stores || (has_dropped_stores_unless_written && !has_direct_write);
-    }
-
     int writeback_error = 0;
     bool has_dropped_stores = false;
-    bool has_dropped_stores_unless_written = false;
-    bool has_direct_write = false;
   };
   struct File {
     std::unordered_map<std::uint64_t, Handle> handles;

@@ -180,7 +180,6 @@ void prepare_attribute_reply(MountState& mount, const Attributes& file, pid_t th
   if (sizes.has_grown_since(file) || (may_raise_size && !must_apply_reply(mount, file))) {
     invalidate_replies(mount, file.inode);
   } else {
-    sizes.set_file_locked(file.inode, mount.locks.may_hold_lock(file.inode));
     sizes.record_possible_zeroing(file, thread, /*precedes_mapping=*/!sizes.may_have_cached_pages(file.inode));
     mount.page_snapshots.record_possible_zeroing(file.inode, file.size);
   }
@@ -226,7 +225,6 @@ Task<Attributes> complete_attribute_change(MountState& mount, Attributes file, p
   if (file.size >= previous_size && mount.kernel_sizes.has_grown_since(file)) {
     previous_size = file.size = mount.kernel_sizes.get_latest_size(file.inode);
   }
-  mount.kernel_sizes.set_file_locked(file.inode, mount.locks.may_hold_lock(file.inode));
   mount.kernel_sizes.record_exact_size(file, thread, previous_size);
   mount.page_snapshots.record_possible_zeroing(file.inode, file.size);
   co_return file;

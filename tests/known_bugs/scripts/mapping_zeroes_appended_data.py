@@ -1,8 +1,8 @@
 """FIL-8: on a mount that can neither probe nor identify its callers, a delayed stat drops a store through a mapping.
 
 A stat of low priority applies another mount's truncation to many cached pages. Meanwhile the file grows again, and a
-process that holds its lock opens it, maps it, stores to its last page, and calls pwrite on the same descriptor.
---control: there is no pwrite, so msync reports the loss.
+process that has locked the range of SQLite's shared lock opens it, maps it, and stores to its last page.
+--control: the lock has another range, so msync reports the loss.
 """
 
 import fcntl
@@ -13,6 +13,7 @@ import time
 from mount_harness import MIB, Cluster, get_error_name, run_test, start_child
 
 IN_CONTAINER = ["unshare", "--pid", "--fork", "--kill-child", "setpriv", "--bounding-set", "-dac_read_search"]
+SQLITE_LOCK_OFFSET, SQLITE_LOCK_LENGTH = 0x40000002, 510
 SIZE, LOAD_DURATION = 64 * MIB, 20
 
 
@@ -36,7 +37,7 @@ def test_store(scratch_directory, is_control):
     other = os.open(cluster.mount_tree("tree")[0] / "file", os.O_RDWR | os.O_CREAT)
     os.ftruncate(other, SIZE)
     reader, sink = os.open(path, os.O_RDONLY), os.memfd_create("sink")
-    fcntl.flock(reader, fcntl.LOCK_EX)
+    fcntl.lockf(reader, fcntl.LOCK_SH, SQLITE_LOCK_LENGTH, 0 if is_control else SQLITE_LOCK_OFFSET)
     read_mapping = mmap.mmap(reader, SIZE, prot=mmap.PROT_READ)
     any(read_mapping[::mmap.PAGESIZE])
     start_child(occupy_cpu)
@@ -50,8 +51,6 @@ def test_store(scratch_directory, is_control):
     mapping = mmap.mmap(mapper, SIZE)
     mapping[-1:] = b"s"
     os.waitpid(process_id, 0)
-    if not is_control:
-        os.pwrite(mapper, b"w", 0)
     result, last_byte = get_error_name(mapping.flush), os.pread(other, 1, SIZE - 1)
     print(f"msync: {result}; the last byte is {last_byte}; expected b's' or an error")
     return result == "OK" and last_byte != b"s"
