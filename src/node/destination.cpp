@@ -461,15 +461,15 @@ Duration Destination::get_idle_time() const {
 }
 
 // The operator's pause and rate limit are stored on the source. While it is unresponsive the last known ones
-// apply, but only until a failover replaces it: the move then restores redundancy, and nobody could lift them.
+// apply. None applies once a failover or a maintenance has replaced it, since the move then restores redundancy.
 Task<> Destination::fetch_limits(bool claims_share) {
   const MovePlan plan = *volume_.get_record().incoming_move;
   const Result<ProbeReply> reply = co_await node_.transport.call(
       plan.source_name, ProbeRequest{claims_share ? plan.id : MoveId{}}, {.timeout = kLimitTimeout});
-  if (reply && reply->node.name == plan.source_name) {
-    apply_limits(*reply);
-  } else if (!is_copy(find_role(volume_.get_configuration(), plan.source))) {
+  if (!is_copy(find_role(volume_.get_configuration(), plan.source))) {
     apply_limits({});
+  } else if (reply && reply->node.name == plan.source_name) {
+    apply_limits(*reply);
   }
 }
 

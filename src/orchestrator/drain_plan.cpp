@@ -21,13 +21,15 @@ bool has_uninformed_copy(const Planner& planner, const VolumeView& volume) {
       [&](const Member* copy) { return !planner.is_unresponsive(*copy) && is_member_uninformed(volume, *copy); });
 }
 
-// Returns the first member on a node whose drain is paused, or nullptr.
-const Member* find_paused_member(const Planner& planner, const Configuration& configuration) {
+// Names the first member whose drain is paused, or is empty. Another command's drain counts only for `move_source`.
+std::string describe_pause(const Planner& planner, const Configuration& configuration, NodeId move_source = {}) {
   for (const Member* member : {&configuration.owner, &configuration.mirror, &configuration.witness}) {
     const NodeStatus* status = planner.get_input().view.nodes.find_status(*member);
-    if (status != nullptr && status->intent.is_drain_paused && planner.is_draining(member->name)) return member;
+    if (status == nullptr || !status->intent.is_drain_paused) continue;
+    if (planner.is_draining(member->name) || member->id == move_source)
+      return fmt::format("the drain of {} is paused", member->name);
   }
-  return nullptr;
+  return {};
 }
 
 // An incomplete mirror takes as much of its host's link as a move does.
@@ -141,10 +143,13 @@ void plan_volume(Planner& planner, const VolumeView& volume) {
       (planner.is_failover_due(volume) && planner.add_unresponsive_report(volume)))
     return planner.add_pending(volume);
   if (is_witness_overdue(planner, volume)) return plan_witness(planner, volume);
-  if (const Member* member = find_paused_member(planner, configuration)) {
-    return planner.add_pending(volume, fmt::format("the drain of {} is paused", member->name));
+  if (const std::string cause = describe_pause(planner, configuration); !cause.empty())
+    return planner.add_pending(volume, cause);
+  if (volume.move) {
+    std::string cause = planner.supervise_move(volume);
+    if (cause.empty()) cause = describe_pause(planner, configuration, volume.move->plan.source);
+    return planner.add_pending(volume, std::move(cause));
   }
-  if (volume.move) return planner.add_pending(volume, planner.supervise_move(volume));
   // An incomplete mirror waits for the displaced node while that is the witness.
   const bool is_witness_first = planner.is_draining(witness.name) && is_witness_displaced(configuration);
   if (!is_witness_first && planner.is_draining(configuration.mirror.name))

@@ -380,11 +380,19 @@ void Reconciler::update_unreachable_peers(PlanInput& input) {
     return is_running ? health->second.return_time : get_time();
   };
   for (auto& [id, volume] : view_.volumes) {
-    if (!volume.move || volume.move->disconnected_ms < kMoveDisconnectionLimitMs) continue;
+    if (!volume.move) continue;
     const std::string& owner_name = volume.configuration.owner.name;
+    if (volume.move->disconnected_ms < kMoveDisconnectionLimitMs) {
+      const std::optional<Instant> failure_start = mtu_check_.check_move(*volume.move, owner_name);
+      if (!failure_start || get_return_time(volume.move->plan.destination_name) > *failure_start) continue;
+    }
     if (get_time() - get_return_time(owner_name) < kMoveDisconnectionLimitMs * 1ms) continue;
     peer_failure_times_[{owner_name, volume.move->plan.destination_name}] = get_time();
     input.cut_off_moves.insert(volume.move->plan.id);
+  }
+  // Another planner may have aborted the moves first, and this one must not choose that destination again.
+  for (const std::string& name : mtu_check_.list_failed_nodes()) {
+    for (const NodeView& node : view_.nodes) peer_failure_times_[{node.entry.name, name}] = get_time();
   }
   std::erase_if(peer_failure_times_, [&](const auto& entry) {
     const auto& [names, failure_time] = entry;

@@ -3,6 +3,7 @@
 #include <functional>
 
 #include "fleet/shards.h"
+#include "orchestrator/mtu_check.h"
 #include "orchestrator/node_monitor.h"
 #include "orchestrator/pass_schedule.h"
 #include "orchestrator/plan.h"
@@ -77,6 +78,7 @@ class Reconciler {
   Transport& transport_;
   ReconcilerOptions options_;
   NodeMonitor monitor_;
+  MtuCheck mtu_check_{transport_};
   FleetView view_;
   Plan plan_;
   std::map<VolumeId, Attempts> attempts_;

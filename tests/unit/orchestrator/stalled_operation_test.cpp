@@ -1,7 +1,9 @@
 // Drains, repairs and rebalances end, or say why they cannot, whatever happens to their nodes.
 
+#include "fleet/maintenance.h"
 #include "orchestrator/drain_control.h"
 #include "orchestrator/draining_peers.h"
+#include "orchestrator/planners.h"
 #include "orchestrator/summary.h"
 #include "simulated_fleet.h"
 #include "support/fake_fleet.h"
@@ -118,6 +120,84 @@ TEST_F(StalledOperation, DrainReplansAMoveWhoseDestinationHasFilledUp) {
   ASSERT_TRUE(caller->run_task(change_drain_settings(get_transport(), get_rack("r0"), "r0", false, 0)));
   ASSERT_EQ(wait_for_result(drain, 60s), "");
   expect_drained("r0");
+}
+
+class SlowDrain : public StalledOperation {
+ protected:
+  // Starts a drain whose one move is idle for minutes between its chunks. The witness is not its destination.
+  void start_slow_drain(const std::string& rack) {
+    data_size = 8 * kMiB;
+    start_cluster(7, 7, 0);
+    add_pinned_volumes(1);
+    witness = select_nodes(get_transport(), "", {get_volume().configuration.witness.name}).value();
+    caller->run_task(set_intent(get_transport(), witness, {.is_cordoned = true}));
+    drain = start_operation(drain_nodes(get_transport(), get_rack(rack), 256, {}));
+    cluster->simulator.run_for(2s);
+    plan = get_volume().move.value().plan;
+    caller->run_task(set_intent(get_transport(), witness, {.is_cordoned = false}));
+  }
+
+  VolumeView get_volume() { return scan().volumes.begin()->second; }
+
+  void drop_large_packets(const std::string& name) {
+    for (const char* peer : {"n0", "n1", "n2", "n3", "n4", "n5", "n6", "operator"}) {
+      cluster->network.limit_message_size(peer, name, 1500);
+      cluster->network.limit_message_size(name, peer, 1500);
+    }
+  }
+
+  void finish_drain(const std::string& rack) {
+    ASSERT_TRUE(caller->run_task(change_drain_settings(get_transport(), get_rack(rack), rack, false, 0)));
+    ASSERT_EQ(wait_for_result(drain, 10min), "");
+  }
+
+  std::vector<NodeEntry> witness;
+  Future<Status> drain;
+  MovePlan plan;
+};
+
+TEST_F(SlowDrain, ReplansAMoveWhoseDestinationDropsLargePackets) {
+  start_slow_drain("r0");
+  drop_large_packets(plan.destination_name);
+  finish_drain("r0");
+  EXPECT_FALSE(has_copy_on(get_volume().configuration, plan.destination_name));
+  expect_drained("r0");
+}
+
+TEST_F(SlowDrain, KeepsAnIdleMoveOnASlowLink) {
+  start_slow_drain("r0");
+  cluster->network.set_link_rate(plan.destination_name, 48 * kKiB);
+  cluster->simulator.run_for(3min);
+  EXPECT_EQ(get_volume().move.value().plan.id, plan.id);
+}
+
+TEST_F(SlowDrain, KeepsAnIdleMoveIfOnlyTheCommandDropsLargePackets) {
+  start_slow_drain("r0");
+  drop_large_packets("operator");
+  cluster->simulator.run_for(3min);
+  EXPECT_EQ(get_volume().move.value().plan.id, plan.id);
+}
+
+TEST_F(SlowDrain, PauseDoesNotDelayRedundancyAfterAMaintenanceOfTheSource) {
+  start_slow_drain("r1");
+  ASSERT_TRUE(caller->run_task(change_drain_settings(get_transport(), get_rack("r1"), "r1", true, {})));
+  cluster->simulator.run_for(5s);
+  ASSERT_TRUE(caller->run_task(set_maintenance(get_transport(), get_rack("r1"), true)));
+  cluster->simulator.run_for(30s);
+  EXPECT_EQ(get_volume().complete_copies.size(), 2);
+  EXPECT_FALSE(has_copy_on(get_volume().configuration, "n1"));
+  expect_redundant_data();
+}
+
+TEST_F(SlowDrain, DrainOfTheWitnessNamesThePauseOfAnotherDrain) {
+  start_slow_drain("r0");
+  ASSERT_TRUE(caller->run_task(change_drain_settings(get_transport(), get_rack("r0"), "r0", true, {})));
+  const FleetView view = scan();
+  const PlanInput input{view, {witness.front().name}};
+  Planner planner(input);
+  std::set<VolumeId> tracked;
+  plan_drain(planner, tracked);
+  EXPECT_EQ(std::move(planner).finish().pending.at(0).cause, "the drain of n0 is paused");
 }
 
 TEST_F(StalledOperation, RebalanceEndsAfterTheOwnerOfIdleVolumesHasDied) {
