@@ -45,6 +45,7 @@ struct Locator::Search {
   // A retired node's report was discarded. It may have replaced those of other nodes, which count as answers.
   bool has_discarded_report = false;
   std::optional<NameEntries> registered;  // The volumes that have the name according to the name index.
+  bool has_index = false;                 // The fleet has a name index, even if it could not be read.
   bool is_index_unreachable = false;
   Signal changed;
 
@@ -137,6 +138,7 @@ Task<> Locator::query_name_index(Search& search) {
     request = {.first_page = get_name_page(search.root), .end_page = get_name_page(search.root) + 1};
   request.roster = co_await discover_roster(transport_, std::move(answering_names));
   Result<NameEntries> entries = co_await query_names(transport_, std::move(request));
+  search.has_index = entries || entries.error().code != ErrorCode::not_found;
   search.is_index_unreachable = !entries && entries.error().code == ErrorCode::unreachable;
   if (entries) search.registered = std::move(*entries);
 }
@@ -291,6 +293,11 @@ bool Locator::can_hide_volume(const Search& search) const {
     const Configuration& configuration = status.configuration;
     if (configuration.generation == 0 && search.unanswered.contains(configuration.owner.name)) return true;
   }
+  // The remaining records of a volume that has lost one can share a rack. A ban does not show whether its node is
+  // still in the inventory.
+  if (search.has_index &&
+      search.unanswered.size() + estimate_lost_records(search.may_lack_records, get_ban_count()) >= kMemberCount)
+    return true;
   const std::size_t lost_record_count = search.may_lack_records && !search.unanswered.empty() ? 1 : 0;
   if (search.unanswered.size() + lost_record_count < std::min(kMemberCount, nodes_.size())) return false;
   // With three or more racks, placement never puts all three members into one.

@@ -413,7 +413,7 @@ class BatchCreator {
   }
 
   void check_absence_without_index(const Items& items, const NodeTable& nodes) const {
-    if (roster_.epoch != 0 || !nodes.can_hide_name()) return;
+    if (roster_.epoch != 0 || !(nodes.can_hide_name() || nodes.can_hide_degraded_volume())) return;
     for (Item* item : items) refuse_hidden_name(*item, nodes.list_unreachable());
   }
 

@@ -150,16 +150,18 @@ Task<Status> check_live_volumes(Transport& transport, const FleetView& view, std
   co_return co_await check_missing_nodes(transport, view.nodes, std::move(missing_names));
 }
 
-// Like check_live_volumes, but first rebuilds a name index that has lost its majority to retirements, if that is
-// needed.
+// Like check_live_volumes, but first rebuilds a name index that has lost its majority, if that is needed and possible.
 Task<Status> check_live_volumes_with_index(Transport& transport, const FleetView& view,
                                            const std::set<std::string>& node_names) {
   const NodeTable& nodes = view.nodes;
   const auto is_unresponsive = [&](const std::string& name) { return !nodes.get_status(name); };
   const bool lacks_index = !nodes.get_unreported_volumes() && nodes.can_hide_all_members();
-  if (!lacks_index || !nodes.list_missing_names().empty() || std::ranges::none_of(node_names, is_unresponsive))
+  if (!lacks_index || std::ranges::none_of(node_names, is_unresponsive))
     co_return co_await check_live_volumes(transport, view, node_names);
-  FHV_TRY(co_return, co_await update_name_index(transport, nodes));
+  if (const Result<NameRoster> roster = co_await update_name_index(transport, nodes); !roster) {
+    if (nodes.list_missing_names().empty()) co_return std::unexpected(roster.error());
+    co_return co_await check_live_volumes(transport, view, node_names);
+  }
   const FleetView later_view = co_await scan_fleet(transport, {.proves_absence = true});
   co_return co_await check_live_volumes(transport, later_view, node_names);
 }

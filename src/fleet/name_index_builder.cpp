@@ -48,7 +48,8 @@ std::set<std::string> list_blocking_nodes(const NodeTable& nodes, const std::vec
   for (const NameRoster& roster : rosters) {
     for (const Member& registrar : roster.registrars) missing_names.insert(registrar.name);
   }
-  std::size_t lost_record_count = 0;
+  // A single missing node never blocks: each entry is on two registrars, and the rebuild merges the other's entries.
+  std::size_t lost_record_count = nodes.count_removed_nodes() > 0 ? 1 : 0;
   for (const Member& participant : participants) {
     missing_names.erase(participant.name);
     const NodeStatus* status = nodes.find_status(participant);

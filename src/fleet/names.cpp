@@ -48,7 +48,7 @@ Task<> verify_entries(Transport& transport, NameRoster roster, NameEntries& entr
 Task<Result<std::vector<NameEntry>>> scan_buckets(Transport& transport, std::string tenant) {
   const FleetView view = co_await scan_fleet(transport, {.proves_absence = true});
   FHV_TRY(co_return, view.nodes.check_access());
-  if (view.nodes.can_hide_name()) {
+  if (view.nodes.can_hide_name() || view.nodes.can_hide_degraded_volume()) {
     co_return make_error(ErrorCode::unreachable, "buckets may exist on the unreachable nodes {}",
                          fmt::join(view.nodes.list_unreachable(), ", "));
   }
@@ -173,7 +173,7 @@ Task<bool> can_hide_named_volume(Transport& transport, const FleetView& view, st
   QueryNamesRequest request{.names = {name}};
   request.roster = co_await fetch_roster(transport, view.nodes);
   const Result<NameEntries> entries = co_await query_names(transport, std::move(request));
-  if (!entries) co_return view.nodes.can_hide_volume();
+  if (!entries) co_return view.nodes.can_hide_volume() || view.nodes.can_hide_degraded_volume();
   co_return std::ranges::any_of(*entries, [&](const auto& entry) {
     return may_have_name(entry.second, name) && !view.volumes.contains(entry.first);
   });

@@ -160,7 +160,30 @@ bool NodeTable::can_hide_all_members() const {
   for (const NodeView& node : nodes_) {
     if (!node.status) unresponsive_hosts.insert(get_host_name(node.entry));
   }
-  return can_hide_volume() || unresponsive_hosts.size() >= kMemberCount;
+  return can_hide_volume() || unresponsive_hosts.size() + count_lost_records() >= kMemberCount;
+}
+
+bool NodeTable::can_hide_degraded_volume() const {
+  // A fleet that has never had enough nodes running to build its name index has never been audited either.
+  const bool has_index = get_name_index_status().chosen_epoch != 0;
+  return (has_index ? count_lost_records() : count_removed_nodes()) > 0 && can_hide_all_members();
+}
+
+std::size_t NodeTable::count_removed_nodes() const {
+  std::set<std::string_view> names;
+  for (const NodeView& node : nodes_) {
+    if (!node.status) continue;
+    for (const std::string& name : node.status->intent.vacant_names) {
+      if (find_node(name) == nullptr) names.insert(name);
+    }
+  }
+  return names.size();
+}
+
+std::size_t NodeTable::count_lost_records() const {
+  const bool has_unaudited_node =
+      std::ranges::any_of(nodes_, [](const NodeView& node) { return node.status && node.status->may_lack_records; });
+  return estimate_lost_records(has_unaudited_node, count_removed_nodes());
 }
 
 bool is_live(const VolumeView& volume) {

@@ -82,8 +82,14 @@ class NodeTable {
   // unresponsive spans only the others, so beyond two unresponsive nodes, the unresponsive racks must be a minority.
   bool can_hide_name() const;
   // True if a volume or a shard that the scan did not find may exist. It is exact if the scan has read the name index.
-  // Otherwise it assumes only that the members of a volume are on three hosts, since racks can be edited.
+  // Otherwise it assumes only that the members of a volume are on three hosts, since racks can be edited, and that
+  // all but count_lost_records() of them have its record.
   bool can_hide_all_members() const;
+  // Like can_hide_all_members, but false unless a volume may have lost a record. The rack rules of can_hide_volume and
+  // can_hide_name do not cover such a volume: its remaining records can share a rack.
+  bool can_hide_degraded_volume() const;
+  // The number of retired nodes that have left the inventory. A hidden volume may still list them as members.
+  std::size_t count_removed_nodes() const;
   // The display names of the registered volumes, and of the shards, that no node reported. Absent unless the scan has
   // read the name index, which it does only while nodes are unresponsive.
   const std::optional<std::vector<std::string>>& get_unreported_volumes() const { return unreported_volumes_; }
@@ -94,6 +100,9 @@ class NodeTable {
   std::size_t size() const { return nodes_.size(); }
 
  private:
+  // The number of one volume's records that may be neither on an answering nor on an unresponsive node.
+  std::size_t count_lost_records() const;
+
   std::vector<NodeView> nodes_;
   std::unordered_map<std::string, std::size_t> index_by_name_;
   std::optional<std::vector<std::string>> unreported_volumes_;

@@ -299,7 +299,7 @@ std::unexpected<Error> make_refusal(ErrorCode code, const VolumeView& volume, st
 Task<Result<FleetView>> scan_all_volumes(Transport& transport) {
   FleetView view = co_await scan_fleet(transport);
   FHV_TRY(co_return, view.nodes.check_access());
-  if (view.nodes.can_hide_volume() && view.nodes.can_hide_all_members()) {
+  if ((view.nodes.can_hide_volume() && view.nodes.can_hide_all_members()) || view.nodes.can_hide_degraded_volume()) {
     co_return make_error(ErrorCode::unreachable, "volumes may exist on the unreachable nodes {}",
                          fmt::join(view.nodes.list_unreachable(), ", "));
   }

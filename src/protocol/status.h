@@ -168,6 +168,10 @@ inline std::string_view get_version(const NodeStatus& status) {
 // Appends the ids of `additions` that `ids` lacks. Returns true if there were any.
 bool add_node_ids(std::vector<NodeId>& ids, const std::vector<NodeId>& additions);
 
+// Returns how many of a volume's three records a proof of absence assumes to be lost, at most 2 (R16).
+// `may_lack_records` is true if any node reports it. `retired_count` nodes may have left the inventory with a record.
+std::size_t estimate_lost_records(bool may_lack_records, std::size_t retired_count);
+
 // Returns the status that a node attached to its refusal (R5), if any.
 std::optional<VolumeStatus> get_refusal_status(const Error& error);
 

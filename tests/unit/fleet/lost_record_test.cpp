@@ -17,6 +17,7 @@ class LostRecord : public LostDiskFixture {
   void expect_hidden_name() {
     stop_node(configuration.owner);
     stop_node(configuration.mirror);
+    EXPECT_TRUE(scan().nodes.can_hide_volume());
     const Status status = create_first_volume();
     ASSERT_FALSE(status);
     EXPECT_EQ(status.error().code, ErrorCode::unreachable);

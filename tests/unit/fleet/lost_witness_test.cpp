@@ -1,0 +1,124 @@
+// Proofs of absence, when a volume has lost a record with an erased or a removed member.
+
+#include "fleet/erasure.h"
+#include "fleet/name_index_builder.h"
+#include "fleet/names.h"
+#include "lost_disk_fixture.h"
+
+namespace fhv {
+namespace {
+
+class LostWitness : public LostDiskFixture {
+ protected:
+  void SetUp() override { start_fleet(16); }
+
+  void start_fleet(std::size_t node_count) {
+    start_cluster(node_count, node_count, 1);
+    configuration = scan().volumes.begin()->second.configuration;
+    inventory = cluster->network.get_inventory();
+  }
+
+  void distribute_inventory() {
+    for (const NodeEntry& entry : inventory) cluster->network.set_inventory(entry.name, inventory);
+    cluster->network.set_inventory("operator", inventory);
+  }
+
+  FleetView scan_for_absence() { return caller->run_task(scan_fleet(get_transport(), {.proves_absence = true})); }
+
+  Status prepare_removal(const Member& node) {
+    const FleetView view = scan_for_absence();
+    return caller->run_task(prepare_erasure(get_transport(), view, {node.name}, /*keeps_registrar_minority=*/false));
+  }
+
+  void retire_and_remove(const Member& node, const RetirementAssertions& assertions = {}) {
+    retire_members({node}, assertions);
+    const Status status = prepare_removal(node);
+    ASSERT_TRUE(status) << status.error().message;
+    std::erase_if(inventory, [&](const NodeEntry& entry) { return entry.name == node.name; });
+    distribute_inventory();
+  }
+
+  // Returns the registrars that are no members of v0.
+  std::vector<Member> list_other_registrars() {
+    const FleetView view = scan();
+    std::vector<Member> nodes = caller->run_task(fetch_roster(get_transport(), view.nodes)).registrars;
+    std::erase_if(nodes, [&](const Member& node) { return find_role(configuration, node.id) != Role::none; });
+    return nodes;
+  }
+
+  // Stops both copies of v0, and makes the name index unreadable without stopping further nodes.
+  void expect_no_proof_of_absence() {
+    stop_node(configuration.owner);
+    stop_node(configuration.mirror);
+    index_filter.is_rejected = [](const ReceivedCall& call) {
+      return call.method == std::to_underlying(Method::query_names) &&
+             decode<QueryNamesRequest>(call.body).value().roster.epoch != 0;
+    };
+    cluster->network.set_call_filter(&index_filter);
+
+    const FleetView view = scan_for_absence();
+    ASSERT_TRUE(view.volumes.empty());
+    EXPECT_TRUE(view.nodes.can_hide_all_members());
+    EXPECT_FALSE(prepare_removal(configuration.owner));
+    EXPECT_FALSE(caller->run_task(list_volumes(get_transport())));
+    EXPECT_FALSE(caller->run_task(list_tenant_buckets(get_transport(), "acme")));
+    EXPECT_EQ(caller->run_task(find_volume(get_transport(), "v0")).error().code, ErrorCode::unreachable);
+    EXPECT_EQ(caller->run_task(execute_command(block::Read{.length = 512}, {})).error().code, ErrorCode::unreachable);
+    EXPECT_FALSE(caller->run_task(prepare_retirement(get_transport(), view.nodes.list_unreachable(), false, {})));
+  }
+
+  std::vector<NodeEntry> inventory;
+  FunctionFilter index_filter;
+};
+
+TEST_F(LostWitness, ErasedWitnessDoesNotProveAbsenceOfCopiesInOneRack) {
+  for (NodeEntry& entry : inventory) {
+    if (entry.name == configuration.owner.name || entry.name == configuration.mirror.name) entry.rack = "shared";
+  }
+  distribute_inventory();
+  restart_with_disk(configuration.witness, {});
+  expect_no_proof_of_absence();
+}
+
+TEST_F(LostWitness, RemovedWitnessCountsAsALostRecord) {
+  retire_and_remove(configuration.witness);
+  expect_no_proof_of_absence();
+}
+
+TEST_F(LostWitness, RemovedWitnessAndMirrorCountAsTwoLostRecords) {
+  retire_and_remove(configuration.witness);
+  retire_and_remove(configuration.mirror, {.are_nodes_powered_off = true});
+  expect_no_proof_of_absence();
+}
+
+TEST_F(LostWitness, EarlierRemovalsAndErasuresDoNotBlockOperationsWithDeadHosts) {
+  for (int index = 0; index < 3; ++index) retire_and_remove(list_other_registrars().at(0));
+  const std::vector<Member> registrars = list_other_registrars();
+  restart_with_disk(registrars.at(0), {});
+  stop_node(registrars.at(1));
+  stop_node(registrars.at(2));
+
+  EXPECT_FALSE(scan().nodes.can_hide_all_members());
+  EXPECT_TRUE(caller->run_task(list_volumes(get_transport())));
+  EXPECT_TRUE(caller->run_task(list_tenant_buckets(get_transport(), "acme")));
+  EXPECT_EQ(caller->run_task(find_volume(get_transport(), "other")).error().code, ErrorCode::not_found);
+  retire_members({registrars[1]});
+  const std::vector<NodeEntry> drained_nodes = select_nodes(get_transport(), "", {registrars[2].name}).value();
+  EXPECT_TRUE(caller->run_task(drain_nodes(get_transport(), drained_nodes, {}, {})));
+  EXPECT_TRUE(caller->run_task(create_volume(get_transport(), make_spec("other"), "test")));
+}
+
+TEST_F(LostWitness, DrainOfADeadHostRebuildsAnUnreadableIndex) {
+  start_fleet(6);
+  for (int index = 0; index < 2; ++index) retire_and_remove(list_other_registrars().at(0));
+  restart_with_disk(list_other_registrars().at(0), {});
+  stop_node(configuration.witness);
+  ASSERT_FALSE(scan_for_absence().nodes.get_unreported_volumes());
+
+  const std::vector<NodeEntry> drained_nodes = select_nodes(get_transport(), "", {configuration.witness.name}).value();
+  EXPECT_TRUE(caller->run_task(drain_nodes(get_transport(), drained_nodes, {}, {})));
+  expect_redundant_data();
+}
+
+}  // namespace
+}  // namespace fhv
