@@ -192,6 +192,7 @@ Task<Result<bool>> delete_rootless_shards(Transport& transport, std::string name
   if (list_live_volumes(first_view).empty()) co_return false;
   const FleetView view = co_await scan_fleet(transport, options);
   std::vector<Task<Status>> deletions;
+  bool is_name_reserved = false;
   for (const auto& [id, volume] : view.volumes) {
     const Configuration& shard = volume.configuration;
     if (!is_live(volume) || !first_view.volumes.contains(id) || view.volumes.contains(get_root_id(shard))) continue;
@@ -202,6 +203,10 @@ Task<Result<bool>> delete_rootless_shards(Transport& transport, std::string name
                            "the root of volume '{}' may exist on the unreachable nodes {}: start them, or retire them "
                            "and remove them from the inventory",
                            name, fmt::join(node_names, ", "));
+    }
+    // The records of the TCP clients are lost with the root, and a rebuilt index has no entry for release_lost_name.
+    if (shard.properties.kind == VolumeKind::block && !std::exchange(is_name_reserved, true)) {
+      FHV_TRY(co_return, co_await reserve_name(transport, name));
     }
     deletions.push_back(send_correction(
         transport, view, {.target = get_owner_target(shard), .verb = Verb::erase, .initiator = initiator}));

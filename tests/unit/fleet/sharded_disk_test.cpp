@@ -4,6 +4,7 @@
 #include "fleet/completeness.h"
 #include "fleet/lost_shards.h"
 #include "fleet/move.h"
+#include "fleet/names.h"
 #include "fleet/retirement.h"
 #include "fleet/snapshots.h"
 #include "orchestrator/json.h"
@@ -341,6 +342,20 @@ class LostRoot : public LostShard {
 TEST_F(LostRoot, DeletesTheShardsOfARootWhoseRecordsAreAllErased) {
   erase_nodes(select_placement(/*is_shard_dependent=*/false));
   expect_deletion();
+}
+
+TEST_F(LostRoot, DeletionReservesANameThatHasNoIndexEntry) {
+  const std::vector<std::string> node_names = select_placement(/*is_shard_dependent=*/false);
+  const FleetView view = scan();
+  const Configuration root = get_shard(0);
+  ASSERT_TRUE(caller->run_task(record_name_state(get_transport(), view.nodes, root, NameState::deleted)));
+  erase_nodes(node_names);
+  ASSERT_TRUE(delete_disk());
+  const Status creation = create_disk(make_sharded_spec(kShardSize));
+  ASSERT_FALSE(creation);
+  EXPECT_TRUE(creation.error().message.contains("fhv attachment reset disk")) << creation.error().message;
+  ASSERT_TRUE(caller->run_task(release_reserved_name(get_transport(), "disk")).value());
+  EXPECT_TRUE(create_disk(make_sharded_spec(kShardSize)));
 }
 
 TEST_F(LostRoot, KeepsItsNameUntilAShardWithOneMemberIsDeleted) {
