@@ -65,8 +65,11 @@ std::uint64_t choose_modification_time(Bucket& bucket, std::uint64_t start_ms, s
 std::uint64_t get_start_time(Bucket& bucket, const PutObject& command) {
   const std::uint64_t now_ms = bucket.get_time_ms();
   const std::uint64_t latest_ms = now_ms - std::min(now_ms, command.elapsed_ms);
-  const std::uint64_t earliest_ms = bucket.get_transaction().get_history_start_ms();
-  const std::uint64_t writer_ms = std::min(latest_ms, std::max(earliest_ms, command.start_unix_ms.value_or(now_ms)));
+  const std::uint64_t start_ms = command.start_unix_ms.value_or(now_ms);
+  const std::uint64_t creation_ms = bucket.get_transaction().get_history_start_ms();
+  // A creation time in the future is from a fast clock, and proves nothing about the writer's.
+  const bool is_clock_slow = start_ms < creation_ms && creation_ms <= now_ms;
+  const std::uint64_t writer_ms = std::min(latest_ms, is_clock_slow ? get_next_second(creation_ms) : start_ms);
   const std::uint64_t bound_ms = std::min(latest_ms, get_next_second(bucket.get_state().deleted_unix_ms));
   if (writer_ms >= bound_ms) return writer_ms;
   const bool may_lack_tombstone = now_ms - writer_ms > kTombstonePeriodMs;

@@ -63,8 +63,15 @@ TEST_F(BucketClock, SlowGatewayDatesNoObjectBeforeTheCreationOfItsBucket) {
   const auto put_object = [&](const char* key, std::uint64_t start_ms) {
     return execute_ok(PutObject{.key = key, .start_unix_ms = start_ms}).reply.modified_unix_ms;
   };
-  EXPECT_EQ(put_object("slow", creation_ms - 55'000), creation_ms);
+  EXPECT_EQ(put_object("slow", creation_ms - 55'000), (creation_ms / 1000 + 1) * 1000);
   EXPECT_EQ(put_object("delayed", creation_ms + 1), creation_ms + 1);
+}
+
+TEST_F(BucketClock, FastClockAtTheCreationDoesNotPostdateADelayedPut) {
+  const std::uint64_t start_ms = put_after(0s);
+  bucket_.edit_configuration().history = {{.generation = 1, .unix_ms = start_ms + 1h / 1ms}};
+  scheduler_.advance_time(5s);
+  EXPECT_EQ(execute_ok(PutObject{.key = "delayed", .start_unix_ms = start_ms}).reply.modified_unix_ms, start_ms);
 }
 
 TEST_F(BucketClock, DeletionOfAnotherKeyDoesNotPostdateADelayedPut) {
