@@ -83,6 +83,19 @@ bool has_registrar(const NameRoster& roster, const std::set<std::string>& node_n
   return std::ranges::any_of(roster.registrars, [&](const Member& node) { return node_names.contains(node.name); });
 }
 
+// The name of a retired registrar is not vacant if its host already runs a new node.
+std::set<std::string> list_retired_registrars(const NameRoster& roster, const NodeTable& nodes) {
+  const std::set<std::string> vacant_names = nodes.list_vacant_names();
+  std::set<std::string> names;
+  for (const Member& registrar : roster.registrars) {
+    const bool is_banned = std::ranges::any_of(nodes, [&](const NodeView& node) {
+      return node.status && std::ranges::count(node.status->intent.banned_nodes, registrar.id) > 0;
+    });
+    if (is_banned || vacant_names.contains(registrar.name)) names.insert(registrar.name);
+  }
+  return names;
+}
+
 bool has_quorum_without(const NameRoster& roster, const std::set<std::string>& node_names, const NodeTable& nodes) {
   std::vector<Member> others;
   for (const Member& registrar : roster.registrars) {
@@ -259,15 +272,14 @@ Task<Status> release_registrars(Transport& transport, std::set<std::string> node
 Task<Status> replace_retired_registrars(Transport& transport) {
   for (const Instant deadline = get_time() + kRebuildTimeout;;) {
     const NodeTable nodes = co_await query_nodes(transport, transport.list_nodes());
-    const std::set<std::string> vacant_names = nodes.list_vacant_names();
     const NameRoster roster = co_await fetch_roster(transport, nodes);
-    if (!has_registrar(roster, vacant_names) ||
-        choose_registrars({nodes.begin(), nodes.end()}, roster.registrars).empty())
+    const std::set<std::string> retired_names = list_retired_registrars(roster, nodes);
+    if (retired_names.empty() || choose_registrars({nodes.begin(), nodes.end()}, roster.registrars).empty())
       co_return Status();
-    if (!has_quorum_without(roster, vacant_names, nodes))
+    if (!has_quorum_without(roster, retired_names, nodes))
       co_return make_error(ErrorCode::unreachable, "those that answer and are not draining lack a majority");
     const Result<NameRoster> updated = co_await update_name_index(transport, nodes);
-    if (updated && has_registrar(*updated, vacant_names))
+    if (updated && !list_retired_registrars(*updated, nodes).empty())
       co_return make_error(ErrorCode::unreachable, "another registrar is unreachable, and no host can replace it");
     if (updated) co_return Status();
     if (updated.error().code != ErrorCode::busy || get_time() >= deadline) co_return std::unexpected(updated.error());

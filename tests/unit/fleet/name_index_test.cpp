@@ -210,6 +210,24 @@ TEST_F(NameIndex, RebuildAwaitsOnlyRegistrarsThatAreNotRetired) {
   EXPECT_EQ(std::ranges::count(list_registrars(), "n0"), 0);
 }
 
+TEST_F(NameIndex, RetiredRegistrarIsReplacedAlthoughItsHostRunsANewNode) {
+  start_cluster(7, 7, 0);
+  ASSERT_TRUE(create_bucket("bucket"));
+  cut_power(Names{"n0"});
+  ASSERT_TRUE(retire_nodes({"n0"}));
+  cluster->get_host("n0").replace_disk({});
+  cluster->start_hosts();
+  cluster->simulator.run_for(1s);
+  const auto count_absent_registrars = [&] {
+    const NodeTable nodes = scan().nodes;
+    return std::ranges::count_if(caller->run_task(discover_roster(get_transport())).registrars,
+                                 [&](const Member& registrar) { return nodes.find_status(registrar) == nullptr; });
+  };
+  ASSERT_EQ(count_absent_registrars(), 1);
+  ASSERT_TRUE(caller->run_task(replace_retired_registrars(get_transport())));
+  EXPECT_EQ(count_absent_registrars(), 0);
+}
+
 TEST_F(NameIndex, DrainMovesAMajorityOfRegistrars) {
   start_cluster(8, 8, 0);
   ASSERT_TRUE(create_bucket("bucket"));
