@@ -45,6 +45,8 @@ Status validate_value(const Parameter& parameter, const std::string& text, Argum
     if (!*number) return make_error(ErrorCode::invalid_argument, "{}: {}", parameter.name, number->error().message);
     arguments.numbers[parameter.name] = **number;
   }
+  // get_text also returns an empty string for an absent parameter, so an unset shell variable would select the default.
+  if (text.empty() && parameter.type != ValueType::flag) return make_empty_value_error(parameter.name);
   return {};
 }
 
@@ -140,6 +142,10 @@ Result<Arguments> parse_arguments(const Command& command, std::map<std::string, 
     return make_error(ErrorCode::invalid_argument, "no cluster directory: pass --cluster DIR or set FHV_CLUSTER");
   }
   return arguments;
+}
+
+std::unexpected<Error> make_empty_value_error(std::string_view parameter_name) {
+  return make_error(ErrorCode::invalid_argument, "{}: the value is empty", parameter_name);
 }
 
 std::unexpected<Error> make_failure(Error error) {

@@ -82,6 +82,8 @@ std::string get_group_summary(const std::string& group);
 // Validates `values`, which has one element per element of list_parameters(command), and applies the defaults.
 Result<Arguments> parse_arguments(const Command& command, std::map<std::string, std::vector<std::string>> values);
 
+std::unexpected<Error> make_empty_value_error(std::string_view parameter_name);
+
 // Changes the code of a local error, such as a missing file, so that it gives exit status 1 and not a refusal.
 std::unexpected<Error> make_failure(Error error);
 

@@ -66,6 +66,16 @@ CLI::App* select_parser(CLI::App& root, std::vector<std::string>& words, std::st
   return parser;
 }
 
+// CLI11 parses "--name=" as "--name", which takes the next word as its value or sets a flag.
+Status check_attached_values(const std::vector<std::string>& words) {
+  for (const std::string_view word : words) {
+    if (word == "--") break;
+    if (word.starts_with("--") && word.find('=') == word.size() - 1)
+      return make_empty_value_error(word.substr(0, word.size() - 1));
+  }
+  return {};
+}
+
 Status run_command(const Command& command, const CLI::App& parser) {
   std::map<std::string, std::vector<std::string>> values;
   for (const Parameter& parameter : list_parameters(command)) {
@@ -104,6 +114,7 @@ Status run_command_line(std::vector<std::string> words) {
       }
       return make_error(ErrorCode::invalid_argument, "'{}' has no subcommand '{}'", full_name, word);
     }
+    if (Status status = check_attached_values(words); !status) return status;
     CLI::App leaf(command->second->summary, full_name);
     for (const Parameter& parameter : list_parameters(*command->second)) add_parameter(leaf, parameter);
     std::ranges::reverse(words);  // CLI11 consumes a vector from its end.

@@ -50,7 +50,7 @@ Task<Status> run_list(const Arguments& arguments, Transport& transport) {
 }
 
 Task<Result<NodeTable>> change_intent(const Arguments& arguments, Transport& transport, SetIntentRequest request) {
-  if (!arguments.has_value("NODE") && arguments.get_text("--rack").empty() && arguments.get_text("--host").empty()) {
+  if (!arguments.has_value("NODE") && !arguments.has_value("--rack") && !arguments.has_value("--host")) {
     co_return make_error(ErrorCode::invalid_argument, "give at least one NODE, --host HOST or --rack RACK");
   }
   Result<std::vector<NodeEntry>> entries =

@@ -3,6 +3,7 @@
 import json
 import os
 import re
+import shlex
 import shutil
 import subprocess
 
@@ -171,3 +172,19 @@ def test_bash_completion(empty_cluster, line, expected_words):
     script = empty_cluster.run("generate", "completion").stdout
     script += f'COMP_WORDS=({line}); COMP_CWORD={line.count(" ")}; _fhv_complete; echo "${{COMPREPLY[@]}}"'
     assert subprocess.check_output(["bash", "-euc", script], text=True).split() == expected_words
+
+
+@pytest.mark.parametrize("command, parameter_name", [
+    ("volume create clone --kind block --size 1M --from-snapshot ''", "--from-snapshot"),
+    ("volume create --kind bucket --tenant= first second", "--tenant"),
+    ("volume delete disk --force=", "--force"),
+    ("volume delete disk ''", "NAME"),
+    ("drain --node n0 --rack '' --dry-run", "--rack"),
+    ("move disk --to n0 --from ''", "--from"),
+    ("snapshot import disk --owner ''", "--owner"),
+    ("credential create holder --volume-name disk --output ''", "--output"),
+    ("key list --tenant ''", "--tenant"),
+])
+def test_empty_value_is_a_usage_error(shared_cluster, tmp_path, command, parameter_name):
+    result = shared_cluster.run(*shlex.split(command), expected_status=2, stdin=subprocess.DEVNULL, cwd=tmp_path)
+    assert f"{parameter_name}: the value is empty" in result.stderr
