@@ -307,7 +307,7 @@ Task<Status> DiskClient::attach_writer() {
 
 Task<Status> DiskClient::take_volume() { return fence_writers(Attach{holder_, true}); }
 
-Task<Status> DiskClient::reset_writers() { return fence_writers(ResetWriters{}); }
+Task<Status> DiskClient::reset_writers(ResetWriters command) { return fence_writers(command); }
 
 // It also spreads a change that fences nobody on the root, since after an accepted loss a shard can have other holders.
 Task<Status> DiskClient::fence_writers(Command command) {

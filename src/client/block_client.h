@@ -70,7 +70,7 @@ class DiskClient {
   // has. Any failure after the root's change is `unknown`.
   Task<Status> take_volume();
   // Runs ResetWriters, with the results of take_volume.
-  Task<Status> reset_writers();
+  Task<Status> reset_writers(ResetWriters command = {});
   // Makes this client's holder the second one.
   Task<Status> share_volume();
 

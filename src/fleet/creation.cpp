@@ -84,7 +84,7 @@ NodesByRack group_answering_nodes(const NodeTable& nodes) {
 VolumeId draw_volume_id(const VolumeSpec& spec, const NodeTable& nodes) {
   const auto id = draw_id<VolumeId>();
   const bool records_clients = spec.properties.kind == VolumeKind::block &&
-                               require_feature_level(nodes, FeatureLevel::strict_fencing, "a client record");
+                               require_upgraded_nodes(nodes, FeatureLevel::strict_fencing, "a client record");
   return records_clients && id.value != 1 ? VolumeId{id.value - 1} : id;
 }
 

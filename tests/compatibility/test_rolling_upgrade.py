@@ -408,3 +408,20 @@ def test_deletion_of_an_unwritten_disk_from_before_the_upgrade_reserves_its_name
         cluster.run("attachment", "reset", name)
     for name in (*names, "current"):
         cluster.create_volume(name)
+
+
+def test_deletion_reserves_the_name_of_a_disk_that_a_previous_node_can_have_owned(create_cluster, build_release):
+    cluster = create_cluster(len(NODE_NAMES), binary=build_release(RELEASE_COMMITS["0.3.0"]))
+    cluster.binary = BINARY
+    for node_name in NODE_NAMES[:-1]:
+        cluster.restart(node_name)
+    cluster.create_volume("reset", owner="n0", mirror="n1")
+    cluster.run("attachment", "reset", "reset")
+    cluster.kill("n3")
+    cluster.create_volume("created", owner="n0", mirror="n1")
+    cluster.start("n3")
+    for name in ("reset", "created"):
+        cluster.wait_until_healthy(name)
+        cluster.run("volume", "delete", name)
+        refusal = cluster.run("volume", "create", name, "--kind", "block", "--size", "1M", expected_status=3)
+        assert f"fhv attachment reset {name}" in refusal.stderr

@@ -88,7 +88,7 @@ struct Attachment {
   Generation unconfirmed_loss = 0;
   // False if a writer may have attached without a record, until ResetWriters. An owner before version 0.4 drops it.
   bool are_writers_recorded = false;
-  bool was_reset = false;  // By ResetWriters. An owner before version 0.4 drops it too.
+  bool was_reset = false;  // By ResetWriters with `are_nodes_upgraded`. An owner before version 0.4 drops it too.
 };
 
 // True if a connection that was opened at `open_epoch` may write, or claim the volume by writing.
@@ -189,7 +189,9 @@ struct RemoveWriter {
 
 // Fences every connection and every recorded process, and removes the other records. The holders stay. The result is a
 // DiskDescription.
-struct ResetWriters {};
+struct ResetWriters {
+  bool are_nodes_upgraded = false;  // Every later owner records handshakes.
+};
 
 using Command = std::variant<Describe, Attach, Read, Write, Zero, MapExtents, Share, Fence, ConfirmFence, RecordWriter,
                              RemoveWriter, ResetWriters>;

@@ -125,11 +125,12 @@ class Executor {
     return Bytes{};
   }
 
-  Result<Bytes> operator()(const ResetWriters&) {
+  Result<Bytes> operator()(const ResetWriters& command) {
     FHV_TRY(return, check_attachment_change(/*is_for_root=*/true));
     FHV_TRY(return, reset_writers(transaction_));
     FHV_TRY_VALUE(return, attachment, load_attachment(transaction_));
-    attachment.are_writers_recorded = attachment.was_reset = true;
+    attachment.are_writers_recorded = true;
+    if (command.are_nodes_upgraded) attachment.was_reset = true;
     fence_connections(attachment);
     require_spreading(attachment);
     return store_attachment(attachment);
