@@ -4,13 +4,16 @@ import contextlib
 import ctypes
 import errno
 import fcntl
+import functools
 import mmap
 import os
+import time
 
 import pytest
 
 from harness.accepted_loss import lose_writes
-from harness.files import LIBC, create_tree
+from harness.environment import wait_until
+from harness.files import LIBC, create_tree, send_verb
 from harness.mounts import (expect_errno, get_cached_mode_and_size, needs_shared_mappings, open_on_mounts,
                             repeat_in_threads)
 
@@ -206,3 +209,31 @@ def test_seek_data_and_seek_hole_count_dirty_pages_as_data(mounts):
             assert os.lseek(mapper, 0, os.SEEK_DATA) == 1 << 20
             mapping[3 << 20] = 1
             assert os.lseek(mapper, 3 << 20, os.SEEK_HOLE) > 3 << 20
+
+
+def test_lock_that_is_granted_just_before_a_detach_extends_a_mapping(shared_cluster):
+    name, locked_sizes = create_tree(shared_cluster), []
+    paths = [shared_cluster.mount(name), shared_cluster.mount(name, "--retry-timeout", "60s")]
+
+    def extend_and_lock(mapper, other):
+        size = os.fstat(other).st_size + 1
+        os.ftruncate(other, size)
+        try:
+            fcntl.flock(mapper, fcntl.LOCK_EX)
+        except BlockingIOError:
+            time.sleep(0.002)
+            return
+        assert get_cached_mode_and_size(mapper)[1] == size
+        fcntl.flock(mapper, fcntl.LOCK_UN)
+        locked_sizes.append(size)
+
+    with contextlib.ExitStack() as stack:
+        for index in range(8):
+            mapper, other = stack.enter_context(open_on_mounts(paths, b"a", f"file{index}"))
+            assert stack.enter_context(mmap.mmap(mapper, 1))[:] == b"a"
+            stack.enter_context(repeat_in_threads(functools.partial(extend_and_lock, mapper, other), 1))
+        for _ in range(10):
+            send_verb(shared_cluster, "detach", name)
+            send_verb(shared_cluster, "attach", name)
+            locked_sizes.clear()
+            wait_until(lambda: len(locked_sizes) >= 40, "40 locks after the attach")

@@ -117,6 +117,19 @@ Task<> get_lock(FuseRequest request, InodeNumber inode, fuse_file_info file, str
   fuse_reply_lock(request.release(), &range);
 }
 
+// The lock has taken effect, so it cannot report a refusal. If `inode` has cached pages, it waits as a page fault
+// would.
+Task<FileResult<Attributes>> refresh_locked_file(const FuseRequest& request, InodeNumber inode) {
+  for (Duration interval = kMinLockPollInterval;; interval = std::min(2 * interval, kMaxLockPollInterval)) {
+    const FileResult<Attributes> file = co_await drop_outdated_pages(request.mount, inode, request.get_thread());
+    if (file || file.error() != kRefused || !request.mount.kernel_sizes.may_have_cached_pages(inode) ||
+        fuse_req_interrupted(request.get()) != 0) {
+      co_return file;
+    }
+    co_await sleep_for(draw_jitter(interval));
+  }
+}
+
 Task<> acquire_lock(FuseRequest request, LockOwner owner, std::uint64_t handle, Lock lock, bool may_wait) {
   request.mount.kernel_sizes.record_request(owner.inode, request.get_thread());
   if (OffsetRange{lock.first_byte, lock.last_byte} == kSqliteSharedLockRange) {
@@ -134,8 +147,7 @@ Task<> acquire_lock(FuseRequest request, LockOwner owner, std::uint64_t handle, 
     if (conflict && !*conflict) conflict = co_await locks.set_lock(owner, handle, lock);
   }
   if (conflict && !*conflict && lock.type != Lock::Type::unlocked) {
-    const std::optional<Attributes> file =
-        co_await drop_outdated_pages(request.mount, owner.inode, request.get_thread());
+    const FileResult<Attributes> file = co_await refresh_locked_file(request, owner.inode);
     if (file && may_overtake_setattr(request.mount, *file)) {
       co_await wait_for_setattr(request.mount, *file, request.get_thread());
     }

@@ -195,7 +195,7 @@ Task<> remove_finished_zeroings(MountState& mount, InodeNumber inode, std::uint6
   }
 }
 
-Task<std::optional<Attributes>> drop_outdated_pages(MountState& mount, InodeNumber inode, pid_t caller) {
+Task<FileResult<Attributes>> drop_outdated_pages(MountState& mount, InodeNumber inode, pid_t caller) {
   // Also without a cached page: a page fault beyond the kernel's size gives SIGBUS, and sends no request.
   const auto current = co_await fetch_current_state(mount, Read{inode, 0, 0, DataAccess::opened});
   if (current) std::ignore = co_await refresh_outdated_attributes(mount, current->attributes, caller);
@@ -204,7 +204,7 @@ Task<std::optional<Attributes>> drop_outdated_pages(MountState& mount, InodeNumb
       mount.kernel_sizes.may_have_pages_before(inode, get_min_page_time(mount, *current))) {
     co_await invalidate_pages(mount, inode);
   }
-  if (!current) co_return std::nullopt;
+  if (!current) co_return std::unexpected(current.error());
   mount.kernel_sizes.record_current_pages(current->attributes, generation);
   co_await raise_kernel_size(mount, current->attributes, CachedPages::invalidate);
   co_return current->attributes;

@@ -60,7 +60,7 @@ Task<> remove_finished_zeroings(MountState& mount, InodeNumber inode, std::uint6
 
 // Yields once the cached pages have all earlier changes of other clients, and the kernel's size their growth. The
 // request must hold no page lock, and must not block writebacks. Yields the attributes, unless their fetch has failed.
-Task<std::optional<Attributes>> drop_outdated_pages(MountState& mount, InodeNumber inode, pid_t caller);
+Task<FileResult<Attributes>> drop_outdated_pages(MountState& mount, InodeNumber inode, pid_t caller);
 
 // Call it before the reply to a write, a copy or a fallocate. `file` is its result, and the kernel extends its size to
 // `end`.
