@@ -217,6 +217,32 @@ def test_retry_of_a_refused_late_resend_does_not_run_on_another_connection(share
     assert client.call(nfs.LOOKUP, root, b"file")[0] == nfs.NOENT
 
 
+def test_retry_of_a_refused_late_resend_does_not_run_after_a_second_mount(shared_cluster, gateway, tree):
+    client, refused, root = refuse_late_resend(shared_cluster, gateway, tree)
+    reconnected = NfsClient(gateway)
+    reconnected.next_xid = refused.next_xid
+    reconnected.mount(tree)
+    assert reconnected.call(nfs.REMOVE, root, b"file")[0] == nfs.IO
+    assert read_path(client, root, b"file") == b"later"
+
+
+@pytest.mark.parametrize("executed_call", ["first", "second"])
+def test_equal_late_calls_on_two_connections_do_not_run_twice(shared_cluster, gateway, tree, executed_call):
+    client = NfsClient(gateway)
+    root = client.mount(tree)
+    xid, _ = remove_and_recreate_file(client, root)
+    first_xid, second_xid = (xid, xid + 100) if executed_call == "first" else (xid + 100, xid)
+    first, second = (connect_and_end_resend_period(gateway, root, xid + 200) for _ in range(2))
+    send_verb(shared_cluster, "detach", tree)
+    assert first.call(nfs.REMOVE, root, b"file", xid=first_xid)[0] == nfs.JUKEBOX
+    second.send_call(nfs.REMOVE, root, b"file", xid=second_xid)
+    for _ in range(2):
+        assert second.call(nfs.GETATTR, root)[0] == nfs.JUKEBOX and second.reply_xid != second_xid
+    send_verb(shared_cluster, "attach", tree)
+    assert second.receive_result()[0] == (nfs.IO if executed_call == "first" else nfs.OK)
+    assert read_path(client, root, b"file") == b"later"
+
+
 def test_write_that_equals_a_refused_late_resend_succeeds_only_if_the_file_has_its_data(shared_cluster, gateway, tree):
     def send_writes(sender):
         return [sender.call(nfs.WRITE, file, 0, offset, 4, nfs.FILE_SYNC, b"data")[0] for offset in (0, 4, 8)]

@@ -127,6 +127,8 @@ bool NfsCall::prepare_mutation() {
   if (!retry_alias_ && verdict.needs_alias) retry_alias_ = {id_.client, id_.slot, id_.number};
   if (!id_.alias && service.aliases->has_aliases(peer.address)) {
     id_.alias = service.aliases->find_alias(peer.address, hash_content());
+    // Either id may have run, and a retry carries only one alias, so this call must not be refused.
+    if (id_.alias && verdict.needs_alias) return true;
   }
   return verdict.may_be_resend;
 }
