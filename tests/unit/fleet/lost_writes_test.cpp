@@ -192,6 +192,19 @@ TEST_F(UnnoticedLoss, DiskThatReturnsAfterTheBranchPointsWereTrimmedIsRebuilt) {
   expect_rebuild(diverged_disk);
 }
 
+// Long downtimes and short uptimes keep the tombstone horizon low. A high one would cause a rebuild too.
+TEST_F(UnnoticedLoss, TrimmedBranchPointsRebuildADiskThatMissedNoTombstone) {
+  const StoreImage diverged_disk = lose_writes();
+  for (std::size_t index = 0; index < kHistoryLimit; ++index) {
+    for (SimulatedHost& host : cluster->hosts) host.crash(false);
+    cluster->simulator.run_for(1h);
+    cluster->start_hosts();
+    cluster->simulator.run_for(1s);
+    write_block(3, 'd');
+  }
+  expect_rebuild(diverged_disk);
+}
+
 TEST_F(UnnoticedLoss, DiskFromAGenerationThatAllMembersForgotIsRebuilt) {
   ASSERT_TRUE(caller->run_task(update_volume(get_transport(), "v0", {.iops_limit = 999}, "test")));
   cluster->simulator.run_for(1s);
@@ -327,8 +340,9 @@ TEST_F(LostWrites, RetirementOfOneCopyDoesNotHideTheOldDiskOfTheOther) {
   expect_resumption({"a\0", 2});
 }
 
-// The mirror never learned that the write was committed, so it reports it as a tail.
+// Neither the mirror nor the witness learned that the write was committed, so the mirror reports it as a tail.
 TEST_F(LostWrites, TailIsKeptIfBothCopiesThatMayHaveHeldItAreLost) {
+  drop_commit_reports();
   write_block(1, 'b');
   bool has_witness_voted = false;
   cluster->network.set_call_observer([&](const ReceivedCall& call) {
