@@ -19,6 +19,12 @@ must resume, so no rule at the restart can help. An owner was therefore made to 
 prevents the revival, but was undone: one stopped node then blocks every deletion, which is the remedy for a full disk. The revival
 needs two rollbacks as well, and cannot duplicate the name, since no volume is created while one of three nodes is down.
 
+A second variant let the deletion succeed, and repeated the search for a spare, which otherwise runs once. In the simulator, a spare
+that returned a second later then prevented the revival. It cannot help three nodes, and was not kept: the added record failed
+`RetirementEvidence.NameIndexRefutesACopyWhoseDeletionRecordsAreLost`, whose setup needs only two. So a larger fleet is exposed too
+if no spare answers during the deletion, until an orchestrator runs or the witness learns of it. See also
+bug-revival_while_successors_are_down.md.
+
 **Cost:** After a restart of two members, I/O resumes 20 ms later, or up to 4 s later if some node does not answer.
 
 **Test:** `RolledBackCopies.LearnTheGenerationThatTheWitnessMissed` and `LearnTheDeletionThatTheWitnessMissed`.
