@@ -11,7 +11,7 @@ allow the call.
 
 **Fix:** Partial, for this remainder of bug-mount_ignores_capabilities.md. Without a cache timeout, an open of an existing file or directory
 relies on the kernel's check if a [probe](file-attribute-probe.md) had confirmed the kernel's permissions before every getattr reply.
-That check has then used permissions from within the call, as on a local file system.
+That check has then used permissions from within the call, as on a local file system. An open with `O_TRUNC` can still be refused.
 
 **Failed attempts:** The same trust for other calls was rejected unbuilt.
 `fchmod`, `fchown` and the checks of sticky directories and links use the cached owner without a getattr. A former owner's

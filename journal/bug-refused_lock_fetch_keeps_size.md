@@ -11,7 +11,8 @@
 **Fix:** Partial: if the file has cached pages, `refresh_locked_file` repeats the fetch until the tree answers or a signal arrives.
 
 **Failed attempts:** None. The mount is not told of a mapping, and a wait for every file would queue the locks of programs that map nothing,
-against P5. Not tried: the attributes in the lock's reply, which changes the protocol.
+against P5. Ignoring the signal was rejected unbuilt: FUSE reports SIGKILL by the same interrupt, so the caller could not be killed until the attach.
+`EINTR` would report a failure for a lock that is held. Not tried: the attributes in the lock's reply, which changes the protocol.
 
 **Cost:** Such a lock waits for the attach, as a page fault does, even with `LOCK_NB` or `F_SETLK`.
 

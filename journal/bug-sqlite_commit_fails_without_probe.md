@@ -18,7 +18,7 @@ Exempting only those with a `write` still hid losses, and failed SQLite after [a
 and in [a rollback](bug-sqlite_hot_journal_fails_query.md).
 
 **Cost:** A store through a mapping of an SQLite database can be dropped without an error, as in 0.3.0. On any other file, a read-write descriptor gets
-`EIO` from its next `fsync` or `close`, even if its mapping is read-only. By reading, so does SQLite with `mmap_size` but without its POSIX locks.
+`EIO` from its next `fsync` or `close`, even if its mapping is read-only. So does [SQLite with `mmap_size` but without locks](bug-locked_pwrite_fails_fsync.md).
 
 **Test:** `tests/integration/test_file_attribute_refresh.py`: `test_sqlite_with_a_mapping_commits_on_a_mount_that_cannot_probe` and
 `test_sqlite_in_wal_mode_commits_on_a_mount_that_cannot_probe`.
