@@ -25,7 +25,7 @@ Status check_unreported_volumes(const FleetView& view) {
   if (!volume_names) {
     return make_error(ErrorCode::unreachable,
                       "besides the visible volumes, others may exist on the unreachable nodes {}, and the name index "
-                      "cannot be read: start them",
+                      "cannot be read: start them, or upgrade any running node that is older than 0.4",
                       fmt::join(node_names, ", "));
   }
   return make_error(ErrorCode::unreachable,

@@ -1,0 +1,19 @@
+# During the upgrade to 0.4, a dead host cannot be drained if two nodes were ever removed
+
+**Status:** open.
+
+**Found by:** model-run testing of upgrades.
+
+**Symptom:** A 0.3.0 fleet has retired and removed two nodes. Two of its seven nodes are upgraded, and one host dies. Its drain fails
+with `the name index cannot be read`, and `node retire` needs `--powered-off`. No data is lost.
+
+**Cause:** Since [removed nodes count as lost records](bug-removed_witness_hides_volume.md), one unresponsive host can hide a volume,
+so the drain lists the index. Registrars of 0.3.0 ignore the pages of a query. By the code, `key revoke` and lookups of an absent id
+need the same read.
+
+**Fix:** None was tried; the drain's refusal names the upgrade as a remedy. A 0.3.0 registrar lists its entries only to a rebuild, which
+suspends the index. Ignoring the removals would again let a drain succeed over the last copy.
+
+**Cost:** None.
+
+**Test:** `previous_registrars_block_drain.py` in `tests/known_bugs`.
