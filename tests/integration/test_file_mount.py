@@ -376,6 +376,7 @@ def test_stopping_a_mount_unmounts_it_and_releases_its_locks(shared_cluster, tre
         assert try_lock(fcntl.lockf, file)
         holder.kill()
     subprocess.run(["umount", other.path], check=True)
+    other.path.rmdir()  # Detaches the copies in mount namespaces that concurrent tests, such as store_test, have made.
     assert other.process.wait(timeout=30) == 0
 
 
