@@ -1,4 +1,4 @@
-# During the upgrade to 0.4, a dead host cannot be drained if two nodes were ever removed
+# During the upgrade to 0.4, a dead host cannot be drained if a node was ever removed
 
 **Status:** open.
 
@@ -9,7 +9,7 @@ with `the name index cannot be read`, and `node retire` needs `--powered-off`. N
 
 **Cause:** Since [removed nodes count as lost records](bug-removed_witness_hides_volume.md), one unresponsive host can hide a volume,
 so the drain lists the index. Registrars of 0.3.0 ignore the pages of a query. By the code, `key revoke` and lookups of an absent id
-need the same read.
+need the same read. One removal suffices while a restarted node [awaits its audit](bug-lost_records_are_not_summed.md).
 
 **Fix:** None was tried; the drain's refusal names the upgrade as a remedy. A 0.3.0 registrar lists its entries only to a rebuild, which
 suspends the index. Ignoring the removals would again let a drain succeed over the last copy.

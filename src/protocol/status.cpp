@@ -27,7 +27,7 @@ bool add_node_ids(std::vector<NodeId>& ids, const std::vector<NodeId>& additions
 }
 
 std::size_t estimate_lost_records(bool may_lack_records, std::size_t retired_count) {
-  return std::clamp<std::size_t>(retired_count, may_lack_records ? 1 : 0, 2);
+  return std::min<std::size_t>(retired_count + (may_lack_records ? 1 : 0), 2);
 }
 
 std::optional<VolumeStatus> get_refusal_status(const Error& error) {

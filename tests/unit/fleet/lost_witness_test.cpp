@@ -46,15 +46,19 @@ class LostWitness : public LostDiskFixture {
     return nodes;
   }
 
-  // Stops both copies of v0, and makes the name index unreadable without stopping further nodes.
-  void expect_no_proof_of_absence() {
-    stop_node(configuration.owner);
-    stop_node(configuration.mirror);
+  void reject_index_queries() {
     index_filter.is_rejected = [](const ReceivedCall& call) {
       return call.method == std::to_underlying(Method::query_names) &&
              decode<QueryNamesRequest>(call.body).value().roster.epoch != 0;
     };
     cluster->network.set_call_filter(&index_filter);
+  }
+
+  // Stops both copies of v0, and makes the name index unreadable without stopping further nodes.
+  void expect_no_proof_of_absence() {
+    stop_node(configuration.owner);
+    stop_node(configuration.mirror);
+    reject_index_queries();
 
     const FleetView view = scan_for_absence();
     ASSERT_TRUE(view.volumes.empty());
@@ -89,6 +93,19 @@ TEST_F(LostWitness, RemovedWitnessAndMirrorCountAsTwoLostRecords) {
   retire_and_remove(configuration.witness);
   retire_and_remove(configuration.mirror, {.are_nodes_powered_off = true});
   expect_no_proof_of_absence();
+}
+
+TEST_F(LostWitness, RemovedWitnessAndErasedMirrorCountAsTwoLostRecords) {
+  retire_and_remove(configuration.witness);
+  stop_node(configuration.owner);
+  restart_with_disk(configuration.mirror, {});
+  reject_index_queries();
+
+  const FleetView view = scan_for_absence();
+  ASSERT_TRUE(view.volumes.empty());
+  EXPECT_TRUE(view.nodes.can_hide_all_members());
+  EXPECT_FALSE(prepare_removal(configuration.owner));
+  EXPECT_EQ(caller->run_task(find_volume(get_transport(), "v0")).error().code, ErrorCode::unreachable);
 }
 
 TEST_F(LostWitness, EarlierRemovalsAndErasuresDoNotBlockOperationsWithDeadHosts) {
