@@ -1,0 +1,18 @@
+# Of two equal late NFS resends on one connection, the second runs twice
+
+**Status:** open.
+
+**Found by:** model-run testing of the fix for [refused resends](bug-refused_late_resend_runs_twice.md), with a scripted client.
+
+**Symptom:** Two equal calls have run, and both replies are lost. Their resends arrive over 5 s late, and a move refuses them. The
+second retry runs again, and removes another client's later file.
+
+**Cause:** `prepare_mutation` takes the second resend for the retry of the first, which has the same bytes. One alias remains for two calls.
+
+**Fix:** None.
+
+**Failed attempts:** None was made.
+
+**Cost:** None.
+
+**Test:** `equal_late_resends_share_alias.py` in `tests/known_bugs`.
