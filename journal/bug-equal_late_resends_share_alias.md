@@ -11,7 +11,8 @@ second retry runs again, and removes another client's later file.
 
 **Fix:** None.
 
-**Failed attempts:** None was made.
+**Failed attempts:** Letting every unproven call that takes an alias wait for the move ended the bug. But true retries then wait too,
+against P5, and six cases in `test_nfs_resends.py` failed.
 
 **Cost:** None.
 

@@ -12,5 +12,6 @@ disk, so that the name index is unreadable. The owner's drain exited 0 over the 
 **Fix:** It adds them. [Two erased members](bug-uncounted_lost_records_hide_volume.md) still count as one.
 
 **Cost:** After one removal, while a node awaits its audit and the index is unreadable, one dead host instead of two causes refusals.
+In a fleet of three without an orchestrator, ListBuckets and `key revoke` then fail until that host returns.
 
 **Test:** `LostWitness.RemovedWitnessAndErasedMirrorCountAsTwoLostRecords`.
