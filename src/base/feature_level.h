@@ -12,8 +12,9 @@ enum class FeatureLevel : std::uint8_t {
   shards,
   snapshots,       // Version 0.3.0.
   strict_fencing,  // Version 0.4.0.
+  release_0_5,
 };
-inline constexpr FeatureLevel kFeatureLevel = FeatureLevel::strict_fencing;
+inline constexpr FeatureLevel kFeatureLevel = FeatureLevel::release_0_5;
 
 // A program below kFeatureLevel that has a connection to this process.
 struct OutdatedCaller {
