@@ -447,7 +447,7 @@ defines the checks. `LOAD` stands for `--heavy --idle-volumes 8 --drain-rack r0 
 | P5 | Detachments, with no request served | 404 | 100 |
 | P5 | Requests in them through gateways without retries: failed before the attach; held | 3,984; 4 | 445; 0 |
 
-The held requests were NFS changes, which a gateway [must not refuse](../docs/files.md#consistency) if they may have run: two were
+The held requests were NFS changes, which a gateway [must not refuse](../docs/nfs.md#consistency) if they may have run: two were
 possible resends, and two came during a fault. The answered requests include:
 
 | operation | one machine | separate machines |

@@ -24,7 +24,7 @@ MIB = 1 << 20
 KERNEL_PACKAGE = "linux-image-cloud-amd64"
 KERNEL_DIRECTORY = Path(os.environ.get("XDG_CACHE_HOME", Path.home() / ".cache")) / "fhv" / KERNEL_PACKAGE
 BASE_MODULES = ("virtio_pci", "virtio_blk", "virtio_net", "crc32c_generic")
-# The options of docs/files.md. BusyBox passes them to the kernel, which also needs `addr`.
+# The options of docs/nfs.md. BusyBox passes them to the kernel, which also needs `addr`.
 NFS_OPTIONS = "vers=3,proto=tcp,port=2049,mountport=2049,mountproto=tcp,nolock,addr=10.0.2.2"
 INIT_PROLOGUE = """#!/bin/busybox sh
 /bin/busybox --install -s /bin
