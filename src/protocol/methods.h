@@ -53,6 +53,11 @@ enum class Method : std::uint16_t {
   rebuild_names,
   exchange_identities,
   relay_record,
+  poll_volumes,
+  update_leases,
+  watch_leases,
+  publish_hints,
+  query_hints,
 };
 
 // Names what a request is meant for. The receiver checks all three fields.

@@ -54,6 +54,8 @@ struct Identity {
   std::string name;
   std::vector<std::string> volumes;  // What a tenant may locate and use for I/O: names, or results of bind_volume_name.
   FeatureLevel feature_level = kFeatureLevel;  // Of the calling program.
+  // Ready once the request's connection has closed, or its credential has been rejected.
+  Future<Done> connection_closed;
 
   // Without `id`, true if the credential may cover some volume with that name.
   bool may_access(std::string_view volume_name, VolumeId id = {}) const;

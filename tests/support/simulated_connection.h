@@ -25,6 +25,7 @@ struct SimulatedNetwork::Connection {
   SimulatedTransport* server = nullptr;  // Null before the handshake and after the server's process has ended.
   bool is_established = false;
   bool is_reset = false;
+  Future<Done> closed_at_server;
   std::array<std::deque<Message>, 2> in_transit;  // By Direction. A delivery is pending while a queue is not empty.
   std::vector<Message> unsent_requests;
   std::map<std::uint64_t, Future<Result<Bytes>>> calls;

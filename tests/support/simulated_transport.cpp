@@ -10,7 +10,10 @@ constexpr Duration kHandshakeTimeout = 4s;
 
 SimulatedTransport::~SimulatedTransport() {
   stop_serving();
-  for (const auto& [key, connection] : connections_) connection->client = nullptr;
+  for (const auto& [key, connection] : connections_) {
+    connection->client = nullptr;
+    network_.send_message(connection, SimulatedNetwork::kToServer, {.type = Message::Type::reset});
+  }
 }
 
 void SimulatedTransport::start_serving(const Dispatcher& dispatcher) {
@@ -108,6 +111,7 @@ void SimulatedTransport::disconnect(const std::string& node_name) {
 void SimulatedTransport::close_connection(std::shared_ptr<Connection> connection) {
   if (std::exchange(connection->client, nullptr) == nullptr) return;
   connections_.erase({connection->server_name, connection->channel});
+  send_message(connection, SimulatedNetwork::kToServer, {.type = Message::Type::reset});
   const ErrorCode code = connection->is_established ? ErrorCode::unknown : ErrorCode::unreachable;
   for (const auto& [call_id, result] : std::exchange(connection->calls, {})) {
     result.set_value(make_error(code, "the connection to node '{}' is closed", connection->server_name));
@@ -147,6 +151,8 @@ void SimulatedTransport::receive_as_server(const std::shared_ptr<Connection>& co
   if (dispatcher_ == nullptr) return;
   if (message.type == Message::Type::open) {
     send_message(connection, SimulatedNetwork::kToClient, {.type = Message::Type::opened});
+  } else if (message.type == Message::Type::reset) {
+    connection->closed_at_server.set_value({});
   } else {
     if (connection->channel != Channel::bulk) traffic_.received_bytes += message.body->size();
     handlers_.spawn(serve_request(connection, std::move(message)));
@@ -161,7 +167,8 @@ Task<> SimulatedTransport::serve_request(std::shared_ptr<Connection> connection,
     call.body = *reply;
     const ReplyObserver observe_reply = network_.call_observer_ ? network_.call_observer_(call) : nullptr;
     const auto entry = network_.identities_.find(call.client_name);
-    const Identity& identity = entry != network_.identities_.end() ? entry->second : identity_;
+    Identity identity = entry != network_.identities_.end() ? entry->second : identity_;
+    identity.connection_closed = connection->closed_at_server;
     const Result<ByteChain> chain = co_await dispatcher_->dispatch(call.method, call.body, identity);
     reply = chain ? Result<Bytes>(Bytes::concatenate(*chain)) : std::unexpected(chain.error());
     if (observe_reply) observe_reply(reply);
