@@ -1,6 +1,6 @@
 # A deletion misses an idle NFS mount that is not counted
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by:** a model-run review of the fix for [the deletion of mounted trees](bug-delete_ignores_nfs_client.md).
 
@@ -10,14 +10,14 @@ The client must have changed nothing since.
 
 **Cause:** MNT and UMNT are the only evidence of an idle NFSv3 mount, and the server cannot call its client.
 
-**Fix:** Partial. A tree whose root an owner before 0.4 has stored lacks `are_mounts_counted`, and is deleted only with `--force`.
-So is one that [a full node could not count](bug-full_node_misses_nfs_mount.md). That does not cover an earlier gateway's mount of a later tree. No fix exists for the failed `umount` or the bind mount, whose creation sends nothing. A client that is idle after its UMNT sends the same bytes as one that has unmounted.
+**Fix:** The counts are deleted. The first MNT stores the default export rules, and a deletion without `--force` needs a tree
+whose rules are empty or were never stored. Only the operator empties them, and until the deletion that can be undone.
 
-**Failed attempts:** A change counts its address again. Counting reads too was rejected unbuilt. UMNT precedes the system call, whose own
-calls would leave a count after an ordinary unmount. The only visible refusal is to demand `--force` for every tree that was ever
-mounted, which would make that flag routine. An earlier gateway turns MNT into reads, which name no mount.
+**Failed attempts:** 0.4 counted MNT and UMNT by address, counted an address again at each change, and had special cases for a full
+node and a reused name. No count can be right: a client that is idle after its UMNT sends the same bytes as one that has unmounted.
+Creating trees unexported was rejected unbuilt, since scripts mount a new tree from loopback without `export set`.
 
-**Cost:** Deleting a tree of an earlier release needs `--force`.
+**Cost:** One `fhv export set NAME --none` before deleting a tree that was ever mounted over NFS. UMNT writes nothing, and each NFS
+change reads one key less.
 
-**Test:** `test_tree_with_uncounted_nfs_mounts_is_deleted_only_by_force` in `tests/compatibility/test_stored_clusters.py`.
-For the remainder, `uncounted_nfs_mount.py` in `tests/known_bugs`.
+**Test:** `test_tree_that_was_mounted_over_nfs_is_kept_until_it_is_unexported` in `tests/integration/test_volume_deletion.py`.

@@ -1,8 +1,5 @@
 #include "fleet/usage.h"
 
-#include "base/try.h"
-#include "fleet/feature_level.h"
-#include "fleet/scan.h"
 #include "protocol/lease_messages.h"
 
 namespace fhv {
@@ -12,7 +9,6 @@ struct UsageQuery {
   std::vector<LeaseScope> scopes;
   std::string subject;  // For messages.
   bool includes_nfs_mounts = false;
-  bool is_name_reused = false;
 };
 
 // Sets `owner_status` if the request is for the owner and fails. Other nodes can be down for good.
@@ -34,7 +30,7 @@ Task<Status> query_leases(Transport& transport, const VolumeView& volume, const 
   for (const std::string& name : node_names) {
     for (const LeaseScope& scope : query.scopes) {
       const CheckOpenLeasesRequest request{configuration.volume, scope, name == configuration.owner.name,
-                                           query.includes_nfs_mounts, query.is_name_reused};
+                                           query.includes_nfs_mounts};
       queries.push_back(query_user(transport, name, request, owner_status));
     }
   }
@@ -67,25 +63,11 @@ Task<Status> check_unused(Transport& transport, LocatedVolume located, UsageQuer
   co_return make_refusal(ErrorCode::busy, located.get_volume(), std::move(status.error().message));
 }
 
-Task<bool> has_deleted_tree(Transport& transport, std::string name) {
-  const FleetView view = co_await scan_fleet(transport, {.names = {name}, .waits_for_all = true});
-  co_return std::ranges::any_of(view.volumes, [&](const auto& entry) {
-    const Configuration& configuration = entry.second.configuration;
-    return configuration.is_deleted && configuration.properties.kind == VolumeKind::file &&
-           configuration.properties.name == name;
-  });
-}
-
-Task<Status> check_content_unused(Transport& transport, LocatedVolume located, FeatureLevel level, std::string action,
-                                  bool includes_nfs_mounts) {
-  FHV_TRY(co_return, require_upgraded_programs(located.view.nodes, level, action));
+Task<Status> check_content_unused(Transport& transport, LocatedVolume located, bool includes_nfs_mounts) {
   UsageQuery query{{{}, {.is_stateless = true}},
                    fmt::format("volume '{}'", located.get_configuration().properties.name),
                    includes_nfs_mounts};
-  if (const VolumeProperties& properties = located.get_configuration().properties;
-      includes_nfs_mounts && properties.kind == VolumeKind::file)
-    query.is_name_reused = co_await has_deleted_tree(transport, properties.name);
-  co_return co_await check_unused(transport, std::move(located), std::move(query));
+  return check_unused(transport, std::move(located), std::move(query));
 }
 
 Status suggest_force(Status status) {
@@ -96,10 +78,7 @@ Status suggest_force(Status status) {
 }  // namespace
 
 Task<Status> check_volume_unused(Transport& transport, LocatedVolume located) {
-  if (located.get_configuration().properties.kind == VolumeKind::bucket) co_return Status();  // S3 opens nothing.
-  // Programs below this level have no leases.
-  co_return suggest_force(co_await check_content_unused(transport, std::move(located), FeatureLevel::snapshots,
-                                                        "the check for clients", /*includes_nfs_mounts=*/true));
+  co_return suggest_force(co_await check_content_unused(transport, std::move(located), /*includes_nfs_mounts=*/true));
 }
 
 Task<Status> check_snapshot_unused(Transport& transport, LocatedVolume located, std::uint64_t cut, std::string path) {
@@ -109,8 +88,7 @@ Task<Status> check_snapshot_unused(Transport& transport, LocatedVolume located, 
 
 Task<Status> check_content_replaceable(Transport& transport, LocatedVolume located) {
   // An idle NFS mount survives a restore, which only makes its open files stale.
-  return check_content_unused(transport, std::move(located), FeatureLevel::strict_fencing,
-                              "a restore or an incremental import", /*includes_nfs_mounts=*/false);
+  return check_content_unused(transport, std::move(located), /*includes_nfs_mounts=*/false);
 }
 
 }  // namespace fhv

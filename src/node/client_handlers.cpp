@@ -12,7 +12,7 @@
 #include "ownership/shards.h"
 #include "store/cached_reads.h"
 #include "volume/block/writers.h"
-#include "volume/file/nfs_mounts.h"
+#include "volume/file/client_records.h"
 
 namespace fhv {
 namespace {
@@ -190,10 +190,22 @@ Task<Result<VolumeStatus>> handle_renewal(HandlerContext& context, OpenLeases& l
   co_return volume->get_status();
 }
 
+// Fails with `busy` for a client that the volume has recorded, and that may be unable to renew a lease.
+Status check_stored_clients(Store& store, const Configuration& configuration, Duration time_without_renewal,
+                            const CheckOpenLeasesRequest& request) {
+  const VolumeProperties& properties = configuration.properties;
+  if (properties.kind == VolumeKind::block) return block::check_no_writers(store, request.volume, properties.name);
+  if (properties.kind != VolumeKind::file) return {};
+  OwnerTransaction transaction(store, configuration, nullptr, 0);
+  Status status = file::check_no_sessions(transaction, time_without_renewal);
+  if (status && request.includes_nfs_mounts) status = file::check_not_exported(transaction);
+  if (transaction.get_error()) return std::unexpected(*transaction.get_error());
+  return status;
+}
+
 Task<Result<OpenLeaseReply>> handle_lease_check(HandlerContext& context, OpenLeases& leases,
                                                 CheckOpenLeasesRequest request) {
   FHV_TRY_VALUE(co_return, volume, find_leased_volume(context, request.volume));
-  const VolumeProperties properties = volume->get_configuration().properties;
   OpenLeaseReply reply{co_await leases.wait_for_user(request.volume, request.scope)};
   if (reply.user_name || !request.is_for_owner) co_return reply;
   // In any other state, the copy may lack the keys of its writers and snapshots.
@@ -202,12 +214,10 @@ Task<Result<OpenLeaseReply>> handle_lease_check(HandlerContext& context, OpenLea
     co_return volume->refuse_in_state("check the clients of");
   if (request.scope != LeaseScope{}) co_return reply;
   Store& store = context.node.store;
-  Status status = co_await run_cached_read(store, [&] {
-    if (properties.kind == VolumeKind::block) return block::check_no_writers(store, request.volume, properties.name);
-    const bool checks_mounts = properties.kind == VolumeKind::file && request.includes_nfs_mounts;
-    return checks_mounts ? file::check_no_nfs_mounts(store, request.volume, properties.name, request.is_name_reused)
-                         : Status();
-  });
+  const Configuration configuration = volume->get_configuration();
+  const Duration time_without_renewal = volume->get_owner()->get_pipeline()->get_time_without_renewal();
+  Status status = co_await run_cached_read(
+      store, [&] { return check_stored_clients(store, configuration, time_without_renewal, request); });
   if (!status) co_return volume->attach_status(std::move(status.error()));
   co_return reply;
 }

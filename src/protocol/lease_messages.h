@@ -15,7 +15,7 @@ inline constexpr Duration kLeaseDuration = 3 * kLeaseRenewalInterval;
 // What a lease covers. The default is the volume's current content.
 struct LeaseScope {
   std::uint64_t cut = 0;      // If not 0, the snapshot with this snapshot::CutNumber.
-  bool is_stateless = false;  // Renewed only by requests, since an NFS client opens nothing.
+  bool is_stateless = false;  // Renewed only by requests, since an NFS or S3 client opens nothing.
   auto operator<=>(const LeaseScope&) const = default;
 };
 
@@ -42,11 +42,11 @@ struct CheckOpenLeasesRequest {
   VolumeId volume;
   LeaseScope scope;
   // Without a lease, the request then fails unless the node is the attached or detached owner. For the default scope,
-  // it also fails with `busy` if a block::Writer has not closed the disk.
+  // it also fails with `busy` if a block::Writer has not closed the disk, or a mount's session has not expired.
   bool is_for_owner = false;
-  // With is_for_owner and the default scope, it also fails with `busy` if an NFS client has not unmounted the tree.
+  // With is_for_owner and the default scope, it also fails with `busy` if the tree is exported over NFS.
   bool includes_nfs_mounts = false;
-  bool is_name_reused = false;  // A deleted tree had the same name, so no unmount counts.
+  bool unused_is_name_reused = false;  // Release 0.4 sends it.
 };
 
 }  // namespace fhv

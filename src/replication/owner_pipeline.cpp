@@ -57,6 +57,7 @@ void OwnerPipeline::stop() {
 
 void OwnerPipeline::pause() {
   is_paused_ = true;
+  pause_time_ = std::min(pause_time_, get_time());
   progress_.notify_all();
 }
 
@@ -187,6 +188,7 @@ Task<> OwnerPipeline::track_replication(Future<Result<Bytes>> reply, Sequence th
   commit(through);
   if (committed_ < configuration_.start_sequence || std::exchange(is_active_, true)) co_return;
   if (configuration_.properties.kind == VolumeKind::file) scope_.spawn(run_record_expiry());
+  last_renewal_time_ = get_time();
   events_.on_active();
 }
 

@@ -55,6 +55,8 @@ class OwnerPipeline {
   void mark_mirror_complete() { is_mirror_complete_ = true; }
   Sequence get_committed_sequence() const { return committed_; }
   std::uint64_t get_written_bytes() const { return written_bytes_; }
+  // How long this generation has served since a request that may have opened or renewed a mount's session.
+  Duration get_time_without_renewal() const;
 
   // For a root: counts what another shard has served towards the limits. Returns when the next request may start.
   Instant charge_shard(std::uint64_t request_count, std::uint64_t byte_count);
@@ -157,6 +159,8 @@ class OwnerPipeline {
   StoreUsage mirror_usage_;
   Instant mirror_usage_time_;
   Instant last_mirror_reply_;
+  Instant last_renewal_time_;  // Or that of the activation.
+  Instant pause_time_ = Instant::max();
 
   // committed_ <= sent_ <= the copy's last sequence, and committed_ equals its applied sequence.
   Sequence committed_ = 0;

@@ -71,13 +71,21 @@ Task<Result<IoReply>> OwnerPipeline::execute(IoRequest request) {
 
 Result<OwnerPipeline::Priority> OwnerPipeline::observe_request(const IoRequest& request) {
   const RequestClass request_class = classify_request(configuration_.properties.kind, request);
-  if (request.snapshot_command.empty())
-    return request_class == RequestClass::data ? Priority::tenant : Priority::control;
+  if (request.snapshot_command.empty()) {
+    if (request_class == RequestClass::data) return Priority::tenant;
+    last_renewal_time_ = get_time();
+    return Priority::control;
+  }
   FHV_TRY_VALUE(return, command, snapshot::decode_command(request.snapshot_command));
   if (request_class == RequestClass::data) return Priority::tenant;
   const bool is_part_of_cut = cut_hold_.observe_command(command, get_time());
   if (!cut_hold_.find_deadline()) progress_.notify_all();
   return is_part_of_cut ? Priority::cut : Priority::maintenance;
+}
+
+Duration OwnerPipeline::get_time_without_renewal() const {
+  if (!is_active_) return 0s;
+  return std::max(std::min(pause_time_, get_time()), last_renewal_time_) - last_renewal_time_;
 }
 
 // It is a task of its own, since the request's is cancelled if the connection closes.

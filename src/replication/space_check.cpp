@@ -5,7 +5,7 @@
 #include "store/snapshots.h"
 #include "volume/block/commands.h"
 #include "volume/bucket/records.h"
-#include "volume/file/nfs_mounts.h"
+#include "volume/file/client_records.h"
 
 namespace fhv {
 namespace {
@@ -85,6 +85,16 @@ bool changes_access_key(VolumeKind kind, const std::vector<Operation>& operation
          });
 }
 
+// A tree on a full node must be mountable, and must count as exported afterwards.
+Result<bool> stores_first_export_rules(Store& store, const Configuration& configuration,
+                                       const std::vector<Operation>& operations) {
+  const std::string key = file::make_export_rules_key();
+  if (configuration.properties.kind != VolumeKind::file || std::ranges::count(operations, key, &Operation::key) == 0)
+    return false;
+  FHV_TRY_VALUE(return, rules, store.get_value(configuration.volume, key));
+  return !rules;
+}
+
 }  // namespace
 
 StoreUsage intersect_usage(const StoreUsage& left, const StoreUsage& right) {
@@ -98,9 +108,8 @@ Status check_space(Store& store, const Configuration& configuration, const std::
   const std::uint64_t payload_bytes = get_payload_size(operations);
   if (payload_bytes <= usage.free_bytes) return {};
   if (changes_access_key(configuration.properties.kind, operations)) return {};
-  if (configuration.properties.kind == VolumeKind::file &&
-      std::ranges::any_of(operations, file::records_uncounted_mount))
-    return {};
+  FHV_TRY_VALUE(return, is_first_export, stores_first_export_rules(store, configuration, operations));
+  if (is_first_export) return {};
   FHV_TRY_VALUE(return, demand, measure_demand(store, configuration.volume, operations));
   // A writer attaches before it can overwrite or trim, which stores the attachment, and again as the request's result.
   if (configuration.properties.kind == VolumeKind::block) demand.key_allowance += 2 * block::kMaxAttachmentSize;

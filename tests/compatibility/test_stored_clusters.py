@@ -105,12 +105,10 @@ def test_tree_keeps_its_export_rules_and_nfs_handles(cluster, manifest):
     assert client.call(LOOKUP, bytes.fromhex(manifest["nfs_handle"]), b"inline")[0] == OK
 
 
-def test_tree_with_uncounted_nfs_mounts_is_deleted_only_by_force(cluster, request):
+def test_exported_tree_is_deleted_only_by_force(cluster):
     for name in list_snapshot_names(cluster, "tree"):
         cluster.run("snapshot", "delete", "--force", f"tree@{name}")
-    predates_counting = re.search(r"cluster_0\.[123]\.", request.node.name)
-    expected_reason = "counted no NFS mounts" if predates_counting else "is mounted over NFS by 127.0.0.1"
-    assert expected_reason in cluster.run("volume", "delete", "tree", expected_status=3).stderr
+    assert "is exported over NFS" in cluster.run("volume", "delete", "tree", expected_status=3).stderr
     cluster.run("volume", "delete", "tree", "--force")
 
 

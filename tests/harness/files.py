@@ -10,7 +10,10 @@ import threading
 import urllib.request
 import uuid
 
+from harness.environment import wait_until
+
 RETRY_OPTIONS = ("--retry-timeout", "30s")
+SHORT_SESSION_OPTIONS = ("--session-timeout", "5s")
 LIBC = ctypes.CDLL(None, use_errno=True)
 
 
@@ -32,6 +35,11 @@ def move_owner(cluster, name):
 def send_verb(cluster, verb, name):
     volume = cluster.get_volume(name)
     cluster.run("verb", verb, name, "--node", volume["owner"], "--generation", volume["generation"])
+
+
+def restore_after_session_expiry(cluster, snapshot_path):
+    wait_until(lambda: cluster.run("snapshot", "restore", snapshot_path, expected_status=None).returncode == 0,
+               f"the restore of {snapshot_path}")
 
 
 def read_mount_counter(metrics_address, name):

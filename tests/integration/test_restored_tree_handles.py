@@ -7,7 +7,7 @@ import signal
 import subprocess
 
 from harness import nfs_client, wait_until
-from harness.files import RETRY_OPTIONS, create_tree
+from harness.files import RETRY_OPTIONS, SHORT_SESSION_OPTIONS, create_tree, restore_after_session_expiry
 
 
 def test_nfs_handle_of_a_file_is_stale_after_each_restore(cluster):
@@ -34,7 +34,7 @@ def test_nfs_handle_of_a_file_is_stale_after_each_restore(cluster):
 
 def test_open_file_of_a_paused_mount_is_stale_until_it_is_closed(cluster):
     name = create_tree(cluster)
-    mount = cluster.start_mount(name, *RETRY_OPTIONS)
+    mount = cluster.start_mount(name, *RETRY_OPTIONS, *SHORT_SESSION_OPTIONS)
     (mount.path / "closed").write_bytes(b"kept")
     # The writer is a process of its own, since a child of this one would flush the descriptor to the paused mount.
     script = 'exec 3>"$0"; while read -r record; do printf %s "$record" 2>&1 >&3 && echo written; done'
@@ -50,7 +50,7 @@ def test_open_file_of_a_paused_mount_is_stale_until_it_is_closed(cluster):
         assert write_record("two;") == "written\n"
         mount.process.send_signal(signal.SIGSTOP)
         try:
-            cluster.run("snapshot", "restore", f"{name}@s")
+            restore_after_session_expiry(cluster, f"{name}@s")
         finally:
             mount.process.send_signal(signal.SIGCONT)
         assert os.strerror(errno.ESTALE) in write_record("end;")

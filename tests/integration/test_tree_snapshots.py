@@ -11,7 +11,8 @@ import threading
 import pytest
 
 from harness import nfs_client, wait_until
-from harness.files import RETRY_OPTIONS, create_tree, describe_tree, move_owner
+from harness.files import (RETRY_OPTIONS, SHORT_SESSION_OPTIONS, create_tree, describe_tree, move_owner,
+                           restore_after_session_expiry)
 
 pytestmark = pytest.mark.root
 MIB = 1 << 20
@@ -101,7 +102,7 @@ def test_restore_returns_to_each_snapshot_and_keeps_the_export_rules(cluster):
 
 def test_restore_frees_unlinked_open_files_and_keeps_returned_ones(cluster):
     name = create_tree(cluster)
-    mount = cluster.start_mount(name)
+    mount = cluster.start_mount(name, *SHORT_SESSION_OPTIONS)
     content = os.urandom(MIB)
     (mount.path / "kept").write_bytes(content)
     (mount.path / "unlinked").write_bytes(os.urandom(8 * MIB))
@@ -112,7 +113,7 @@ def test_restore_frees_unlinked_open_files_and_keeps_returned_ones(cluster):
     (mount.path / "kept").unlink()
     mount.kill()
 
-    cluster.run("snapshot", "restore", f"{name}@s")
+    restore_after_session_expiry(cluster, f"{name}@s")
     cluster.run("snapshot", "delete", f"{name}@s")
     root = cluster.mount(name)
     wait_until(lambda: get_allocated_bytes(cluster, name) < 2 * MIB, "the release of the unlinked file")
@@ -127,14 +128,14 @@ def test_restore_frees_unlinked_open_files_and_keeps_returned_ones(cluster):
 
 def test_frozen_mount_sees_the_restored_tree(cluster):
     name = create_tree(cluster)
-    mount = cluster.start_mount(name, *RETRY_OPTIONS)
+    mount = cluster.start_mount(name, *RETRY_OPTIONS, *SHORT_SESSION_OPTIONS)
     populate_tree(mount.path)
     expected = describe_tree(mount.path)
     cluster.run("snapshot", "create", f"{name}@s")
     modify_tree(mount.path)
     assert describe_tree(mount.path) != expected
     mount.process.send_signal(signal.SIGSTOP)
-    cluster.run("snapshot", "restore", f"{name}@s")
+    restore_after_session_expiry(cluster, f"{name}@s")
     mount.process.send_signal(signal.SIGCONT)
     assert describe_tree(mount.path) == expected
 

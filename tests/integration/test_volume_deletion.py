@@ -2,9 +2,11 @@
 
 import concurrent.futures
 import shutil
+import signal
 import subprocess
 
 import pytest
+from botocore.exceptions import ClientError
 
 from harness import nfs_client, wait_until
 from harness.files import create_tree
@@ -58,45 +60,72 @@ def test_mounted_tree_is_kept_until_it_is_unmounted(cluster):
     cluster.run("volume", "delete", "tree")
 
 
-def test_tree_is_kept_while_an_nfs_client_sends_requests(cluster):
+def test_paused_mount_keeps_its_tree_while_its_session_is_valid(cluster):
     name = create_tree(cluster)
-    client = nfs_client.NfsClient(cluster.start_gateway("nfs"))
-    root = client.mount(name)
-    client.unmount(name)  # Only the requests remain as evidence.
+    cluster.run("snapshot", "create", f"{name}@empty")
+    mount = cluster.start_mount(name, "--retry-timeout", "60s", "--session-timeout", "30m")
+    (mount.path / "file").write_bytes(b"acknowledged")
+    mount.process.send_signal(signal.SIGSTOP)
+    try:
+        cluster.run("move", name, "--to", cluster.get_volume(name)["mirror"])
+        assert cluster.run_json("snapshot", "restore", f"{name}@empty", expected_status=REFUSED)["error"] == "busy"
+        cluster.run("snapshot", "delete", f"{name}@empty")
+        expect_refusal(cluster, name)
+    finally:
+        mount.process.send_signal(signal.SIGCONT)
+    assert (mount.path / "file").read_bytes() == b"acknowledged"
+
+
+def test_killed_mount_keeps_its_tree_until_its_session_expires(cluster):
+    kept_name, deleted_name = create_tree(cluster), create_tree(cluster)
+    cluster.start_mount(kept_name, "--session-timeout", "30m").kill()
+    cluster.start_mount(deleted_name, "--session-timeout", "2s").kill()
+    wait_until(lambda: cluster.run("volume", "delete", deleted_name, expected_status=None).returncode == 0)
+    assert "for that session to expire" in expect_refusal(cluster, kept_name)
+
+
+def run_during_requests(send_request, function, *arguments):
     with concurrent.futures.ThreadPoolExecutor(1) as executor:
-        refusal = executor.submit(expect_refusal, cluster, name)
-        while concurrent.futures.wait([refusal], timeout=0.05).not_done:
-            assert client.call(nfs_client.GETATTR, root)[0] == nfs_client.OK
-        refusal.result()
-    cluster.run("volume", "delete", name)
+        result = executor.submit(function, *arguments)
+        while concurrent.futures.wait([result], timeout=0.05).not_done:
+            send_request()
+        return result.result()
 
 
-def test_tree_is_kept_until_each_idle_nfs_mount_has_ended(cluster):
-    name = create_tree(cluster)
-    cluster.run("export", "set", name, "127.0.0.1", "127.0.0.2,ro")
-    gateway = cluster.start_gateway("nfs")
-    for host in ("127.0.0.2", "127.0.0.2", "127.0.0.1"):
-        nfs_client.NfsClient(gateway, source_host=host).mount(name)
-    gateway.kill()
-    gateway = cluster.start_gateway("nfs")
-    for host in ("127.0.0.1", "127.0.0.1", "127.0.0.2", "127.0.0.3"):
-        nfs_client.NfsClient(gateway, source_host=host).unmount(name)
-    assert "mounted over NFS by 127.0.0.2;" in expect_refusal(cluster, name)
-    nfs_client.NfsClient(gateway, source_host="127.0.0.2").unmount(f"{name}/removed")
-    cluster.run("volume", "delete", name)
+@pytest.mark.parametrize("operation", ["put_object", "get_object"])
+def test_bucket_is_kept_while_a_valid_key_sends_requests(cluster, operation):
+    def send_request():
+        getattr(client, operation)(Bucket="photos", Key="object")
+
+    def send_denied_request():
+        with pytest.raises(ClientError):
+            send_request()
+
+    cluster.create_volume("photos", kind="bucket")
+    key = cluster.run_json("key", "create", "--volume", "photos")
+    client = S3Endpoint(cluster, "--retry-timeout", "60s").create_client(key)
+    client.put_object(Bucket="photos", Key="object", Body=bytes(16384))  # The gateway caches this size.
+    run_during_requests(send_request, expect_refusal, cluster, "photos")
+    cluster.run("key", "revoke", key["access_key"])
+    run_during_requests(send_denied_request, cluster.run, "volume", "delete", "photos")
 
 
-def test_nfs_client_is_counted_again_when_it_writes_after_a_failed_unmount(cluster):
+def test_tree_that_was_mounted_over_nfs_is_kept_until_it_is_unexported(cluster):
     name = create_tree(cluster)
     client = nfs_client.NfsClient(cluster.start_gateway("nfs"))
     root = client.mount(name)
-    client.unmount(name)
-    client.create_file(root, b"file")
-    assert "mounted over NFS by 127.0.0.1;" in expect_refusal(cluster, name)
+    client.unmount(name)  # A failed `umount` sends this too.
+    assert f"fhv export set {name} --none" in expect_refusal(cluster, name)
+    cluster.run("export", "set", name, "--none")
+    assert client.call(nfs_client.GETATTR, root)[0] == nfs_client.ACCES
+    cluster.run("export", "set", name, "127.0.0.1")
+    expect_refusal(cluster, name)
+    cluster.run("export", "set", name, "--none")
+    cluster.run("volume", "delete", name)
 
 
 @pytest.mark.root
-def test_tree_that_was_mounted_on_a_full_node_is_deleted_only_by_force(cluster):
+def test_tree_that_was_mounted_on_a_full_node_is_exported(cluster):
     directory = cluster.get_process("n0")["data_directory"]
     cluster.kill("n0")
     shutil.copytree(directory, cluster.root / "image")
@@ -105,38 +134,19 @@ def test_tree_that_was_mounted_on_a_full_node_is_deleted_only_by_force(cluster):
         shutil.copytree(cluster.root / "image", directory, dirs_exist_ok=True)
         cluster.start("n0")
         cluster.create_volume("tree", kind="file", owner="n0", mirror="n1")
-        gateway = cluster.start_gateway("nfs", "--retry-timeout", "60s")
-        # The counts of that many addresses are too large for the reserve.
-        others = [nfs_client.NfsClient(gateway, source_host=f"127.0.0.{index}") for index in range(2, 42)]
-        root = [other.mount("tree") for other in others][0]
+        cluster.create_volume("other", kind="file", owner="n0", mirror="n1")
+        client = nfs_client.NfsClient(cluster.start_gateway("nfs", "--retry-timeout", "60s"))
+        root = client.mount("other")
         size = shutil.disk_usage(directory).used + (1 << 20)
         subprocess.run(["mount", "-o", f"remount,size={size}", directory], check=True)
-        wait_until(lambda: others[0].call(nfs_client.MKDIR, root, b"%d" % others[0].next_xid,
-                                          *nfs_client.NO_ATTRIBUTES)[0] == nfs_client.NOSPC)
+        wait_until(lambda: client.call(nfs_client.MKDIR, root, b"%d" % client.next_xid,
+                                       *nfs_client.NO_ATTRIBUTES)[0] == nfs_client.NOSPC)
         for _ in range(2):
-            nfs_client.NfsClient(gateway).mount("tree")
-        subprocess.run(["mount", "-o", "remount,size=1G", directory], check=True)
-        wait_until(lambda: others[0].call(nfs_client.MKDIR, root, b"a", *nfs_client.NO_ATTRIBUTES)[0] == nfs_client.OK)
-        for other in others:
-            other.unmount("tree")
-        assert "while a node was full" in expect_refusal(cluster, "tree")
-        cluster.run("volume", "delete", "tree", "--force")
+            client.mount("tree")
+        assert "is exported over NFS" in expect_refusal(cluster, "tree")
     finally:
         cluster.kill("n0")
         subprocess.run(["umount", "--lazy", directory], check=True)
-
-
-def test_unmount_of_a_deleted_tree_does_not_release_the_next_one_of_its_name(cluster):
-    name = create_tree(cluster)
-    client = nfs_client.NfsClient(cluster.start_gateway("nfs"))
-    client.mount(name)
-    cluster.run("volume", "delete", name, "--force")
-    cluster.create_volume(name, kind="file")
-    cluster.run("volume", "delete", name)  # Nothing has mounted this one.
-    cluster.create_volume(name, kind="file")
-    client.mount(name)
-    client.unmount(name)
-    assert "deleted tree of that name" in expect_refusal(cluster, name)
 
 
 def test_nfs_client_that_is_not_admitted_does_not_keep_a_tree(cluster):
@@ -144,11 +154,11 @@ def test_nfs_client_that_is_not_admitted_does_not_keep_a_tree(cluster):
     cluster.run("export", "set", name, "--none")
     client = nfs_client.NfsClient(cluster.start_gateway("nfs"))
     assert client.try_mount(f"/{name}")[0] == nfs_client.ACCES
-    with concurrent.futures.ThreadPoolExecutor(1) as executor:
-        deletion = executor.submit(cluster.run, "volume", "delete", name)
-        while concurrent.futures.wait([deletion], timeout=0.05).not_done:
-            assert client.try_mount(f"/{name}")[0] != nfs_client.OK
-        deletion.result()
+
+    def send_denied_request():
+        assert client.try_mount(f"/{name}")[0] != nfs_client.OK
+
+    run_during_requests(send_denied_request, cluster.run, "volume", "delete", name)
 
 
 def test_key_volumes_cannot_be_created_or_deleted_by_name(cluster):
@@ -159,11 +169,11 @@ def test_key_volumes_cannot_be_created_or_deleted_by_name(cluster):
     S3Endpoint(cluster).create_client(key).create_bucket(Bucket="acme-data")
 
 
-def test_clone_of_a_mounted_tree_counts_no_nfs_mount(cluster):
+def test_clone_of_a_mounted_tree_is_not_exported(cluster):
     name = create_tree(cluster)
     nfs_client.NfsClient(cluster.start_gateway("nfs")).mount(name)
     cluster.run("snapshot", "create", f"{name}@mounted")
     cluster.run("volume", "create", "clone", "--from-snapshot", f"{name}@mounted")
     cluster.run("volume", "delete", "clone")
     cluster.run("snapshot", "delete", f"{name}@mounted")
-    assert "mounted over NFS by 127.0.0.1;" in expect_refusal(cluster, name)
+    assert "is exported over NFS" in expect_refusal(cluster, name)

@@ -127,7 +127,6 @@ struct Procedure {
   Task<FileResult<void>> (*run)(NfsCall&) = nullptr;  // If null, the reply is empty.
   // The failure arm of each result consists of optional attributes, all of which are sent as absent.
   int absent_attribute_count = 0;
-  bool has_result = true;  // If false, the reply has no status either.
 };
 
 // Adapts `kHandler(NfsCall&, const Arguments&)` for Procedure::run.

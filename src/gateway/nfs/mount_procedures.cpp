@@ -1,4 +1,5 @@
-// RFC 1813, appendix I. Each tree counts its mounts. The gateway reveals neither those nor the names of the trees.
+// RFC 1813, appendix I. The gateway reveals neither the mounts nor the names of the trees. It ignores UMNT, which
+// a client also sends for a failed `umount` and for a bind mount.
 
 #include <sys/stat.h>
 
@@ -58,38 +59,21 @@ Task<Result<MountedDirectory>> resolve_mount_path(NfsCall& call, std::vector<std
   co_return MountedDirectory{std::move(*tree), inode};
 }
 
-// A count that is too high only makes a deletion need --force, so a mount with an unknown outcome is counted again.
-// A full node, or an owner of release 0.3, counts nothing, and the tree must still be mountable then.
-Task<Status> count_mount(const FileClient& tree, CountNfsMount command) {
+Task<Status> record_export(const FileClient& tree, RecordExport command) {
   for (const Instant deadline = get_time() + kAttachTimeout;; co_await sleep_for(kRepeatInterval)) {
     const FileResult<EmptyReply> reply = co_await tree.execute({}, command);
-    if (reply) co_return Status();
-    // A second ENOSPC means that the tree already has this record.
-    if (reply.error() == ENOSPC && !command.is_unmount && !std::exchange(command.is_uncounted, true)) continue;
-    if (reply.error() == kRefused || (reply.error() == kOutcomeUnknown && !command.is_unmount)) {
-      if (get_time() < deadline) continue;
-      co_return describe_failure(tree.get_name(), kRefused);
-    }
-    log_message(LogLevel::warning, "the count of NFS mounts may be wrong: {}",
-                describe_failure(tree.get_name(), reply.error()).error().message);
-    co_return Status();
+    if (reply || reply.error() == ENOSPC) co_return Status();
+    if (reply.error() != kRefused && reply.error() != kOutcomeUnknown)
+      co_return describe_failure(tree.get_name(), reply.error());
+    if (get_time() >= deadline) co_return describe_failure(tree.get_name(), kRefused);
   }
 }
 
 Task<Result<InodeNumber>> start_mount(NfsCall& call, std::string path) {
   FHV_TRY_VALUE(co_return, directory, co_await resolve_mount_path(call, split_mount_path(path)));
-  const CountNfsMount command{call.peer.address};
-  FHV_TRY(co_return, co_await count_mount(directory.tree, command));
+  const RecordExport command{call.peer.address};
+  FHV_TRY(co_return, co_await record_export(directory.tree, command));
   co_return directory.inode;
-}
-
-// Ignores the path's directories, which may have been removed since the mount.
-Task<Status> end_mount(NfsCall& call, std::string path) {
-  std::vector<std::string> names = split_mount_path(path);
-  if (!names.empty()) names.resize(1);
-  FHV_TRY_VALUE(co_return, directory, co_await resolve_mount_path(call, std::move(names)));
-  const CountNfsMount command{call.peer.address, /*is_unmount=*/true};
-  co_return co_await count_mount(directory.tree, command);
 }
 
 Task<FileResult<void>> mount_directory(NfsCall& call, const name3& arguments) {
@@ -107,24 +91,16 @@ Task<FileResult<void>> mount_directory(NfsCall& call, const name3& arguments) {
   co_return call.add_result(xdr_mountres3_ok, {make_opaque<nfs_fh3>(handle), {1, &flavor}});
 }
 
-Task<FileResult<void>> unmount_directory(NfsCall& call, const name3& arguments) {
-  const std::string path(view_opaque(arguments));
-  if (path.size() > kMaxMountPathLength) co_return std::unexpected(ENAMETOOLONG);
-  if (const Status ended = co_await end_mount(call, path); !ended)
-    log_message(LogLevel::info, "did not count the unmount of '{}': {}", path, ended.error().message);
-  co_return FileResult<void>{};
-}
-
 // The status NFS3_OK, with nothing after it, is also the encoding of an empty list.
 Task<FileResult<void>> list_nothing(NfsCall&) { co_return FileResult<void>{}; }
 
 constexpr auto kProcedures = std::to_array<Procedure>({
-    {},                                                                          // NULL
-    {decode_and_run<xdr_name3, mount_directory>},                                // MNT
-    {list_nothing},                                                              // DUMP
-    {.run = decode_and_run<xdr_name3, unmount_directory>, .has_result = false},  // UMNT
-    {},                                                                          // UMNTALL
-    {list_nothing},                                                              // EXPORT
+    {},                                            // NULL
+    {decode_and_run<xdr_name3, mount_directory>},  // MNT
+    {list_nothing},                                // DUMP
+    {},                                            // UMNT
+    {},                                            // UMNTALL
+    {list_nothing},                                // EXPORT
 });
 
 }  // namespace

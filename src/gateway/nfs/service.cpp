@@ -84,7 +84,6 @@ Task<Result<ByteChain>> run_procedure(const Procedure& procedure, NfsCall& call,
   static Metric& jukebox_count =
       get_metric(MetricType::counter, "fhv_nfs_jukebox_total", "NFS calls answered with NFS3ERR_JUKEBOX.");
   const FileResult<void> outcome = co_await run_unless_refused(procedure, call);
-  if (!procedure.has_result && (outcome || outcome.error() != kGarbageArguments)) co_return make_reply(xid, {SUCCESS});
   if (outcome) {
     ByteChain reply = make_reply(xid, {SUCCESS, NFS3_OK}, call.result);
     if (!call.result_data.empty()) reply.push_back(call.result_data);

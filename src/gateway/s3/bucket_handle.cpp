@@ -57,8 +57,9 @@ Task<S3Result<bool>> BucketHandle::check_version(const std::string& object_key, 
   const Result<bool> is_current =
       co_await gateway_.version_checker.check_version(volume_, key_.id, {object_key, version});
   if (!is_current && is_retryable(is_current.error())) co_return translate_error(is_current.error(), name_, false);
-  // An owner of release 0.1 refuses the command.
-  co_return is_current.value_or(false);
+  if (!is_current.value_or(false)) co_return false;
+  volume_->record_stateless_use();
+  co_return true;
 }
 
 Task<S3Status> BucketHandle::recover_from_outcome(Outcome outcome, Attempts& attempts) {

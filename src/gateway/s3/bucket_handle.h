@@ -37,6 +37,9 @@ class BucketHandle {
       CallerConnection* const connection = kIsStaging<Operation> ? nullptr : connection_;
       const std::optional<bucket::KeyId> key_id = attempts.omits_key ? std::nullopt : std::optional(key_.id);
       auto result = co_await bucket::execute_operation(*volume_, operation, data, key_id, connection);
+      // Only an admitted client may hold up a deletion.
+      if (result && result->outcome != bucket::Outcome::key_unknown && result->outcome != bucket::Outcome::key_revoked)
+        volume_->record_stateless_use();
       if constexpr (std::is_same_v<Operation, bucket::StageBlob>) {
         if (result && result->outcome == bucket::Outcome::shards_full && !operation.may_overfill) {
           operation.may_overfill = !co_await gateway_.grower.wait_for_growth(volume_);

@@ -429,14 +429,15 @@ struct SetExportRules {
   std::vector<ExportRule> rules;
 };
 
-// Counts an MNT or a UMNT call of an admitted NFS client. The gateway sends it as root, also for a read-only client.
-struct CountNfsMount {
+// Stores the default export rules in a tree that has none, so that it counts as exported. The gateway sends it as root
+// for each admitted MNT call. On a full node it fails with `no_space` only if the tree has rules already.
+struct RecordExport {
   static constexpr bool kIsMutation = true;
   using Reply = EmptyReply;
-  std::string address;  // In the form of ExportRule::address.
+  // Only an owner of release 0.4 reads these fields. With these defaults it records a mount that no UMNT call ends.
+  std::string address;
   bool is_unmount = false;
-  // Only records, for good, that a mount is missing from the counts. A full node admits that once.
-  bool is_uncounted = false;
+  bool is_uncounted = true;
 };
 
 // One step of counting a file's extents again, after a punch of more than one command can count. Changes no time.
@@ -449,7 +450,7 @@ struct RecountExtents {
 using Command = std::variant<Lookup, GetAttributes, SetAttributes, Create, Link, Remove, Rename, ReadLink,
                              ListDirectory, Read, Write, Allocate, Seek, GetXattr, ListXattrs, SetXattr, GetUsage,
                              OpenSession, RenewSession, CloseSession, TestLock, SetLock, GetExportRules, SetExportRules,
-                             ExpireSessions, CountNfsMount, RecountExtents>;
+                             ExpireSessions, RecordExport, RecountExtents>;
 
 // The encoding of IoRequest::command.
 struct FileRequest {

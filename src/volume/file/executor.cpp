@@ -1,4 +1,3 @@
-#include "volume/file/nfs_mounts.h"
 #include "volume/file/tree.h"
 
 namespace fhv {
@@ -17,7 +16,6 @@ FileResult<typename Request::Reply> run_exported_command(Tree& tree, const Reque
     }
   }
   FileResult<typename Request::Reply> reply = run_command(tree, command);
-  if (Request::kIsMutation && reply) count_nfs_writer(tree);
   if constexpr (requires { reply->restore_sequence; }) {
     if (reply) reply->restore_sequence = get_restore_sequence(tree);
   }

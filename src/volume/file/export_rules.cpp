@@ -7,6 +7,7 @@
 #include <charconv>
 #include <sstream>
 
+#include "volume/file/client_records.h"
 #include "volume/file/tree.h"
 
 namespace fhv::file {
@@ -18,7 +19,7 @@ constexpr std::string_view kIpv4Prefix("\0\0\0\0\0\0\0\0\0\0\xff\xff", kIpv4Pref
 
 std::vector<ExportRule> load_export_rules(Tree& tree) {
   static const std::vector<ExportRule> kLoopbackRules{*parse_export_rule("127.0.0.0/8"), *parse_export_rule("::1")};
-  return tree.load_record<std::vector<ExportRule>>(make_key(KeyType::export_rules)).value_or(kLoopbackRules);
+  return tree.load_record<std::vector<ExportRule>>(make_export_rules_key()).value_or(kLoopbackRules);
 }
 
 std::string format_address(const std::string& address, bool is_ipv4) {
@@ -124,7 +125,14 @@ FileResult<EmptyReply> run_command(Tree& tree, const SetExportRules& command) {
     if (rule.address.size() != kExportAddressSize || rule.prefix_length > kAddressBitCount)
       return std::unexpected(EINVAL);
   }
-  tree.store_record(make_key(KeyType::export_rules), command.rules);
+  tree.store_record(make_export_rules_key(), command.rules);
+  return EmptyReply{};
+}
+
+FileResult<EmptyReply> run_command(Tree& tree, const RecordExport&) {
+  if (!is_root(tree.caller)) return std::unexpected(EPERM);
+  const std::string key = make_export_rules_key();
+  if (!tree.transaction.get_value(key)) tree.store_record(key, load_export_rules(tree));
   return EmptyReply{};
 }
 

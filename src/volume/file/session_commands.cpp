@@ -163,6 +163,12 @@ bool is_session_open(Tree& tree, SessionId session) {
   return tree.transaction.get_value(make_key(KeyType::session, session)).has_value();
 }
 
+std::uint32_t get_longest_session_timeout_ms(Tree& tree) {
+  std::uint32_t timeout_ms = 0;
+  for (const Session& session : load_sessions(tree)) timeout_ms = std::max(timeout_ms, session.timeout_ms);
+  return timeout_ms;
+}
+
 bool release_unlinked_file(Tree& tree, const Inode& inode, const OpenInodes& open_inodes) {
   const InodeNumber number = inode.attributes.inode;
   const SessionTable sessions(tree);

@@ -28,7 +28,7 @@ inline constexpr std::uint64_t kFirstEntryCookie = 3;
 enum class KeyType : char {
   content = 'c',
   expired_session = 'd',
-  export_rules = 'e',  // And the records of NFS mounts.
+  export_rules = 'e',
   inode = 'i',
   locks = 'l',
   name = 'n',
@@ -73,7 +73,7 @@ struct Inode {
   // Of a regular file: only the session `last_writer` has changed its data after `foreign_change_time`.
   SessionId last_writer = 0;
   Timestamp foreign_change_time = 0;
-  // Of the root: no owner before release 0.4, which counts no NFS mounts, has stored this record.
+  // Of the root: no owner before release 0.4, which records no NFS mount, has stored this record.
   bool are_mounts_counted = false;
   std::optional<ExtentRecount> recount;
 };
@@ -160,6 +160,7 @@ void apply_changes(Tree& tree, Inode& inode, const AttributeChanges& changes);
 // Returns the sequence at which the tree's latest restore began, or 0.
 Sequence get_restore_sequence(Tree& tree);
 bool is_session_open(Tree& tree, SessionId session);
+std::uint32_t get_longest_session_timeout_ms(Tree& tree);  // 0 without a session.
 // Disposes of a regular file or symbolic link whose last link was removed. Returns true if it is retained for a
 // session.
 bool release_unlinked_file(Tree& tree, const Inode& inode, const OpenInodes& open_inodes);
@@ -197,6 +198,6 @@ FileResult<TestLock::Reply> run_command(Tree& tree, const TestLock& command);
 FileResult<SetLock::Reply> run_command(Tree& tree, const SetLock& command);
 FileResult<GetExportRules::Reply> run_command(Tree& tree, const GetExportRules& command);
 FileResult<SetExportRules::Reply> run_command(Tree& tree, const SetExportRules& command);
-FileResult<CountNfsMount::Reply> run_command(Tree& tree, const CountNfsMount& command);
+FileResult<RecordExport::Reply> run_command(Tree& tree, const RecordExport& command);
 
 }  // namespace fhv::file

@@ -7,7 +7,6 @@
 #include "base/try.h"
 #include "replication/space_check.h"
 #include "support/local_file_tree.h"
-#include "volume/file/export_rules.h"
 
 namespace fhv {
 namespace {
@@ -77,8 +76,8 @@ TEST_F(DerivedRequestIdTest, EvictedRequestIsRefusedForADay) {
   EXPECT_LT(tree.store.get_copy(configuration.volume).allocated_bytes, allocated_bytes);
 }
 
-TEST_F(DerivedRequestIdTest, OnlyTheFirstUncountedMountIsStoredOnceTheReserveIsExhausted) {
-  const file::CountNfsMount command{.address = file::parse_export_address("127.0.0.1").value(), .is_uncounted = true};
+TEST_F(DerivedRequestIdTest, OnlyTheFirstExportIsStoredOnceTheReserveIsExhausted) {
+  const file::RecordExport command;
   IoRequest request{.command = encode(file::FileRequest{{}, command})};
   request.request_id = RequestId{ClientId{1}};
   for (const bool is_first : {true, false}) {

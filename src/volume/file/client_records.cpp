@@ -1,0 +1,45 @@
+#include "volume/file/client_records.h"
+
+#include "volume/file/tree.h"
+
+namespace fhv::file {
+namespace {
+
+// Release 0.4 counted a tree's mounts in the keys after its rules, and earlier releases recorded nothing.
+bool may_predate_export_records(Tree& tree) {
+  const std::string end = make_key(KeyType::export_rules, std::numeric_limits<std::uint64_t>::max());
+  if (!tree.transaction.scan_keys(make_key(KeyType::export_rules, 1), end, 1).empty()) return true;
+  const FileResult<Inode> root = tree.load_inode(kRootInode);
+  return root && !root->are_mounts_counted;
+}
+
+}  // namespace
+
+Status check_no_sessions(Transaction& transaction, Duration time_without_renewal) {
+  const Bytes payload;
+  Tree tree(transaction, {}, payload);
+  const Duration remaining_time = get_longest_session_timeout_ms(tree) * 1ms - time_without_renewal;
+  if (tree.format_error) return std::unexpected(std::move(*tree.format_error));
+  if (remaining_time <= 0s) return {};
+  return make_error(ErrorCode::busy,
+                    "file tree '{}' has the session of a mount that may be paused or cut off; unmount it, or wait {} s "
+                    "for that session to expire",
+                    transaction.get_properties().name, std::chrono::ceil<std::chrono::seconds>(remaining_time).count());
+}
+
+Status check_not_exported(Transaction& transaction) {
+  const Bytes payload;
+  Tree tree(transaction, {}, payload);
+  const auto rules = tree.load_record<std::vector<ExportRule>>(make_export_rules_key());
+  const bool is_exported = rules ? !rules->empty() : may_predate_export_records(tree);
+  if (tree.format_error) return std::unexpected(std::move(*tree.format_error));
+  if (!is_exported) return {};
+  return make_error(ErrorCode::busy,
+                    "file tree '{0}' is exported over NFS, and an idle client may have it mounted; run `fhv export set "
+                    "{0} --none`",
+                    transaction.get_properties().name);
+}
+
+std::string make_export_rules_key() { return make_key(KeyType::export_rules); }
+
+}  // namespace fhv::file
