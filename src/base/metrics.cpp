@@ -28,6 +28,17 @@ Registry& get_registry() {
   return registry;
 }
 
+// Precondition: `text` is empty or ends with a newline.
+std::string select_lines(std::string_view text, std::string_view prefix) {
+  std::string selected;
+  while (!text.empty()) {
+    const std::string_view line = text.substr(0, text.find('\n') + 1);
+    if (line.starts_with(prefix)) selected += line;
+    text.remove_prefix(line.size());
+  }
+  return selected;
+}
+
 }  // namespace
 
 Metric& get_metric(MetricType type, std::string_view name, std::string_view help, std::string_view labels) {
@@ -61,7 +72,7 @@ std::string format_metric_label(std::string_view name, std::string_view value) {
   return label + '"';
 }
 
-std::string format_metrics() {
+std::string format_metrics(std::string_view name_prefix) {
   const std::scoped_lock lock(get_registry().mutex);
   std::string text;
   for (const auto& [name, family] : get_registry().families) {
@@ -72,7 +83,7 @@ std::string format_metrics() {
     }
   }
   for (const MetricCollector::AppendFunction* append_families : get_registry().collectors) (*append_families)(text);
-  return text;
+  return name_prefix.empty() ? text : select_lines(text, name_prefix);
 }
 
 }  // namespace fhv

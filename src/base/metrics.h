@@ -15,7 +15,7 @@ using Metric = std::atomic<std::int64_t>;
 Metric& get_metric(MetricType type, std::string_view name, std::string_view help, std::string_view labels = {});
 std::string format_metric_label(std::string_view name, std::string_view value);
 
-// Returns every series in the Prometheus text exposition format.
-std::string format_metrics();
+// Returns every series in the Prometheus text exposition format, or only the lines that start with `name_prefix`.
+std::string format_metrics(std::string_view name_prefix = {});
 
 }  // namespace fhv

@@ -9,6 +9,8 @@
 #include "cli/command.h"
 #include "cli/crash_report.h"
 #include "cli/output.h"
+#include "protocol/method_names.h"
+#include "rpc/call_metrics.h"
 
 namespace fhv {
 namespace {
@@ -137,6 +139,7 @@ int main(int argument_count, char** argument_values) {
   using namespace fhv;
   install_crash_report();
   raise_descriptor_limit();
+  set_method_name_function(get_method_name);
   const std::vector<std::string> words(argument_values + 1, argument_values + argument_count);
   Status status = run_command_line(words);
   if (status && (std::fflush(stdout) != 0 || std::ferror(stdout) != 0)) {

@@ -278,8 +278,8 @@ Task<Result<EmptyReply>> handle_confirm_records(HandlerContext& context, Confirm
   co_return EmptyReply{};
 }
 
-Task<Result<MetricsReply>> handle_get_metrics(HandlerContext&, GetMetricsRequest) {
-  co_return MetricsReply{format_metrics()};
+Task<Result<MetricsReply>> handle_get_metrics(HandlerContext&, GetMetricsRequest request) {
+  co_return MetricsReply{format_metrics(request.name_prefix)};
 }
 
 Task<Result<ClusterFileDigests>> handle_get_file_digests(HandlerContext& context, GetFileDigestsRequest) {

@@ -182,6 +182,7 @@ struct GetFileDigestsRequest {
 struct GetMetricsRequest {
   static constexpr Method kMethod = Method::get_metrics;
   using Reply = MetricsReply;
+  std::string name_prefix;  // Unless empty, selects the samples by their names, and omits the comments.
 };
 
 }  // namespace fhv

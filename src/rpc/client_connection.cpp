@@ -34,6 +34,9 @@ void log_handshake_refusal(const Error& error) {
 }
 
 Task<> run_connect_attempt(std::string address, Future<Result<std::unique_ptr<Stream>>> first_result) {
+  static Metric& attempt_count =
+      get_metric(MetricType::counter, "fhv_rpc_connection_attempts_total", "Outgoing connections that were attempted");
+  ++attempt_count;
   first_result.set_value(co_await connect_stream(std::move(address)));
 }
 
@@ -75,6 +78,11 @@ Task<Result<std::unique_ptr<Stream>>> connect_with_retries(std::string address, 
 
 }  // namespace
 
+void ClientConnection::PendingCall::set_error(Error error) const {
+  ++metrics->failure_count;
+  result.set_value(std::unexpected(std::move(error)));
+}
+
 ClientConnection::ClientConnection(std::string node_name, Channel channel, NodeDirectory::Lookup lookup,
                                    const ClusterFiles& files, const ClientConnection* predecessor)
     : node_{.name = std::move(node_name)},
@@ -107,7 +115,10 @@ Future<Result<Bytes>> ClientConnection::start_call(std::uint16_t method, ByteCha
   }
   const std::uint64_t call_id = ++last_call_id_;
   const Instant deadline = timeout < Instant::max() - now ? now + timeout : Instant::max();
-  pending_.emplace(call_id, PendingCall{result, deadline});
+  const CallMetrics& metrics = get_call_metrics(CallSide::client, method);
+  ++metrics.call_count;
+  metrics.request_bytes += static_cast<std::int64_t>(get_total_size(body));
+  pending_.emplace(call_id, PendingCall{result, deadline, &metrics});
   if (deadline < timer_.get_deadline()) timer_.set_deadline(deadline);
   report_frame(options.channel, MessageEvent::request_sent);
   ByteChain frame = make_frame(
@@ -179,14 +190,15 @@ void ClientConnection::send_frame(ByteChain frame) {
 void ClientConnection::complete_call(const Frame& response) {
   report_frame(response.header.channel, MessageEvent::reply_received);
   if (response.header.kind == FrameKind::rejection) presented_credential_.reset();
+  get_call_metrics(CallSide::client, response.header.method).reply_bytes += response.header.body_size;
   const auto call = pending_.find(response.header.call_id);
   if (call == pending_.end()) return;  // It has timed out.
   if (response.header.kind == FrameKind::reply) {
     call->second.result.set_value(response.body);
   } else {
     // The copy keeps a stored Error::detail from holding on to the receive buffer.
-    call->second.result.set_value(std::unexpected(
-        decode<Error>(response.body.view()).value_or(Error{ErrorCode::unknown, "malformed error response"})));
+    call->second.set_error(
+        decode<Error>(response.body.view()).value_or(Error{ErrorCode::unknown, "malformed error response"}));
   }
   pending_.erase(call);
 }
@@ -206,8 +218,8 @@ void ClientConnection::handle_deadline() {
       next_deadline = std::min(next_deadline, call.deadline);
       return false;
     }
-    call.result.set_value(
-        make_error(ErrorCode::timeout, "node {} at {} did not answer in time", node_.name, node_.address));
+    call.set_error(
+        {ErrorCode::timeout, fmt::format("node {} at {} did not answer in time", node_.name, node_.address)});
     return true;
   });
   std::erase_if(unsent_, [this](const UnsentCall& call) { return !pending_.contains(call.call_id); });
@@ -228,7 +240,7 @@ void ClientConnection::fail_calls(const Error& cause) {
     if (is_denied) error.detail = Bytes::copy_from(kHandshakeRefusalDetail);
     if (is_denied || cause.code == ErrorCode::unsupported) log_handshake_refusal(error);
   }
-  for (const auto& [call_id, call] : std::exchange(pending_, {})) call.result.set_value(std::unexpected(error));
+  for (const auto& [call_id, call] : std::exchange(pending_, {})) call.set_error(error);
   is_closed_ = true;
   setup_ended_.set_value({});
   session_ = nullptr;

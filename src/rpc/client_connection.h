@@ -2,6 +2,7 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 
+#include "rpc/call_metrics.h"
 #include "rpc/frame_link.h"
 #include "rpc/node_directory.h"
 
@@ -33,6 +34,9 @@ class ClientConnection {
   struct PendingCall {
     Future<Result<Bytes>> result;
     Instant deadline;
+    const CallMetrics* metrics = nullptr;
+
+    void set_error(Error error) const;
   };
   struct UnsentCall {
     std::uint64_t call_id = 0;

@@ -3,7 +3,7 @@
 #include <netinet/in.h>
 
 #include "base/log.h"
-#include "base/metrics.h"
+#include "rpc/call_metrics.h"
 #include "rpc/echo.h"
 #include "rpc/frame_link.h"
 #include "rpc/outdated_callers.h"
@@ -104,6 +104,9 @@ class ServerConnection {
   void start_request(Frame request) {
     report_frame(request.header.channel, MessageEvent::request_received);
     if (request.header.method == kWakeupMethod) return;
+    const CallMetrics& metrics = get_call_metrics(CallSide::server, request.header.method);
+    ++metrics.call_count;
+    metrics.request_bytes += request.header.body_size;
     files_.refresh_files_if_due(get_time());
     if (checked_credential_ != files_.get_credential()) {
       if (const Status status = check_validity(*authentication_, *files_.get_credential()); !status) {
@@ -134,6 +137,9 @@ class ServerConnection {
 
   void send_response(const FrameHeader& request, FrameKind kind, ByteChain body) {
     report_frame(request.channel, MessageEvent::reply_sent);
+    const CallMetrics& metrics = get_call_metrics(CallSide::server, request.method);
+    metrics.reply_bytes += static_cast<std::int64_t>(get_total_size(body));
+    if (kind != FrameKind::reply) ++metrics.failure_count;
     link_->send_frame(
         make_frame({.kind = kind, .channel = request.channel, .method = request.method, .call_id = request.call_id},
                    std::move(body)));
@@ -173,6 +179,7 @@ class SocketServer final : public RpcServer {
   }
 
   Task<> serve_connection(std::unique_ptr<Stream> socket) {
+    ++accepted_count_;
     set_tcp_timeouts(*socket);
     DeadlineTimer timer([&socket] { socket->shut_down(); });
     timer.set_timeout(kAuthenticationTimeout);
@@ -220,6 +227,8 @@ class SocketServer final : public RpcServer {
   Instant next_rejection_log_time_;
   Metric& connection_count_ =
       get_metric(MetricType::gauge, "fhv_rpc_connections", "Authenticated incoming connections");
+  Metric& accepted_count_ =
+ get_metric(MetricType::counter, "fhv_rpc_accepted_connections_total", "Incoming connections");
   Metric& rejection_count_ = get_metric(MetricType::counter, "fhv_rpc_rejected_connections_total",
                                         "Incoming connections refused for their protocol or credential");
   TaskScope scope_;

@@ -1,5 +1,6 @@
-"""Several nodes of one host share the options in /etc/default/fhv."""
+"""The metrics of nodes. Those of one host share the options in /etc/default/fhv."""
 
+import collections
 import socket
 import urllib.request
 
@@ -39,3 +40,21 @@ def test_node_serves_although_its_metrics_port_is_taken(cluster):
         assert cluster.scan()["unreachable"] == []
         assert "serving no metrics" in node.log_file.read_text()
         assert node.stop() == 0
+
+
+def read_rpc_counters(cluster, node_name):
+    text = cluster.run("node", "metrics", node_name, "--prefix", "fhv_rpc_").stdout
+    samples = (line.rsplit(" ", 1) for line in text.splitlines() if not line.startswith("#"))
+    return collections.Counter({series: int(value) for series, value in samples})
+
+
+def test_calls_are_counted_by_method(cluster):
+    before = read_rpc_counters(cluster, "n0")
+    assert all(series.startswith("fhv_rpc_") for series in before)
+    increase = read_rpc_counters(cluster, "n0") - before
+    labels = '{method="get_metrics",side="server"}'
+    assert increase["fhv_rpc_calls_total" + labels] == 1
+    assert increase["fhv_rpc_request_bytes_total" + labels] > len("fhv_rpc_")
+    assert increase["fhv_rpc_reply_bytes_total" + labels] > sum(map(len, before))
+    assert increase["fhv_rpc_failures_total" + labels] == 0
+    assert increase["fhv_rpc_accepted_connections_total"] >= 1
