@@ -35,8 +35,9 @@ Task<Status> print_node_metrics(const Arguments& arguments, Transport& transport
 const CommandRegistration kNodeMetrics({
     .name = "node metrics",
     .summary = "Print the Prometheus metrics of nodes",
-    .parameters = {{.name = "NODE", .help = "The nodes", .type = ValueType::node, .is_required = true, .is_repeated = true},
-                   {.name = "--prefix", .help = "Only the metrics whose names start with this text"}},
+    .parameters =
+        {{.name = "NODE", .help = "The nodes", .type = ValueType::node, .is_required = true, .is_repeated = true},
+         {.name = "--prefix", .help = "Only the metrics whose names start with this text"}},
     .run = run_with_transport<print_node_metrics>,
 });
 

@@ -75,6 +75,7 @@ class ServerConnection {
       }
     }
     outdated_caller.reset();
+    authentication_->identity.connection_closed.set_value({});
     link_->shut_down();
     co_await handlers_.join();
   }
@@ -96,6 +97,8 @@ class ServerConnection {
     if (authentication_) files_.refresh_files();
     Result<Authentication> authentication = verify_authentication(session_, *files_.get_credential(), frame.body);
     if (!authentication) return std::unexpected(std::move(authentication.error()));
+    if (authentication_ && !authentication_->identity.connection_closed.is_ready())
+      authentication->identity.connection_closed = authentication_->identity.connection_closed;
     authentication_ = std::make_shared<const Authentication>(std::move(*authentication));
     checked_credential_.reset();
     return {};
@@ -110,6 +113,7 @@ class ServerConnection {
     files_.refresh_files_if_due(get_time());
     if (checked_credential_ != files_.get_credential()) {
       if (const Status status = check_validity(*authentication_, *files_.get_credential()); !status) {
+        authentication_->identity.connection_closed.set_value({});
         return send_response(request.header, FrameKind::rejection, encode_chain(status.error()));
       }
       checked_credential_ = files_.get_credential();
@@ -228,7 +232,7 @@ class SocketServer final : public RpcServer {
   Metric& connection_count_ =
       get_metric(MetricType::gauge, "fhv_rpc_connections", "Authenticated incoming connections");
   Metric& accepted_count_ =
- get_metric(MetricType::counter, "fhv_rpc_accepted_connections_total", "Incoming connections");
+      get_metric(MetricType::counter, "fhv_rpc_accepted_connections_total", "Incoming connections");
   Metric& rejection_count_ = get_metric(MetricType::counter, "fhv_rpc_rejected_connections_total",
                                         "Incoming connections refused for their protocol or credential");
   TaskScope scope_;
