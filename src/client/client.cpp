@@ -7,12 +7,11 @@ namespace {
 
 class CachingClient final : public Client {
  public:
-  CachingClient(Transport& transport, ClientOptions options)
-      : transport_(transport), options_(options), locator_(transport) {}
+  CachingClient(Transport& transport, ClientOptions options) : context_{transport}, options_(options) {}
 
   Task<Result<std::shared_ptr<VolumeClient>>> open_volume(std::string name) override {
     if (auto cached = find_live_handle(name); cached && !cached->is_access_denied()) co_return cached;
-    Result<VolumeStatus> status = co_await locator_.locate_volume(name);
+    Result<VolumeStatus> status = co_await context_.locator.locate_volume(name);
     // Either a concurrent call finished first, or access was denied. A credential for a later volume of the name cannot
     // read the cached volume's deletion record.
     if (auto cached = find_live_handle(name)) {
@@ -20,16 +19,14 @@ class CachingClient final : public Client {
       if (!cached->is_access_denied() || !has_other_id) co_return cached;
     }
     if (!status) co_return std::unexpected(std::move(status.error()));
-    co_return handles_[name] =
-        std::make_shared<RoutedVolume>(transport_, locator_, options_, status->configuration, limited_traffic_);
+    co_return handles_[name] = std::make_shared<RoutedVolume>(context_, options_, status->configuration);
   }
 
   Task<Result<std::shared_ptr<VolumeClient>>> open_volume_by_id(VolumeId volume) override {
     if (!handles_by_id_.contains(volume)) {
-      Result<VolumeStatus> status = co_await locator_.locate_volume({}, volume);
+      Result<VolumeStatus> status = co_await context_.locator.locate_volume({}, volume);
       if (!status) co_return std::unexpected(std::move(status.error()));
-      handles_by_id_.emplace(volume, std::make_shared<RoutedVolume>(transport_, locator_, options_,
-                                                                    status->configuration, limited_traffic_));
+      handles_by_id_.emplace(volume, std::make_shared<RoutedVolume>(context_, options_, status->configuration));
     }
     co_return handles_by_id_.at(volume);
   }
@@ -44,10 +41,8 @@ class CachingClient final : public Client {
     return nullptr;
   }
 
-  Transport& transport_;
+  RoutingContext context_;
   const ClientOptions options_;
-  Locator locator_;
-  const std::shared_ptr<LimitedTraffic> limited_traffic_ = std::make_shared<LimitedTraffic>();
   std::map<std::string, std::shared_ptr<RoutedVolume>> handles_;
   std::map<VolumeId, std::shared_ptr<VolumeClient>> handles_by_id_;
 };

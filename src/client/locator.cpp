@@ -16,6 +16,7 @@ constexpr std::size_t kWindowSize = 32;        // Nodes that are queried at a ti
 constexpr Duration kWindowSlotTimeout = 50ms;  // A slower node no longer delays the sweep.
 constexpr Duration kStragglerTimeout = 400ms;  // How long a conclusive search waits for the remaining nodes.
 constexpr std::size_t kMemberCount = 3;
+constexpr Duration kMinSweepPausePerNode = 100ms, kMaxSweepPausePerNode = 400ms;
 
 std::unexpected<Error> make_retired_error(const std::string& node_name) {
   return make_error(ErrorCode::unreachable, "node {} is retired", node_name);
@@ -107,6 +108,21 @@ Task<Result<VolumeStatus>> Locator::locate_volume(std::string name, VolumeId vol
   }
 }
 
+Task<Result<VolumeStatus>> Locator::sweep_for_successor(Configuration cached) {
+  Result<VolumeStatus> status = co_await locate_volume(cached.properties.name, cached.volume, get_root_id(cached));
+  if (status ? status->configuration.generation > cached.generation : status.error().code == ErrorCode::not_found) {
+    sweep_pause_per_node_ = {};
+  } else if (get_time() >= next_sweep_time_) {
+    sweep_pause_per_node_ = std::clamp(2 * sweep_pause_per_node_, kMinSweepPausePerNode, kMaxSweepPausePerNode);
+    next_sweep_time_ = get_time() + draw_jitter(sweep_pause_per_node_ * std::ssize(nodes_));
+  }
+  co_return status;
+}
+
+Task<> Locator::wait_for_sweep_turn() const {
+  if (get_time() < next_sweep_time_) co_await sleep_until(next_sweep_time_);
+}
+
 Task<> Locator::run_search(std::shared_ptr<Search> search) {
   search->unvisited_count = nodes_.size();
   sweeping_.push_back(search);
@@ -175,7 +191,9 @@ void Locator::reload_inventory() {
 
 Task<> Locator::run_sweep() {
   co_await defer_until_idle();  // Lets the searches of this scheduler pass share the first requests.
-  for (std::size_t node_index = 0;; ++node_index) {
+  // Otherwise the sweeps of all processes would reach each node at the same time.
+  const std::size_t first_index = nodes_.size() > kWindowSize ? draw_random() % nodes_.size() : 0;
+  for (std::size_t node_index = first_index;; ++node_index) {
     while (window_used_ >= kWindowSize) co_await window_freed_.wait();
     if (node_index == nodes_.size()) {
       reload_inventory();

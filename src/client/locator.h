@@ -22,6 +22,11 @@ class Locator {
   // it is a further shard. Fails with `not_found` only if the name index, or without one the count of the unresponsive
   // nodes, excludes the volume, and with `unreachable` otherwise.
   Task<Result<VolumeStatus>> locate_volume(std::string name, VolumeId volume = {}, VolumeId root = {});
+  // Searches for a volume whose members in `cached` do not lead to it. If that finds no later generation, the next turn
+  // follows a pause that grows with the fleet, and with each further failure.
+  Task<Result<VolumeStatus>> sweep_for_successor(Configuration cached);
+  // All callers resume together, so their searches share one sweep.
+  Task<> wait_for_sweep_turn() const;
 
   // Adopts the bans that `reporter` knows. Returns false if it is banned itself, so that its report is void (R21).
   bool admit_report(const Member& reporter, const std::vector<NodeId>& banned_nodes);
@@ -50,6 +55,8 @@ class Locator {
   std::vector<NodeId> banned_nodes_;
   Searches sweeping_;  // Searches that have nodes left to ask.
   bool is_sweep_running_ = false;
+  Instant next_sweep_time_;
+  Duration sweep_pause_per_node_{};
   bool may_batch_ = true;  // FindNamesRequest needs the administrator role.
   std::size_t window_used_ = 0;
   Signal window_freed_;

@@ -1,20 +1,21 @@
 #include "client/owner_tracker.h"
 
 #include "base/metrics.h"
-#include "ownership/shards.h"
 #include "protocol/client_messages.h"
 
 namespace fhv {
 namespace {
 
-constexpr Duration kLongPollDuration = 400ms;
+// The interval doubles as a stall lasts. Its maximum leaves a slow owner time to answer before a request times out.
+constexpr Duration kMinPollInterval = 400ms, kMaxPollInterval = 1600ms;
+constexpr int kPollCountPerInterval = 8;
 constexpr Duration kPollBackoff = 50ms;  // After a poll that failed or brought no progress.
-constexpr Duration kRecheckInterval = 100ms;
-constexpr Duration kUnresponsiveReportInterval = 200ms;
-// A direct poll that is unanswered for this long is repeated through the other members.
-constexpr Duration kRelayDelay = kLongPollDuration + 2 * kUnresponsiveTimeout;
+// A poll of the owner that is unanswered for this long is repeated through the other members.
+constexpr Duration kRelayDelay = kMinPollInterval + 2 * kUnresponsiveTimeout;
 constexpr Duration kDirectPollInterval = 2s;  // While a member relays.
 constexpr Duration kFleetSearchDelay = 3s;    // Longer than a failover, which the members resolve by themselves.
+// A member that answers normally learns of a successor by itself. After this long it may have missed one.
+constexpr Duration kOutdatedMemberTimeout = 30s;
 
 }  // namespace
 
@@ -48,6 +49,7 @@ void OwnerTracker::replace_configuration(Configuration configuration) {
   next_owner_name_.clear();
   failed_nodes_.clear();
   is_owner_suspected_ = false;
+  is_detached_ = false;
   stalled_since_.reset();
   handle_advance_();
   changed_.notify_all();
@@ -58,46 +60,75 @@ Future<Result<Bytes>> OwnerTracker::start_io(const IoRequest& request, Channel c
   if (relay_name_.empty()) return transport_.start_request(configuration_.owner.name, request, options);
   if (get_time() >= next_direct_poll_time_) {
     next_direct_poll_time_ = get_time() + kDirectPollInterval;
-    start_poll(configuration_.owner.name, configuration_.generation);
+    start_poll(configuration_.owner.name, configuration_.generation, PollKind::periodic);
   }
   return transport_.start_request(get_route_name(), RelayIoRequest{request}, options);
 }
 
-void OwnerTracker::start_polls() {
+Duration OwnerTracker::get_stall_duration() const { return stalled_since_ ? get_time() - *stalled_since_ : Duration(); }
+
+Duration OwnerTracker::get_poll_interval() const {
+  const Duration age = std::max(get_stall_duration(), late_since_ ? get_time() - *late_since_ : Duration());
+  Duration interval = kMinPollInterval;
+  while (interval < kMaxPollInterval && age >= 2 * kPollCountPerInterval * interval) interval *= 2;
+  return interval;
+}
+
+// The timeouts of a failover and of a relay expire early in a stall. Later, the ends of the polls suffice.
+Duration OwnerTracker::get_recheck_interval() const {
+  return get_stall_duration() < kFleetSearchDelay ? get_poll_interval() / 4 : get_poll_interval();
+}
+
+std::unique_ptr<ScopedAmount> OwnerTracker::watch_late_request() {
+  auto watch = std::make_unique<ScopedAmount>(late_request_count_, 1, changed_);
+  if (!late_since_) scope_.spawn(run_late_request_polls());
+  return watch;
+}
+
+Task<> OwnerTracker::run_late_request_polls() {
+  late_since_ = get_time();
+  while (late_request_count_ > 0) {
+    start_polls(/*has_waiting_request=*/false);
+    co_await changed_.wait_for(get_recheck_interval());
+  }
+  late_since_.reset();
+}
+
+void OwnerTracker::start_polls(bool has_waiting_request) {
   if (configuration_.is_deleted) return;
   const Instant now = get_time();
   const Generation generation = configuration_.generation;
-  if (!stalled_since_) stalled_since_ = now;
-  const Duration stall = now - *stalled_since_;
+  const std::string& owner_name = configuration_.owner.name;
+  is_owner_suspected_ |= std::ranges::any_of(poll_deadlines_, [&](const auto& entry) {
+    const auto& [key, deadline] = entry;
+    return key.node_name == owner_name && key.generation == generation && now > deadline + kUnresponsiveTimeout;
+  });
 
-  const auto owner_poll = poll_start_times_.find({configuration_.owner.name, generation});
-  if (owner_poll != poll_start_times_.end() && now - owner_poll->second > kLongPollDuration + kUnresponsiveTimeout) {
-    is_owner_suspected_ = true;
-  }
-  if (!unanswered_since_) unanswered_since_ = now;
-  if (now - *unanswered_since_ > kRelayDelay) {
+  const Duration stall = get_stall_duration();
+  const bool is_direct = has_waiting_request && !is_owner_suspected_ && !is_detached_ && stall < kMinPollInterval;
+  const PollKind kind = is_direct ? PollKind::direct : PollKind::periodic;
+  start_poll(owner_name, generation, has_waiting_request && !is_direct ? PollKind::awaited : kind);
+  if (has_waiting_request && !next_owner_name_.empty() && next_owner_name_ != owner_name)
+    start_poll(next_owner_name_, generation + 1, kind);
+  const bool is_reported = is_owner_suspected_ || late_request_count_ > 0;
+  const bool may_have_successor = is_owner_suspected_ || stall > kMinPollInterval + kPollBackoff;
+  if (is_reported || may_have_successor)
+    start_poll(configuration_.mirror.name, generation + 1, is_reported ? PollKind::report : PollKind::periodic);
+  if (may_have_successor) start_poll(configuration_.witness.name, generation + 1, PollKind::periodic);
+
+  const bool is_unanswered = unanswered_since_ && now - *unanswered_since_ > kRelayDelay;
+  if (!relay_name_.empty() || (is_unanswered && poller_.is_unresponsive(owner_name))) {
     start_relayed_poll(configuration_.mirror.name);
     start_relayed_poll(configuration_.witness.name);
   }
-  start_poll(configuration_.owner.name, generation);
-  if (!next_owner_name_.empty() && next_owner_name_ != configuration_.owner.name) {
-    start_poll(next_owner_name_, generation + 1);
-  }
-  if (is_owner_suspected_ || stall > kLongPollDuration + kRecheckInterval) {
-    start_poll(configuration_.mirror.name, generation + 1);
-    start_poll(configuration_.witness.name, generation + 1);
-  }
-  if (is_owner_suspected_ && now >= next_unresponsive_report_time_) scope_.spawn(report_unresponsive_owner());
-  const bool are_copies_lost =
-      failed_nodes_.contains(configuration_.owner.name) && failed_nodes_.contains(configuration_.mirror.name);
-  if ((are_copies_lost || stall >= kFleetSearchDelay) && now >= next_search_time_) scope_.spawn(search_fleet());
+  if (now >= next_search_time_ && needs_sweep()) scope_.spawn(search_fleet());
 }
 
 Task<bool> OwnerTracker::wait_for_report(std::uint64_t report_count, Instant deadline) {
   while (report_count_ == report_count && !configuration_.is_deleted) {
-    start_polls();
+    start_polls(/*has_waiting_request=*/true);
     if (get_time() >= deadline) co_return false;
-    co_await changed_.wait_until(std::min(deadline, get_time() + kRecheckInterval));
+    co_await changed_.wait_until(std::min(deadline, get_time() + get_recheck_interval()));
   }
   co_return true;
 }
@@ -112,9 +143,17 @@ Task<bool> OwnerTracker::is_credential_accepted() {
   co_return false;
 }
 
-void OwnerTracker::start_poll(const std::string& node_name, Generation generation) {
-  const auto [entry, is_new] = poll_start_times_.try_emplace({node_name, generation}, get_time());
-  if (is_new) scope_.spawn(run_poll(entry->first));
+void OwnerTracker::start_poll(const std::string& node_name, Generation generation, PollKind kind) {
+  const auto [entry, is_new] = poll_deadlines_.try_emplace({node_name, generation, kind});
+  if (!is_new) return;
+  const Instant now = get_time();
+  if (node_name == configuration_.owner.name) {
+    if (!stalled_since_) stalled_since_ = now;
+    if (!unanswered_since_) unanswered_since_ = now;
+  }
+  entry->second =
+      kind == PollKind::direct ? now + kMinPollInterval : poller_.align_deadline(node_name, get_poll_interval());
+  scope_.spawn(run_poll(entry->first, entry->second));
 }
 
 LocateRequest OwnerTracker::make_poll_request(Generation generation) {
@@ -122,18 +161,28 @@ LocateRequest OwnerTracker::make_poll_request(Generation generation) {
   return {.name = configuration_.properties.name,
           .volume = configuration_.volume,
           .generation = generation,
-          .wait_ms = kLongPollDuration / 1ms,
+          .wait_ms = kMinPollInterval / 1ms,
           .observed = observed_position_};
 }
 
-Task<> OwnerTracker::run_poll(PollKey key) {
-  const auto& [node_name, generation] = key;
+Task<Result<VolumeStatus>> OwnerTracker::send_poll(const PollKey& key, Instant deadline) {
+  const LocateRequest request = make_poll_request(key.generation);
+  if (key.kind == PollKind::direct) {
+    // A handoff is awaited on the connections that carry the I/O, since any other one may need a handshake first.
+    const CallOptions options{.channel = next_owner_name_.empty() ? Channel::control : Channel::data};
+    co_return co_await transport_.call(key.node_name, request, options);
+  }
+  VolumePoll poll{.volume = request.volume, .generation = request.generation, .observed = request.observed};
+  if (key.kind == PollKind::report)
+    poll.report = Target{configuration_.volume, configuration_.mirror.id, configuration_.generation};
+  co_return co_await poller_.start_poll(key.node_name, poll, deadline);
+}
+
+Task<> OwnerTracker::run_poll(PollKey key, Instant deadline) {
+  const std::string& node_name = key.node_name;
+  const Instant start_time = get_time();
   const Generation initial_generation = configuration_.generation;
-  // A handoff is awaited on the connections that carry the I/O, since any other one may need a handshake first.
-  const bool awaits_handoff = !next_owner_name_.empty() && !is_owner_suspected_ &&
-                              (node_name == next_owner_name_ || node_name == configuration_.owner.name);
-  const CallOptions options{.channel = awaits_handoff ? Channel::data : Channel::control};
-  const Result<VolumeStatus> status = co_await transport_.call(node_name, make_poll_request(generation), options);
+  const Result<VolumeStatus> status = co_await send_poll(key, deadline);
 
   const std::uint64_t initial_report_count = report_count_;
   if (status && status->configuration.volume == configuration_.volume &&
@@ -153,19 +202,39 @@ Task<> OwnerTracker::run_poll(PollKey key) {
     if (failed_nodes_.insert(node_name).second) changed_.notify_all();
     is_owner_suspected_ |= node_name == configuration_.owner.name;
   }
-  if (report_count_ == initial_report_count && configuration_.generation == initial_generation) {
-    co_await sleep_until(poll_start_times_[key] + kPollBackoff);
+  if (report_count_ != initial_report_count) changed_.notify_all();
+  const bool is_periodic = key.kind == PollKind::periodic || key.kind == PollKind::report;
+  if (configuration_.generation == initial_generation && (is_periodic || report_count_ == initial_report_count)) {
+    // Without an answer, the NodePoller backs off.
+    const bool is_answered = status || status.error().code == ErrorCode::not_found;
+    const bool waits_for_deadline = is_periodic || (key.kind == PollKind::awaited && is_answered);
+    co_await sleep_until(waits_for_deadline ? deadline : start_time + kPollBackoff);
   }
-  poll_start_times_.erase(key);
+  poll_deadlines_.erase(key);
   changed_.notify_all();
 }
 
 void OwnerTracker::start_relayed_poll(const std::string& relay_name) {
+  if (relay_name != relay_name_ && poller_.is_unresponsive(relay_name)) return;
   if (relayed_poll_start_times_.try_emplace(relay_name, get_time()).second) scope_.spawn(run_relayed_poll(relay_name));
 }
 
 Task<> OwnerTracker::run_relayed_poll(std::string relay_name) {
-  const Instant start_time = get_time();
+  const Generation initial_generation = configuration_.generation;
+  std::shared_ptr<void> slot;
+  if (relay_name != relay_name_) slot = co_await poller_.acquire_relay_slot(configuration_.owner.name);
+  if (configuration_.generation == initial_generation && unanswered_since_) {
+    const Instant start_time = get_time();
+    const bool is_owner_answer = co_await poll_through_relay(relay_name);
+    // A slot is kept during the pause after a failure, so the polls of a dead owner do not grow with its volumes.
+    if (is_owner_answer) slot.reset();
+    co_await sleep_until(start_time +
+                         (is_owner_answer && late_request_count_ == 0 ? kPollBackoff : get_poll_interval()));
+  }
+  relayed_poll_start_times_.erase(relay_name);
+}
+
+Task<bool> OwnerTracker::poll_through_relay(const std::string& relay_name) {
   const Result<VolumeStatus> status =
       co_await transport_.call(relay_name, RelayLocateRequest{make_poll_request(configuration_.generation)});
   if (status) observe_status(*status);
@@ -185,8 +254,7 @@ Task<> OwnerTracker::run_relayed_poll(std::string relay_name) {
   } else if (relay_name_ == relay_name) {
     relay_name_.clear();
   }
-  co_await sleep_until(start_time + (is_owner_answer ? kPollBackoff : kLongPollDuration));
-  relayed_poll_start_times_.erase(relay_name);
+  co_return is_owner_answer;
 }
 
 void OwnerTracker::record_owner_answer(LocalState state) {
@@ -195,30 +263,36 @@ void OwnerTracker::record_owner_answer(LocalState state) {
   is_owner_suspected_ = state == LocalState::catching_up || state == LocalState::recovering;
   if (state != LocalState::attached && state != LocalState::detached) return;
   is_serving_ = state == LocalState::attached;
+  is_detached_ = !is_serving_;
   if (is_serving_) serving_time_ = get_time();
   stalled_since_.reset();
   ++report_count_;
 }
 
-Task<> OwnerTracker::report_unresponsive_owner() {
-  static Metric& report_count = get_metric(MetricType::counter, "fhv_client_silence_reports_total",
-                                           "Reports of an unresponsive owner sent to a mirror.");
-  ++report_count;
-  next_unresponsive_report_time_ = get_time() + kUnresponsiveReportInterval;
-  const Target target{configuration_.volume, configuration_.mirror.id, configuration_.generation};
-  const Result<VolumeStatus> reply =
-      co_await transport_.call(configuration_.mirror.name, ReportUnresponsiveRequest{target});
-  if (const auto status = reply ? *reply : get_refusal_status(reply.error())) observe_status(*status);
+bool OwnerTracker::has_answering_member() const {
+  const bool counts_timeouts = get_stall_duration() >= kFleetSearchDelay;
+  return std::ranges::any_of(std::array{Role::owner, Role::mirror, Role::witness}, [&](Role role) {
+    const std::string& name = get_member(configuration_, role).name;
+    return !failed_nodes_.contains(name) && !(counts_timeouts && poller_.is_unresponsive(name));
+  });
+}
+
+bool OwnerTracker::needs_sweep() const {
+  return !has_answering_member() || get_stall_duration() >= kOutdatedMemberTimeout;
 }
 
 Task<> OwnerTracker::search_fleet() {
+  next_search_time_ = Instant::max();
+  co_await locator_.wait_for_sweep_turn();
+  if (needs_sweep()) co_await sweep_fleet();
+  next_search_time_ = get_time() + draw_jitter(kFleetSearchDelay);
+}
+
+Task<> OwnerTracker::sweep_fleet() {
   static Metric& search_count = get_metric(MetricType::counter, "fhv_client_fleet_searches_total",
                                            "Fleet-wide searches for a volume whose cached members did not lead to it.");
   ++search_count;
-  next_search_time_ = Instant::max();
-  const Result<VolumeStatus> status = co_await locator_.locate_volume(
-      configuration_.properties.name, configuration_.volume, get_root_id(configuration_));
-  next_search_time_ = get_time() + draw_jitter(kFleetSearchDelay);
+  const Result<VolumeStatus> status = co_await locator_.sweep_for_successor(configuration_);
   if (status) {
     observe_status(*status);
   } else if (status.error().code == ErrorCode::not_found) {

@@ -3,8 +3,9 @@
 #include <map>
 #include <set>
 
-#include "client/locator.h"
+#include "client/routing_context.h"
 #include "client/shared_positions.h"
+#include "io/scoped_amount.h"
 #include "protocol/client_messages.h"
 
 namespace fhv {
@@ -12,19 +13,20 @@ namespace fhv {
 // A request that is unanswered for this long makes the client report the owner to the mirror.
 inline constexpr Duration kUnresponsiveTimeout = 400ms;
 
-// Follows one volume's owner through moves and failovers. It sends nothing unless a caller asks it to poll, and it
-// keeps at most one long poll per node and generation, however many requests are waiting.
+// Follows one volume's owner through moves and failovers. It sends nothing unless a request is late or waits for
+// the owner. The polls do not depend on the number of such requests, and become rarer as the stall lasts.
 //
 // While the owner answers the mirror or the witness but not this process, that member relays the requests.
 class OwnerTracker {
  public:
   // `handle_advance` is called whenever the configuration has been replaced by a later one, or the route has changed.
-  OwnerTracker(Transport& transport, Locator& locator, Configuration configuration, SharedPositions* shared_positions,
+  OwnerTracker(RoutingContext& context, Configuration configuration, SharedPositions* shared_positions,
                std::function<void()> handle_advance)
-      : transport_(transport),
-        locator_(locator),
+      : transport_(context.transport),
+        locator_(context.locator),
+        poller_(context.poller),
         configuration_(std::move(configuration)),
-        ban_count_(locator.get_ban_count()),
+        ban_count_(locator_.get_ban_count()),
         handle_advance_(std::move(handle_advance)),
         shared_position_(shared_positions != nullptr ? &shared_positions->get_entry(configuration_.volume) : nullptr) {}
 
@@ -60,31 +62,54 @@ class OwnerTracker {
   }
   // Makes the next polls involve the other members, until the owner answers.
   void suspect_owner() { is_owner_suspected_ = true; }
-  // Starts the polls that are due, and returns at once.
-  void start_polls();
+  // Polls the owner, and reports it to the mirror, until the result is destroyed.
+  [[nodiscard]] std::unique_ptr<ScopedAmount> watch_late_request();
   // Polls until get_report_count() exceeds `report_count` or the volume is deleted. Yields false at `deadline`.
   Task<bool> wait_for_report(std::uint64_t report_count, Instant deadline);
   // Yields true if the mirror or the witness accepts this process's credential.
   Task<bool> is_credential_accepted();
 
  private:
-  using PollKey = std::pair<std::string, Generation>;
+  enum class PollKind : std::uint8_t {
+    direct,    // A call of its own, for a handoff. The other kinds go through the NodePoller.
+    awaited,   // Of the owner, for a request that is resent after its answer.
+    periodic,  // Repeated only after its deadline, like the next.
+    report,    // Of the mirror, which then probes the owner.
+  };
+  struct PollKey {
+    std::string node_name;
+    Generation generation = 0;
+    PollKind kind = PollKind::periodic;
+    auto operator<=>(const PollKey&) const = default;
+  };
 
   void share_position() {
     if (shared_position_ != nullptr) observed_position_ = shared_position_->merge_position(observed_position_);
   }
-  void start_poll(const std::string& node_name, Generation generation);
-  Task<> run_poll(PollKey key);
+  Duration get_stall_duration() const;
+  Duration get_poll_interval() const;
+  Duration get_recheck_interval() const;
+  Task<> run_late_request_polls();
+  // Starts the polls that are due, and returns at once.
+  void start_polls(bool has_waiting_request);
+  void start_poll(const std::string& node_name, Generation generation, PollKind kind);
+  Task<> run_poll(PollKey key, Instant deadline);
+  Task<Result<VolumeStatus>> send_poll(const PollKey& key, Instant deadline);
   LocateRequest make_poll_request(Generation generation);
   void start_relayed_poll(const std::string& relay_name);
   Task<> run_relayed_poll(std::string relay_name);
+  // Yields true if the owner has answered.
+  Task<bool> poll_through_relay(const std::string& relay_name);
   void record_owner_answer(LocalState state);
-  Task<> report_unresponsive_owner();
+  bool has_answering_member() const;
+  bool needs_sweep() const;
   Task<> search_fleet();
+  Task<> sweep_fleet();
   void replace_configuration(Configuration configuration);
 
   Transport& transport_;
   Locator& locator_;
+  NodePoller& poller_;
   Configuration configuration_;
   std::size_t ban_count_;  // The number of bans that were known when configuration_ was last reported.
   std::function<void()> handle_advance_;
@@ -93,11 +118,14 @@ class OwnerTracker {
   Instant serving_time_;
   bool is_serving_ = false;
   HistoryPosition observed_position_;
+  std::size_t late_request_count_ = 0;
+  std::optional<Instant> late_since_;  // Set while run_late_request_polls runs.
 
   // These describe the current generation.
   std::string next_owner_name_;  // After the move in progress; empty if there is none.
   std::set<std::string> failed_nodes_;
   bool is_owner_suspected_ = false;
+  bool is_detached_ = false;
   std::optional<Instant> stalled_since_;  // The first poll since the owner's last report.
 
   // These describe the path to the current owner.
@@ -105,7 +133,7 @@ class OwnerTracker {
   std::optional<Instant> unanswered_since_;  // The first direct poll since the owner last answered one.
   Instant next_direct_poll_time_;
 
-  std::map<PollKey, Instant> poll_start_times_;
+  std::map<PollKey, Instant> poll_deadlines_;
   std::map<std::string, Instant> relayed_poll_start_times_;
   Instant next_unresponsive_report_time_;
   Instant next_search_time_;

@@ -54,16 +54,13 @@ class RoutedVolume::MutationGuard {
   bool is_settled_ = false;
 };
 
-RoutedVolume::RoutedVolume(Transport& transport, Locator& locator, ClientOptions options, Configuration configuration,
-                           std::shared_ptr<LimitedTraffic> limited_traffic)
-    : transport_(transport),
-      locator_(locator),
+RoutedVolume::RoutedVolume(RoutingContext& context, ClientOptions options, Configuration configuration)
+    : context_(context),
       options_(options),
-      limited_traffic_(std::move(limited_traffic)),
       shared_entry_((options.shared_positions != nullptr ? *options.shared_positions : own_positions_)
                         .get_entry(configuration.volume)),
-      tracker_(transport, locator, std::move(configuration), options.shared_positions,
-               [this] { abandon_superseded_attempts(); }) {}
+      tracker_(context, std::move(configuration), options.shared_positions, [this] { abandon_superseded_attempts(); }) {
+}
 
 Task<Result<IoReply>> RoutedVolume::execute(IoCall call) {
   static Metric& retry_count = get_metric(MetricType::counter, "fhv_client_retries_total", "I/O requests resent.");
@@ -149,10 +146,9 @@ Task<Status> RoutedVolume::locate_shard(VolumeId shard) {
   const Instant deadline = get_time() + get_failover_timeout();
   for (Duration backoff = 50ms;; backoff = std::min<Duration>(2 * backoff, 1s)) {
     Result<VolumeStatus> status =
-        co_await locator_.locate_volume(get_configuration().properties.name, shard, get_configuration().volume);
+        co_await context_.locator.locate_volume(get_configuration().properties.name, shard, get_configuration().volume);
     if (status) {
-      shards_[shard] = std::make_shared<RoutedVolume>(transport_, locator_, options_, std::move(status->configuration),
-                                                      limited_traffic_);
+      shards_[shard] = std::make_shared<RoutedVolume>(context_, options_, std::move(status->configuration));
       co_return Status();
     }
     if (!is_retryable(status.error()) || get_time() >= deadline) co_return std::unexpected(std::move(status.error()));
@@ -207,7 +203,7 @@ Task<Result<IoReply>> RoutedVolume::send_attempt(IoRequest& request) {
   const RequestClass request_class = classify_request(properties.kind, request);
   std::optional<LimitedTraffic::Request> limited_request;
   if (request_class == RequestClass::data && (properties.iops_limit != 0 || properties.bandwidth_limit != 0)) {
-    limited_request.emplace(*limited_traffic_, tracker_.get_route_name(), configuration.volume,
+    limited_request.emplace(context_.limited_traffic, tracker_.get_route_name(), configuration.volume,
                             request.command.size() + request.data.size());
     co_await limited_request->wait_for_admission();
   }
@@ -229,6 +225,7 @@ Task<Result<IoReply>> RoutedVolume::send_attempt(IoRequest& request) {
     transport_.send_wakeup(configuration.mirror.name);
   attempts_.push_back(attempt);
 
+  std::unique_ptr<ScopedAmount> late_watch;
   // There is no deadline while the owner answers polls as attached, since it is then slow rather than dead.
   while (!co_await attempt.reply.wait_for(kUnresponsiveTimeout)) {
     const Duration unresponsive_duration = get_time() - std::max(send_time, tracker_.get_serving_time());
@@ -239,10 +236,7 @@ Task<Result<IoReply>> RoutedVolume::send_attempt(IoRequest& request) {
     attempt.is_late = true;
     abandon_superseded_attempts();
     if (attempt.reply.is_ready()) break;
-    // The poll for another late request was just answered.
-    if (unresponsive_duration < kUnresponsiveTimeout / 2) continue;
-    tracker_.suspect_owner();
-    tracker_.start_polls();
+    if (!late_watch) late_watch = tracker_.watch_late_request();
   }
   co_return co_await Transport::decode_reply<IoReply>(attempt.reply);
 }

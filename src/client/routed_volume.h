@@ -2,7 +2,6 @@
 
 #include "client/caller_connection.h"
 #include "client/client.h"
-#include "client/limited_traffic.h"
 #include "client/open_lease.h"
 #include "client/owner_tracker.h"
 
@@ -11,9 +10,7 @@ namespace fhv {
 // Sends requests to the owner that an OwnerTracker names, and decides when to resend them (R10, R11).
 class RoutedVolume final : public VolumeClient {
  public:
-  // The volumes that share `transport` share `limited_traffic`.
-  RoutedVolume(Transport& transport, Locator& locator, ClientOptions options, Configuration configuration,
-               std::shared_ptr<LimitedTraffic> limited_traffic = std::make_shared<LimitedTraffic>());
+  RoutedVolume(RoutingContext& context, ClientOptions options, Configuration configuration);
 
   Task<Result<IoReply>> execute(IoCall call) override;
   Task<Status> wait_until_attached(Duration timeout) override;
@@ -48,10 +45,9 @@ class RoutedVolume final : public VolumeClient {
   Duration get_failover_timeout() const;
   std::unexpected<Error> make_deleted_error() const;
 
-  Transport& transport_;
-  Locator& locator_;
+  RoutingContext& context_;
+  Transport& transport_ = context_.transport;
   const ClientOptions options_;
-  const std::shared_ptr<LimitedTraffic> limited_traffic_;
   const ClientId client_id_ = draw_id<ClientId>();
   std::uint64_t epoch_ = 1;
   std::uint64_t last_request_number_ = 0;

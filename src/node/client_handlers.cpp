@@ -10,6 +10,7 @@
 #include "node/open_leases.h"
 #include "node/owner_role.h"
 #include "ownership/shards.h"
+#include "protocol/poll_messages.h"
 #include "store/cached_reads.h"
 #include "volume/block/writers.h"
 #include "volume/file/client_records.h"
@@ -129,7 +130,9 @@ Volume* find_best_record(HandlerContext& context, const std::string& name, const
   return best == matches.end() ? nullptr : context.volumes.find_volume(best->configuration.volume);
 }
 
-Task<Result<VolumeStatus>> handle_locate(HandlerContext& context, LocateRequest request, const Identity& identity) {
+// request.wait_ms counts from `start_time`.
+Task<Result<VolumeStatus>> locate_record(HandlerContext& context, LocateRequest request, const Identity& identity,
+                                         Instant start_time) {
   if (!request.volume && !identity.may_access(request.name)) co_return deny_access(identity);
   Volume* volume =
       request.volume ? context.volumes.find_volume(request.volume) : find_best_record(context, request.name, identity);
@@ -155,13 +158,17 @@ Task<Result<VolumeStatus>> handle_locate(HandlerContext& context, LocateRequest 
       volume->get_owner() != nullptr) {
     volume->get_owner()->record_waiting_client();
   }
-  const Instant deadline = get_time() + std::min(request.wait_ms, kMaxLocateWaitMs) * 1ms;
+  const Instant deadline = start_time + std::min(request.wait_ms, kMaxLocateWaitMs) * 1ms;
   while (request.wait_ms > 0 && !has_answer() && co_await volume->get_change_signal().wait_until(deadline)) {
   }
   VolumeStatus status = volume->get_status(request.includes_history);
   status.may_lack_records = context.node.may_lack_records;
   status.banned_nodes = context.node.intent.banned_nodes;
   co_return status;
+}
+
+Task<Result<VolumeStatus>> handle_locate(HandlerContext& context, LocateRequest request, const Identity& identity) {
+  return locate_record(context, std::move(request), identity, get_time());
 }
 
 Task<Result<VolumeStatus>> handle_report(HandlerContext& context, ReportUnresponsiveRequest request,
@@ -173,6 +180,36 @@ Task<Result<VolumeStatus>> handle_report(HandlerContext& context, ReportUnrespon
     if (MirrorRole* mirror = (*volume)->get_mirror()) mirror->check_owner();
   }
   co_return (*volume)->get_status();
+}
+
+struct PollBatch {
+  Instant start_time = get_time();  // Shared, so that polls with equal timeouts end together.
+  std::vector<PollAnswer> answers;
+  Signal answered;
+};
+
+Task<> run_poll(HandlerContext& context, VolumePoll poll, std::uint32_t index, const Identity& identity,
+                PollBatch& batch) {
+  if (poll.report) std::ignore = co_await handle_report(context, {*poll.report}, identity);
+  Result<VolumeStatus> status = co_await locate_record(context, make_locate_request(poll), identity, batch.start_time);
+  batch.answers.push_back({index, status ? std::optional(std::move(*status)) : std::nullopt});
+  batch.answered.notify_all();
+}
+
+Task<Result<PollVolumesReply>> handle_polls(HandlerContext& context, PollVolumesRequest request,
+                                            const Identity& identity) {
+  if (request.polls.empty() || request.polls.size() > kMaxPollBatchSize) {
+    co_return make_error(ErrorCode::invalid_argument, "a batch has 1 to {} polls, not {}", kMaxPollBatchSize,
+                         request.polls.size());
+  }
+  PollBatch batch;
+  TaskScope polls;
+  for (std::uint32_t index = 0; index < request.polls.size(); ++index)
+    polls.spawn(run_poll(context, request.polls[index], index, identity, batch));
+  if (batch.answers.empty()) co_await batch.answered.wait();
+  co_await defer_until_idle();
+  co_return PollVolumesReply{std::move(batch.answers),
+                             static_cast<std::uint32_t>((get_time() - batch.start_time) / 1ms)};
 }
 
 Result<Volume*> find_leased_volume(HandlerContext& context, VolumeId id) {
@@ -272,6 +309,7 @@ void add_client_handlers(Dispatcher& dispatcher, HandlerContext& context) {
       [monitor](SampleIoRequest request, const Identity&) { return monitor->take_sample(request); });
   add_tenant_handler(dispatcher, context, handle_locate);
   add_tenant_handler(dispatcher, context, handle_report);
+  add_tenant_handler(dispatcher, context, handle_polls);
   add_tenant_handler(dispatcher, context, handle_relay_io);
   add_tenant_handler(dispatcher, context, handle_relay_locate);
   std::set<VolumeId> stored_volumes;

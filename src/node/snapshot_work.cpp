@@ -50,8 +50,8 @@ class LocalVolume final : public VolumeClient {
  private:
   struct RoutedRoot {
     RoutedRoot(Transport& transport, const Configuration& configuration)
-        : locator(transport), volume(transport, locator, {kShardRetryTimeout}, configuration) {}
-    Locator locator;
+        : context{transport}, volume(context, {kShardRetryTimeout}, configuration) {}
+    RoutingContext context;
     RoutedVolume volume;
   };
 

@@ -14,6 +14,7 @@
 #include "protocol/limit_messages.h"
 #include "protocol/name_index_messages.h"
 #include "protocol/peer_messages.h"
+#include "protocol/poll_messages.h"
 #include "rpc/credential.h"
 
 namespace fhv {
@@ -47,7 +48,7 @@ constexpr auto kChecks =
                 GetWindowRequest, ConfirmRecordsRequest, ReportCommitRequest, CompareIndexRequest, ReleaseCopyRequest,
                 RenewOpenLeaseRequest, CheckOpenLeasesRequest, SampleIoRequest, ChargeLimitsRequest, RenewClaimsRequest,
                 PullClaimRequest, WriteClaimRequest, QueryNamesRequest, RebuildNamesRequest, ExchangeIdentitiesRequest,
-                RelayRecordRequest>();
+                RelayRecordRequest, PollVolumesRequest>();
 
 }  // namespace
 }  // namespace fhv

@@ -16,12 +16,12 @@ struct Scan {
   Transport& transport;
   Client& client;
   Reclaimer& reclaimer;
-  Locator locator{transport};
+  RoutingContext routing{transport};
 };
 
 // `client` would search the fleet for each bucket and keep its handle, so it opens only those that have work.
 Task<Status> check_bucket(Scan& scan, const Configuration& configuration) {
-  RoutedVolume probe(scan.transport, scan.locator, {}, configuration);
+  RoutedVolume probe(scan.routing, {}, configuration);
   FHV_TRY_VALUE(co_return, state, co_await bucket::execute_operation(probe, bucket::GetBucket{}));
   if (!state.reclaim_delay_ms && !state.has_releases) co_return Status();
   FHV_TRY_VALUE(co_return, volume, co_await scan.client.open_volume_by_id(configuration.volume));

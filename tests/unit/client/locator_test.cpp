@@ -129,7 +129,8 @@ TEST_F(LocatorTest, ReportsOfNodesThatProveToBeRetiredLeaveTheNameUndecided) {
 }
 
 TEST_F(LocatorTest, FollowsAResidualRecordWithoutFinishingTheSweep) {
-  fleet_.add_records("v", VolumeId{1}, 2, 900, {3}, LocalState::superseded);
+  fleet_.add_records("v", VolumeId{1}, 2, 900, {3, 103, 203, 303, 403, 503, 603, 703, 803, 903},
+                     LocalState::superseded);
   fleet_.add_records("v", VolumeId{1}, 3, 950, {900}, LocalState::superseded);
   fleet_.add_records("v", VolumeId{1}, 3, 950, {950});
   EXPECT_EQ(locate_volume("v")->node.name, "n950");

@@ -1,0 +1,17 @@
+#pragma once
+
+#include "client/limited_traffic.h"
+#include "client/locator.h"
+#include "client/node_poller.h"
+
+namespace fhv {
+
+// What the volumes of one client share, so that its traffic is bounded per node. It must outlive them.
+struct RoutingContext {
+  Transport& transport;
+  Locator locator{transport};
+  NodePoller poller{transport};
+  LimitedTraffic limited_traffic{};
+};
+
+}  // namespace fhv

@@ -1,0 +1,81 @@
+// What a gateway sends while many of its volumes are stalled.
+
+#include "gateway_fixture.h"
+
+namespace fhv {
+namespace {
+
+constexpr std::size_t kNodeCount = 40, kDiskCount = 100;
+
+class StallTrafficTest : public GatewayFixture {
+ protected:
+  StallTrafficTest() : GatewayFixture(kNodeCount) { open_disks(kDiskCount); }
+
+  std::size_t count_control_calls(Duration period) {
+    transport.reset_counts();
+    cluster.simulator.run_for(period);
+    return transport.count_control_calls();
+  }
+};
+
+TEST_F(StallTrafficTest, OnlyMembersArePolledWhileOneAnswersAndTheRateFalls) {
+  for (const char* name : {"n0", "n1"}) cluster.get_host(name).crash(/*loses_power=*/false);
+  start_writes(1s);
+  const std::size_t early_count = count_control_calls(5s);
+  EXPECT_LT(early_count, 2 * kDiskCount);
+  cluster.simulator.run_for(15s);
+  EXPECT_EQ(transport.call_counts[Method::find_names] + transport.call_counts[Method::locate], 0);
+  EXPECT_LT(count_control_calls(5s), early_count / 3);
+
+  cluster.start_hosts();
+  EXPECT_LT(wait_for_writes(), 5s);
+}
+
+TEST_F(StallTrafficTest, OutageOfAllNodesCausesFewSweeps) {
+  for (SimulatedHost& host : cluster.hosts) host.crash(/*loses_power=*/false);
+  start_writes(3s);
+  EXPECT_LT(count_control_calls(60s), 16 * kNodeCount);
+  cluster.start_hosts();
+  EXPECT_LT(wait_for_writes(), 10s);
+}
+
+TEST_F(StallTrafficTest, FrozenMembersGetNoCallWhileOneIsOverdue) {
+  for (const char* name : {"n0", "n1", "n2"}) cluster.get_host(name).get_process().freeze(false);
+  start_writes(4s);
+  cluster.simulator.run_for(2s);
+  count_control_calls(2s);
+  EXPECT_EQ(transport.call_counts[Method::poll_volumes] + transport.call_counts[Method::report_unresponsive], 0);
+}
+
+TEST_F(StallTrafficTest, AllVolumesOfAnUnreachableOwnerFindARelay) {
+  cluster.network.block_link("gateway", "n0");
+  start_writes();
+  EXPECT_LT(wait_for_writes(), 2s);
+  EXPECT_EQ(disks.back()->get_configuration().owner.name, "n0");
+}
+
+// The parameter is true if the nodes accept batches.
+class FailoverTrafficTest : public StallTrafficTest, public testing::WithParamInterface<bool> {
+ protected:
+  FailoverTrafficTest() {
+    if (!GetParam()) transport.unsupported_methods = {Method::poll_volumes};
+  }
+};
+
+TEST_P(FailoverTrafficTest, CrashedOwnerIsReplacedWithinHalfASecond) {
+  cluster.get_host("n0").crash(/*loses_power=*/false);
+  start_writes();
+  EXPECT_LT(wait_for_writes(), 500ms);
+}
+
+TEST_P(FailoverTrafficTest, FrozenOwnerIsReplacedWithinThreeSeconds) {
+  cluster.get_host("n0").get_process().freeze(false);
+  start_writes();
+  EXPECT_LT(wait_for_writes(), 3s);
+  EXPECT_LT(transport.count_control_calls(), (GetParam() ? 2 : 20) * kDiskCount);
+}
+
+INSTANTIATE_TEST_SUITE_P(Batches, FailoverTrafficTest, testing::Bool());
+
+}  // namespace
+}  // namespace fhv
