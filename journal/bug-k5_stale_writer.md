@@ -1,32 +1,22 @@
 # A stale NBD writer overwrote a later write
 
-**Status:** open. Cases (1) and (2) are fixed; (3), the lost close, is not.
+**Status:** fixed.
 
 **Found by:** model-run testing of fencing.
 
 **Symptom:** After `release`, (1) a fenced shared writer on TCP, or (2) a holder that 64 others had followed,
-reconnected and wrote. (3) A paused gateway applied a write whose client's close had been dropped.
+reconnected and wrote. (3) A gateway applied the writes of a TCP connection whose close the network had delayed or dropped, over later
+acknowledged ones, also with `--exclusive`. A partition of 0.5 s sufficed in 9 of 10 trials at 100 Mbit/s.
 
-**Cause:** (1) A TCP peer had no identity. (2) The list of fenced holders drops its oldest entry. (3) The gateway saw an
-open connection.
+**Cause:** (1) A TCP peer had no identity. (2) The list of fenced holders drops its oldest entry. (3) The gateway took the absence of a
+FIN for an open connection.
 
 **Fix:** (1) A takeover fences the records of the shared writers that have not closed the disk, by address if need be,
-until `attachment reset`. (2) With a full list, only `take` makes a holder. (3) has no fix. Only an exclusive
-attachment orders the two writes.
+until `attachment reset`. (2) With a full list, only `take` makes a holder. (3) A connection counts as open only once its peer has
+acknowledged new bytes. [closed-connections.md](closed-connections.md#a-close-that-the-network-delays) has the options and their figures.
 
-**Failed attempts:** Three designs for (3). The first two ran as prototypes on Linux sockets, outside the gateway, with
-the FIN dropped. A passive gateway receives exactly the packets of a client that still awaits its reply, so it would have
-to ask. NBD has no message from the server for that.
+**Cost:** A fenced address excludes new clients with that address until the reset. A write that overlaps another connection's recent one
+costs a round trip to its client.
 
-- A TCP keepalive after each overlap: the closed socket acknowledged it, and the connection still appeared open.
-- An early byte of the next reply, which a closed socket answers with a reset. This detected the case on a direct
-  connection, so a fix is not impossible there. But a live client's delayed ACK took 43 to 48 ms for each probe, only the
-  4 bytes of a reply's magic are known in advance, and a proxy's socket acknowledges the byte itself.
-- Closing the connection after an overlap, so that only a live client resends: clients that do not reconnect would fail
-  whenever two connections write one block in turn.
-
-Raising the epoch before each write, as in bug-k34.md, does not help: the gateway resends for a connection that appears open.
-
-**Cost:** A fenced address excludes new clients with that address until the reset.
-
-**Test:** `tests/integration/test_unclosed_writers.py`.
+**Test:** `tests/integration/test_unclosed_writers.py` and `test_delayed_close.py`. In the simulation, half of the connections lose
+their close.

@@ -68,7 +68,7 @@ Task<Status> await_concurrent_parts(std::vector<Task<Status>> parts) {
   Status status = co_await await_first_failure(std::move(parts), kMaxConcurrentShardCount);
   if (!unknown_outcome) co_return unknown_outcome;
   if (status || !is_retryable(status.error()) || status.error().code == ErrorCode::conflict) co_return status;
-  co_return make_partial_failure(status.error(), "the request spans shards");
+  co_return make_partial_failure(status.error(), "the request has several parts");
 }
 
 Task<Status> await_parts(std::vector<Task<Status>> parts) {
@@ -435,15 +435,16 @@ Task<Status> DiskClient::write_range(std::uint64_t offset, Bytes data) {
   co_return co_await await_parts(std::move(writes));
 }
 
+// The parts run concurrently, so that they share the few probes that a connection has for one request.
 Task<Status> DiskClient::zero_range(std::uint64_t offset, std::uint64_t length) {
+  std::vector<Task<Status>> parts;
   do {
     FHV_TRY_VALUE(co_return, range, find_range(offset, std::min(length, kMaxZeroLength)));
-    FHV_TRY(co_return,
-            co_await execute_modification(range.index, Zero{.offset = range.offset, .length = range.length}, {}));
+    parts.push_back(execute_modification(range.index, Zero{.offset = range.offset, .length = range.length}, {}));
     offset += range.length;
     length -= range.length;
   } while (length > 0);
-  co_return Status();
+  co_return co_await await_parts(std::move(parts));
 }
 
 Task<Result<std::vector<Extent>>> DiskClient::map_extents(MapExtents command) {

@@ -76,7 +76,7 @@ class DiskClient {
 
   Task<Result<Bytes>> read_range(std::uint64_t offset, std::uint64_t length);
   Task<Status> write_range(std::uint64_t offset, Bytes data);
-  // A long range is zeroed in parts, so a failure can leave a prefix zeroed.
+  // A long range is zeroed in parts, so a failure can leave some of them zeroed.
   Task<Status> zero_range(std::uint64_t offset, std::uint64_t length);
   Task<Result<std::vector<Extent>>> map_extents(MapExtents command);
   // Like map_extents, for what was written or discarded since the snapshot `earlier`.

@@ -15,6 +15,8 @@ constexpr int kImmediateResendCount = 4;  // Covers a handoff: a refusal, a redi
 constexpr Duration kMaxBackoff = 100ms;
 // For IoCall::awaits_outcome. It is half the time for which a volume stores a mutation's result.
 constexpr Duration kOutcomeTimeout = 12h;
+// An owner that refuses a mutation with this WriteBase::refusal_count reserves its ranges for 256 ms (RecentWrites).
+constexpr std::uint32_t kLongReservationRefusalCount = 9;
 
 void count_failure(ErrorCode code) {
   const std::string label = format_metric_label("code", get_error_name(code));
@@ -86,7 +88,6 @@ Task<Result<IoReply>> RoutedVolume::execute(IoCall call) {
     if (reply) {
       if (guard) guard->mark_settled();
       is_access_denied_ = false;
-      does_owner_check_bases_ = reply->checks_bases;
       tracker_.observe_position({request.target.generation, reply->committed});
       if (!reply->next_owner_name.empty()) std::ignore = transport_.open_channel(reply->next_owner_name, Channel::data);
       co_return reply;
@@ -157,30 +158,39 @@ Task<Status> RoutedVolume::locate_shard(VolumeId shard) {
 }
 
 void RoutedVolume::record_base(CallerConnection& connection) {
-  const CallerConnection::Base known{tracker_.get_executed_position(), shared_entry_.last_write_number};
-  if (connection.is_open()) connection.bases[get_configuration().volume] = known;
+  connection.offer_base(get_configuration().volume,
+                        {tracker_.get_executed_position(), shared_entry_.last_write_number});
 }
 
 // Sends the mutation with a base that was known before `connection` was seen open, until the owner finds no conflict.
 Task<Result<IoReply>> RoutedVolume::send_for_connection(IoRequest& request, CallerConnection& connection) {
   static Metric& conflict_count = get_metric(MetricType::counter, "fhv_client_conflicts_total",
                                              "Mutations refused because another connection had just written there.");
-  CallerConnection::Base& valid = connection.bases[get_configuration().volume];
+  CallerConnection::Base& valid = connection.get_valid_base(get_configuration().volume);
+  bool has_probed = request.base && request.base->refusal_count >= kLongReservationRefusalCount;
   WriteBase& base = request.base.emplace(WriteBase{
       .connection = connection.id, .gateway = shared_entry_.gateway, .number = ++shared_entry_.last_write_number});
   if (valid.known_number + 1 == base.number) ++valid.known_number;  // A connection's own write is no conflict.
-  for (HistoryPosition refused_at;; ++base.refusal_count) {
+  LivenessProof::ProbeLock probe_lock;
+  HistoryPosition refused_at;
+  for (std::uint32_t refusal_count = 0;; ++refusal_count) {
     const CallerConnection::Base known{std::max(refused_at, tracker_.get_executed_position()),
                                        shared_entry_.last_write_number};
-    const bool may_reuse_base =
-        connection.reuses_bases && does_owner_check_bases_ && base.refusal_count == 0 && valid.position.generation != 0;
+    const bool may_reuse_base = connection.reuses_bases && refusal_count == 0;
     const bool is_current = known.position <= valid.position && known.known_number == valid.known_number;
-    bool is_open = !(may_reuse_base && is_current) && connection.is_open();
-    if (!is_open && !may_reuse_base) {
-      is_open = co_await connection.confirm_open();
-      if (!is_open) co_return make_error(ErrorCode::conflict, "the client closed its connection before the write");
+    if (may_reuse_base && !is_current) connection.offer_base(get_configuration().volume, known);
+    if (!may_reuse_base || valid.position.generation == 0) {
+      bool is_open = co_await connection.confirm_open();
+      if (is_open) is_open = co_await connection.await_proof(probe_lock);
+      if (!is_open) {
+        co_return make_error(ErrorCode::conflict,
+                             "the write could overwrite a later one, and the client may have closed its connection");
+      }
+      valid.advance_to(known);
     }
-    if (is_open) valid = {std::max(valid.position, known.position), std::max(valid.known_number, known.known_number)};
+    // The connection then has few probes left, so the next refusal must be the last in its generation.
+    has_probed |= probe_lock != nullptr;
+    base.refusal_count = refusal_count + (has_probed ? kLongReservationRefusalCount : 0);
     base.position = valid.position;
     base.known_number = valid.known_number;
     if (refused_at.generation != get_configuration().generation) base.first_sequence = 0;

@@ -53,7 +53,6 @@ class RoutedVolume final : public VolumeClient {
   std::uint64_t last_request_number_ = 0;
   Instant last_send_time_;
   bool is_access_denied_ = false;
-  bool does_owner_check_bases_ = true;  // As of the latest reply.
   // The volume stores one result per slot, so the most recently freed slot is reused first.
   std::vector<std::uint32_t> free_slots_;
   std::uint32_t slot_count_ = 0;

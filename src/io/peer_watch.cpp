@@ -1,5 +1,6 @@
 #include "io/peer_watch.h"
 
+#include <linux/sockios.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 #include <poll.h>
@@ -48,6 +49,11 @@ Task<bool> PeerWatch::confirm_open() {
     if (can_read && !read_chunk()) co_return false;
     co_await sleep_for(can_read ? 0ms : 1ms);
   }
+}
+
+std::uint64_t PeerWatch::get_acknowledged_size() const {
+  int unacknowledged_size = 0;
+  return ::ioctl(descriptor_, SIOCOUTQ, &unacknowledged_size) == 0 ? written_size_ - unacknowledged_size : 0;
 }
 
 std::size_t PeerWatch::prepare_read(std::span<char> buffer) {

@@ -10,19 +10,31 @@ namespace fhv {
 
 struct Readiness;
 
-// Tells whether the peer of a socket has closed it. On a Unix socket the answer is exact. Over TCP a close follows the
-// data that was sent before it, so it is ruled out only while no input waits. A TCP half-close counts as a close, since
-// a proxy passes its own client's close on as one.
+// Tells whether the peer's close of a socket has arrived, which on a Unix socket is immediate. Over TCP a close follows
+// the data that was sent before it, so unread input can conceal it, and only a LivenessProof rules out one that is
+// still in the network. A TCP half-close counts as a close, since a proxy passes its own client's close on as one.
 class PeerWatch {
  public:
-  // `readiness` and `read_size`, which counts the bytes that the stream has taken from the socket, must outlive this.
-  PeerWatch(int descriptor, bool is_unix, Readiness& readiness, std::uint64_t& read_size)
-      : descriptor_(descriptor), is_unix_(is_unix), readiness_(readiness), read_size_(read_size) {}
+  // The sizes count the bytes that the stream has read from the socket and written to it. They and `readiness` must
+  // outlive this.
+  PeerWatch(int descriptor, bool is_unix, Readiness& readiness, std::uint64_t& read_size,
+            const std::uint64_t& written_size)
+      : descriptor_(descriptor),
+        is_unix_(is_unix),
+        readiness_(readiness),
+        read_size_(read_size),
+        written_size_(written_size) {}
 
-  // True if the connection is certainly open. False if it is closed, or if unread input may conceal a close.
+  bool is_unix() const { return is_unix_; }
+  // Both are false if unread input may conceal a close.
   bool is_open() const { return get_state() == State::open; }
-  // Yields true if the connection was open at some time after the call. It reads ahead of the stream to find out.
+  bool is_closed() const { return get_state() == State::closed; }
+  // Yields true if no close had arrived at some time after the call. It reads ahead of the stream to find out.
   Task<bool> confirm_open();
+
+  std::uint64_t get_written_size() const { return written_size_; }
+  // How many of the written bytes the peer's TCP has acknowledged.
+  std::uint64_t get_acknowledged_size() const;
 
   // The stream calls this before each read of the socket. Returns the count of read-ahead bytes stored in `buffer`.
   std::size_t prepare_read(std::span<char> buffer);
@@ -39,6 +51,7 @@ class PeerWatch {
   const bool is_unix_;
   Readiness& readiness_;
   std::uint64_t& read_size_;
+  const std::uint64_t& written_size_;
   std::deque<Bytes> read_ahead_;
   std::size_t read_ahead_size_ = 0;
   Instant last_read_time_;

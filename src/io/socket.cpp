@@ -163,7 +163,8 @@ class SocketStream final : public Stream {
     return read_size_ + written_size_ - std::min<std::uint64_t>(written_size_, queued_size);
   }
   PeerWatch* watch_peer() override {
-    if (!watch_) watch_ = std::make_unique<PeerWatch>(socket_.get(), is_unix_, get_readiness(), read_size_);
+    if (!watch_)
+      watch_ = std::make_unique<PeerWatch>(socket_.get(), is_unix_, get_readiness(), read_size_, written_size_);
     return watch_.get();
   }
 

@@ -90,11 +90,13 @@ def test_nbd_writes_to_separate_blocks_are_sent_once(cluster):
     for index in range(200):
         handles[index % 2].pwrite(b"x" * BLOCK_SIZE, index % 10 * BLOCK_SIZE)
         if index == 100:
+            assert [metrics.read_sum("fhv_client_conflicts_total") for metrics in all_metrics] == [0, 0]
             cluster.run("move", "disk", "--to", "n2")
-    assert [metrics.read_sum("fhv_client_conflicts_total") for metrics in all_metrics] == [0, 0]
+    # The new owner does not know where the other connection wrote after each connection's last reply.
+    assert [metrics.read_sum("fhv_client_conflicts_total") for metrics in all_metrics] == [1, 1]
     for handle in handles:
         handle.pwrite(b"y", 0)
-    assert all_metrics[1].read_sum("fhv_client_conflicts_total") == 1
+    assert all_metrics[1].read_sum("fhv_client_conflicts_total") == 2
 
 
 def send_s3_request(endpoint, key, method, target, headers=None, body=None):

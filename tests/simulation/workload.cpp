@@ -105,6 +105,7 @@ Task<> Workload::run_worker(ClientProcess& process) {
 
 Task<std::unique_ptr<Workload::Session>> Workload::open_session(VolumeClient& volume) {
   auto session = std::make_unique<Session>(cluster_.simulator.draw_chance(0.5));
+  session->connection.loses_close = cluster_.simulator.draw_chance(0.5);
   if (volume.get_configuration().properties.kind == VolumeKind::block) {
     Result<std::unique_ptr<block::DiskClient>> disk = co_await open_shared_disk(volume);
     if (!disk) co_return nullptr;
@@ -121,6 +122,7 @@ Task<> Workload::run_session(ClientProcess& process, std::shared_ptr<VolumeClien
   const std::unique_ptr<Session> session = co_await open_session(*volume);
   if (!session) co_return;
   for (std::size_t count = 1 + random.draw_below(6); count > 0; --count) {
+    session->connection.send_reply();
     co_await sleep_for(random.draw_duration(10us, 5ms));
     if (session->disk && random.draw_chance(0.02)) co_await fence_writers(volume);
     CellRequest request = draw_request(volume->get_configuration());

@@ -3,6 +3,7 @@
 #include "base/metrics.h"
 #include "client/snapshot_client.h"
 #include "gateway/nbd/peer_process.h"
+#include "gateway/nbd/proxied_connection.h"
 #include "gateway/nbd/session.h"
 #include "gateway/nbd/wire.h"
 
@@ -214,7 +215,8 @@ class Handshake {
     if (is_selected) {
       FHV_TRY_VALUE(co_return, peer, identify_peer(stream_));
       co_await (*disk)->prepare_shards(kShardPreparationTimeout);
-      negotiation_.connection = std::make_unique<SocketConnection>(stream_.watch_peer(), /*is_pipelined=*/true);
+      negotiation_.reply_writer = std::make_unique<ReplyWriter>(stream_, negotiation_.uses_structured_replies);
+      negotiation_.connection = create_connection(*negotiation_.reply_writer);
       const std::optional<snapshot::SnapshotInfo>& snapshot = (*disk)->get_snapshot();
       // An address has one record for all read-only exports of a disk, apart from its record as a writer.
       const bool is_reader = negotiation_.is_read_only && peer.ids.writer && !peer.process;
@@ -243,6 +245,14 @@ class Handshake {
     co_return pack_fields(description.size_bytes, get_transmission_flags());
   }
 
+  std::unique_ptr<CallerConnection> create_connection(ReplyWriter& reply_writer) const {
+    PeerWatch* const watch = stream_.watch_peer();
+    if (context_.options.is_proxied && watch != nullptr) return std::make_unique<ProxiedConnection>(*watch);
+    auto connection = std::make_unique<SocketConnection>(watch, /*is_pipelined=*/true);
+    connection->require_proof([&reply_writer](ProbeKind kind) { return reply_writer.send_probe(kind); });
+    return connection;
+  }
+
   // Yields true if the export is writable.
   Task<Result<bool>> record_client(block::DiskClient& disk, bool is_reader) {
     if (!negotiation_.is_read_only)
@@ -251,9 +261,11 @@ class Handshake {
     co_return false;
   }
 
-  // Every write is durable before its reply and nothing is cached, which is all that multi-conn requires.
+  // Every write is durable before its reply and nothing is cached, which is all that multi-conn requires. Behind a
+  // proxy, concurrent writers would end each other's connections.
   std::uint16_t get_transmission_flags() const {
-    return kHasFlags | kSendFlush | kSendFua | kCanMultiConn |
+    const bool allows_multi_conn = negotiation_.is_read_only || !context_.options.is_proxied;
+    return kHasFlags | kSendFlush | kSendFua | (allows_multi_conn ? kCanMultiConn : 0) |
            (negotiation_.uses_structured_replies ? kSendDontFragment : 0) |
            (negotiation_.is_read_only ? kReadOnly : kSendTrim | kSendWriteZeroes | kSendFastZero);
   }

@@ -31,6 +31,8 @@ Task<Done> close_writer(Negotiation negotiation, bool is_closed) {
 
 Future<Done> start_writer_close(SessionContext& context, Negotiation negotiation, bool is_closed) {
   negotiation.disk->unbind_connection();
+  negotiation.connection.reset();
+  negotiation.reply_writer.reset();
   return start_task(context.closings, close_writer(std::move(negotiation), is_closed));
 }
 

@@ -5,6 +5,7 @@
 
 #include "client/block_client.h"
 #include "client/caller_connection.h"
+#include "gateway/nbd/reply_writer.h"
 #include "gateway/nbd/writer_connection.h"
 #include "io/stream.h"
 #include "volume/snapshot/commands.h"
@@ -15,6 +16,9 @@ struct ExportOptions {
   std::vector<std::string> volume_names;  // The volumes to serve, with their snapshots; empty serves all.
   std::string holder;                     // If not empty, writers attach exclusively under this name.
   bool is_read_only = false;
+  // Uses ProxiedConnection, which keeps R11 for clients behind a proxy or a tunnel. It is off by default since it ends
+  // multi-conn for writers, and makes them reconnect after a failover (journal/closed-connections.md).
+  bool is_proxied = false;
   Duration attach_timeout = 1s;    // How long a handshake waits for a volume that is not attached.
   bool waits_if_detached = false;  // As in DiskClient::open_disk.
 };
@@ -38,6 +42,7 @@ struct MetaContext {
 
 // The outcome of a handshake.
 struct Negotiation {
+  std::unique_ptr<ReplyWriter> reply_writer;  // It and `connection` must not outlive the stream.
   std::unique_ptr<CallerConnection> connection;
   std::unique_ptr<block::DiskClient> disk;
   std::unique_ptr<WriterConnection> writer_connection;  // Set with `disk`.

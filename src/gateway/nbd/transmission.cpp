@@ -137,7 +137,7 @@ class Transmission {
         stream_(stream),
         reader_(reader),
         negotiation_(negotiation),
-        writer_(stream),
+        writer_(*negotiation.reply_writer),
         volume_buffered_bytes_(share_volume_counter(context, negotiation_.disk->get_volume_id())) {}
   Transmission(const Transmission&) = delete;
   Transmission& operator=(const Transmission&) = delete;
@@ -302,7 +302,7 @@ class Transmission {
     block::DiskClient& disk = *negotiation_.disk;
     if (request.type == CommandType::read) {
       Result<Bytes> data = co_await disk.read_range(request.offset, request.length);
-      if (data) send_data(request, std::move(*data));
+      if (data) writer_.send_data(request.cookie, request.offset, std::move(*data));
       co_return data ? Status{} : std::unexpected(std::move(data.error()));
     }
     if (request.type == CommandType::block_status) co_return co_await send_block_status(request);
@@ -313,7 +313,7 @@ class Transmission {
     } else if (request.type != CommandType::flush) {
       status = co_await disk.zero_range(request.offset, request.length);
     }
-    if (status) writer_.enqueue({format_simple_reply(request, ErrorValue::none)});
+    if (status) writer_.send_success(request.cookie);
     co_return status;
   }
 
@@ -326,18 +326,7 @@ class Transmission {
     if (is_retryable(error) && !is_final) return outcome_.set_value(std::unexpected(error));
     if (!std::exchange(has_logged_failure_, true))
       log_message(LogLevel::warning, "NBD request failed: {}", error.message);
-    const ErrorValue value = get_error_value(error.code);
-    if (!negotiation_.uses_structured_replies) return writer_.enqueue({format_simple_reply(request, value)});
-    const std::string message = error.message.substr(0, kMaxStringLength);
-    writer_.enqueue({format_chunk(request, ChunkType::error,
-                                  pack_fields(value, static_cast<std::uint16_t>(message.size()), message))});
-  }
-
-  void send_data(const Request& request, Bytes data) {
-    Bytes header = negotiation_.uses_structured_replies
-                       ? format_chunk(request, ChunkType::offset_data, pack_fields(request.offset), data.size())
-                       : format_simple_reply(request, ErrorValue::none);
-    writer_.enqueue({std::move(header), std::move(data)});
+    writer_.send_error(request.cookie, get_error_value(error.code), error.message);
   }
 
   // Sends one chunk for each context, or none if any fails.
@@ -345,10 +334,10 @@ class Transmission {
     block::DiskClient& disk = *negotiation_.disk;
     const block::MapExtents range{request.offset, request.length,
                                   (request.flags & kRequestOne) != 0 ? 1 : block::kMaxExtentCount};
-    ByteChain chunks;
+    std::vector<std::string> payloads;
     for (const MetaContext& context : negotiation_.meta_contexts) {
-      const auto id = static_cast<std::uint32_t>(chunks.size() + 1);
-      std::string fields = pack_fields(id);
+      const auto id = static_cast<std::uint32_t>(payloads.size() + 1);
+      std::string& fields = payloads.emplace_back(pack_fields(id));
       if (context.earlier_snapshot) {
         FHV_TRY_VALUE(co_return, extents, co_await disk.map_changes(*context.earlier_snapshot, range));
         for (const snapshot::ChangedExtent& extent : extents)
@@ -360,29 +349,16 @@ class Transmission {
                         extent.is_allocated ? 0 : kStateHole | kStateZero);
         }
       }
-      const bool is_last = id == negotiation_.meta_contexts.size();
-      chunks.push_back(format_chunk(request, ChunkType::block_status, fields, 0, is_last ? kChunkDone : 0));
     }
-    writer_.enqueue(std::move(chunks));
+    writer_.send_block_status(request.cookie, payloads);
     co_return Status{};
-  }
-
-  static Bytes format_simple_reply(const Request& request, ErrorValue value) {
-    return Bytes::copy_from(pack_fields(kSimpleReplyMagic, value, request.cookie));
-  }
-
-  // By default the chunk ends its reply. The caller sends `data_size` more bytes after it.
-  static Bytes format_chunk(const Request& request, ChunkType type, std::string_view fields, std::size_t data_size = 0,
-                            std::uint16_t flags = kChunkDone) {
-    const auto length = static_cast<std::uint32_t>(fields.size() + data_size);
-    return Bytes::copy_from(pack_fields(kStructuredReplyMagic, flags, type, request.cookie, length, fields));
   }
 
   SessionContext& context_;
   Stream& stream_;
   BufferedReader& reader_;
   const Negotiation& negotiation_;
-  BatchWriter writer_;
+  ReplyWriter& writer_;
   const std::shared_ptr<std::size_t> volume_buffered_bytes_;
   std::size_t request_count_ = 0;
   std::size_t buffered_bytes_ = 0;

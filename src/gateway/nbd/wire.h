@@ -64,7 +64,7 @@ enum class OptionReply : std::uint32_t {
 
 enum class InfoType : std::uint16_t { export_size = 0, block_size = 3 };
 enum class CommandType : std::uint16_t { read, write, disconnect, flush, trim, cache, write_zeroes, block_status };
-enum class ChunkType : std::uint16_t { offset_data = 1, block_status = 5, error = 0x8001 };
+enum class ChunkType : std::uint16_t { none = 0, offset_data = 1, block_status = 5, error = 0x8001 };
 enum class ErrorValue : std::uint32_t { none = 0, not_permitted = 1, io = 5, invalid = 22, no_space = 28 };
 
 // Appends integers and enumerators in network byte order and in the width of their types, and strings as they are.
