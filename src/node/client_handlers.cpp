@@ -176,7 +176,7 @@ Task<Result<VolumeStatus>> handle_report(HandlerContext& context, ReportUnrespon
   const Result<Volume*> volume = find_accessible_volume(context, request.target, identity);
   if (!volume) co_return std::unexpected(volume.error());
   if (is_copy((*volume)->get_role()) && (*volume)->get_configuration().generation == request.target.generation) {
-    context.node.monitor.suspect_peer((*volume)->get_other_copy(), /*has_waiting_client=*/true);
+    (*volume)->suspect_other_copy(/*has_waiting_client=*/true);
     if (MirrorRole* mirror = (*volume)->get_mirror()) mirror->check_owner();
   }
   co_return (*volume)->get_status();

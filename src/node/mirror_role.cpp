@@ -79,7 +79,7 @@ Task<> MirrorRole::run_owner_watch() {
   for (Backoff backoff(500ms, 5s);;) {
     co_await sleep_for(backoff.draw_delay());
     if (is_started_ || !volume_.is_active_copy()) co_return;
-    node_.monitor.suspect_peer(volume_.get_other_copy());
+    volume_.suspect_other_copy(/*has_waiting_client=*/false);
     check_owner();
   }
 }

@@ -29,8 +29,7 @@ OwnerRole::~OwnerRole() { pipeline_->stop(); }
 
 OwnerPipelineEvents OwnerRole::make_pipeline_events() {
   return {.on_active = [this] { handle_activation(); },
-          .on_mirror_slow =
-              [this] { node_.monitor.suspect_peer(volume_.get_other_copy(), is_active() || has_waiting_client_); },
+          .on_mirror_slow = [this] { volume_.suspect_other_copy(is_active() || has_waiting_client_); },
           .on_failure = [this](const Error& error) { handle_pipeline_failure(error); },
           .on_unrepairable_corruption =
               [this] { evacuation_.spawn_unless_running(volume_, [this] { return evacuate_copy(volume_, false); }); },

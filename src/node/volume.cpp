@@ -16,6 +16,18 @@
 #include "replication/quarantine.h"
 
 namespace fhv {
+namespace {
+
+void count_generation(const Configuration& installed, NodeId self) {
+  static Metric& installed_count =
+      get_metric(MetricType::counter, "fhv_generations_installed_total", "Configurations that this node installed.");
+  ++installed_count;
+  if (installed.owner.id != self || installed.history.empty()) return;
+  ++get_metric(MetricType::counter, "fhv_generations_total", "Generations that this node installed as their owner.",
+               format_metric_label("cause", get_cause_name(installed.history.back().cause)));
+}
+
+}  // namespace
 
 Volume::Volume(NodeContext& node, Record record)
     : node_(node),
@@ -65,9 +77,7 @@ void Volume::install(const Configuration& next) {
   record_.committed_sequence = committed_sequence;
   record_.needs_rebuild = needs_rebuild;
   handle_record_change();
-  static Metric& installed_count =
-      get_metric(MetricType::counter, "fhv_generations_installed_total", "Configurations that this node installed.");
-  ++installed_count;
+  count_generation(next, node_.self.id);
   log_message(next.generation > 1 ? LogLevel::info : LogLevel::debug,
               "volume '{}': generation {} ({}): owner {}, mirror {}, witness {}, start sequence {}", get_name(),
               next.generation, next.history.empty() ? "claim" : get_cause_name(next.history.back().cause),
@@ -91,6 +101,10 @@ void Volume::settle_tail(const Configuration& next) {
     }
     settle_copy(node_.store, next, find_role(next, node_.self.id), decided);
   }
+}
+
+void Volume::suspect_other_copy(bool has_waiting_client) {
+  node_.monitor.suspect_peer(get_other_copy(), has_waiting_client);
 }
 
 bool Volume::join_stream(const StreamStart& start) {

@@ -34,6 +34,9 @@ class Volume {
   Task<> learn(Configuration next);
   void spawn(Task<> task) { generation_scope_.spawn(std::move(task)); }
 
+  // Has the other copy probed, and replaced if it is unresponsive. Precondition: this node is a copy.
+  void suspect_other_copy(bool has_waiting_client);
+
   // See replication/copy.h.
   bool join_stream(const StreamStart& start);
   // To be called after a copy has been quarantined.
