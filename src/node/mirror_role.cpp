@@ -35,11 +35,12 @@ void MirrorRole::start() {
 }
 
 Result<ReplicateReply> MirrorRole::handle_start(const StreamStart& start) {
-  if (std::exchange(is_started_, true)) return make_reply();
-  quarantine_copy_for_rebuild(volume_);
-  volume_.join_stream(start);
-  if (!volume_.get_copy().gaps.empty()) volume_.spawn(run_backfill());
-  volume_.get_change_signal().notify_all();
+  if (!std::exchange(is_started_, true)) {
+    quarantine_copy_for_rebuild(volume_);
+    volume_.join_stream(start);
+    if (!volume_.get_copy().gaps.empty()) volume_.spawn(run_backfill());
+    volume_.get_change_signal().notify_all();
+  }
   ReplicateReply reply = make_reply();
   reply.limit_debt_us = volume_.get_limit_debt().get_microseconds();
   return reply;

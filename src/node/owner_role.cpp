@@ -28,14 +28,16 @@ OwnerRole::OwnerRole(Volume& volume)
 OwnerRole::~OwnerRole() { pipeline_->stop(); }
 
 OwnerPipelineEvents OwnerRole::make_pipeline_events() {
-  return {.on_active = [this] { handle_activation(); },
-          .on_mirror_slow = [this] { volume_.suspect_other_copy(is_active() || has_waiting_client_); },
-          .on_failure = [this](const Error& error) { handle_pipeline_failure(error); },
-          .on_unrepairable_corruption =
-              [this] { evacuation_.spawn_unless_running(volume_, [this] { return evacuate_copy(volume_, false); }); },
-          .on_charge = [this](std::size_t byte_count) { limit_reporter_.record_request(byte_count); },
-          .on_snapshot_work = [this] { snapshot_work_.notify_change(); },
-          .is_node_banned = [this](NodeId id) { return node_.is_banned(id); }};
+  return {
+      .on_active = [this] { handle_activation(); },
+      .on_mirror_suspected =
+          [this] { volume_.suspect_other_copy(is_active() ? pipeline_->has_waiting_request() : has_waiting_client_); },
+      .on_failure = [this](const Error& error) { handle_pipeline_failure(error); },
+      .on_unrepairable_corruption =
+          [this] { evacuation_.spawn_unless_running(volume_, [this] { return evacuate_copy(volume_, false); }); },
+      .on_charge = [this](std::size_t byte_count) { limit_reporter_.record_request(byte_count); },
+      .on_snapshot_work = [this] { snapshot_work_.notify_change(); },
+      .is_node_banned = [this](NodeId id) { return node_.is_banned(id); }};
 }
 
 void OwnerRole::start() {

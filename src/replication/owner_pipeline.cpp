@@ -2,6 +2,7 @@
 
 #include "replication/owner_pipeline.h"
 
+#include "base/metrics.h"
 #include "io/scoped_amount.h"
 #include "replication/copy.h"
 
@@ -13,6 +14,8 @@ constexpr std::size_t kBatchBytes = kMiB;
 constexpr Duration kMirrorSlowInterval = 400ms;
 // Ends a generation whose connection makes no progress although the mirror answers probes.
 constexpr Duration kMirrorStallLimit = 30s;
+constexpr std::uint64_t kMaxResumptionCount = 8;  // Without an acknowledgement in between.
+constexpr Duration kMinResendDelay = 5ms, kMaxResendDelay = 1s;
 // An idle mirror learns the last commit after this delay, and can then release its tail's memory.
 constexpr Duration kCommitNoticeDelay = 1s;
 constexpr Duration kEmptyBacklogTimeout = 200ms;
@@ -20,7 +23,12 @@ constexpr Duration kEmptyBacklogTimeout = 200ms;
 // reads.
 constexpr std::size_t kBusyReadCount = 8;
 constexpr Duration kBusyConfirmationInterval = 70us;
+constexpr CallOptions kConfirmOptions{Channel::control, Duration::max()};
 constexpr CallOptions kReplicateOptions{Channel::data, Duration::max()};
+
+bool is_connection_failure(const Error& error) {
+  return error.code == ErrorCode::unreachable || is_outcome_unknown(error.code);
+}
 
 }  // namespace
 
@@ -41,10 +49,36 @@ void OwnerPipeline::start(LimitDebt inherited_debt) {
   tombstone_schedule_.start_generation(configuration_, committed_, get_copy().tombstone_horizon, get_time(),
                                        get_unix_milliseconds());
   for (const Mutation& mutation : get_copy().tail) uncommitted_bytes_ += get_payload_size(mutation.operations);
-  const StartGenerationRequest request{configuration_.mirror.id, configuration_, make_stream_start(get_copy())};
-  const auto reply = transport_.start_request(configuration_.mirror.name, request, kReplicateOptions);
-  scope_.spawn(track_replication(reply, committed_, !follows_handoff(configuration_)));
-  if (!is_stopped_ && !get_copy().tail.empty()) send_mutations();
+  start_stream();
+}
+
+// The mirror skips what it has received already, also if a request of an earlier connection arrives late.
+void OwnerPipeline::start_stream() {
+  sent_ = committed_;
+  if (!is_active_) {
+    const StartGenerationRequest request{configuration_.mirror.id, configuration_, make_stream_start(get_copy())};
+    const auto reply = transport_.start_request(configuration_.mirror.name, request, kReplicateOptions);
+    scope_.spawn(track_replication(reply, committed_, !follows_handoff(configuration_)));
+    if (get_copy().tail.empty()) return;
+  }
+  send_mutations();
+}
+
+Task<> OwnerPipeline::resume_stream() {
+  ++stream_epoch_;
+  is_stream_interrupted_ = true;
+  co_await sleep_for(stream_channel_.draw_resend_delay());
+  is_stream_interrupted_ = false;
+  if (is_stopped_) co_return;
+  static Metric& resumption_count = get_metric(MetricType::counter, "fhv_stream_resumptions_total",
+                                               "Times that an owner resent its stream after a failed connection.");
+  ++resumption_count;
+  start_stream();
+}
+
+Duration OwnerPipeline::MirrorChannel::draw_resend_delay() const {
+  const Duration disconnected_duration = get_time() - disconnection_time.value_or(get_time());
+  return draw_jitter(std::clamp(disconnected_duration, kMinResendDelay, kMaxResendDelay));
 }
 
 void OwnerPipeline::stop() {
@@ -120,8 +154,13 @@ Task<> OwnerPipeline::run_confirmation() {
   next_confirmation_time_ = get_time() + kBusyConfirmationInterval;
   is_last_confirmation_unsent_ = false;
   const ConfirmRequest request{get_mirror_target(), get_limit_debt().get_microseconds()};
-  const auto reply = transport_.start_request(configuration_.mirror.name, request, {Channel::control, Duration::max()});
-  confirmation->set_value(co_await wait_for_mirror(reply));
+  while (!is_stopped_) {
+    const auto reply = transport_.start_request(configuration_.mirror.name, request, kConfirmOptions);
+    co_await wait_for_mirror(confirmation_channel_, reply);
+    if (check_mirror_reply(confirmation_channel_, reply)) break;
+    co_await sleep_for(confirmation_channel_.draw_resend_delay());
+  }
+  confirmation->set_value(!is_stopped_);
   confirmations_.erase(confirmation);
 }
 
@@ -137,7 +176,7 @@ void OwnerPipeline::schedule_flush() {
 Task<> OwnerPipeline::run_flush() {
   co_await defer_until_idle();
   is_flush_scheduled_ = false;
-  if (!is_stopped_) send_mutations();
+  send_mutations();
 }
 
 Task<> OwnerPipeline::run_commit_notice() {
@@ -146,12 +185,12 @@ Task<> OwnerPipeline::run_commit_notice() {
     co_await sleep_for(kCommitNoticeDelay);
   }
   is_commit_notice_scheduled_ = false;
-  if (!is_stopped_ && announced_commit_ < committed_) send_mutations();
+  if (announced_commit_ < committed_) send_mutations();
 }
 
-// Sends at least one request, which also carries the committed sequence.
+// Sends at least one request, which also carries the committed sequence. An interrupted stream does when it resumes.
 void OwnerPipeline::send_mutations() {
-  do {
+  while (!is_stopped_ && !is_stream_interrupted_) {
     const CopyState& copy = get_copy();
     ReplicateRequest request{get_mirror_target(), committed_, copy.tombstone_horizon};
     for (std::size_t byte_count = 0; sent_ < copy.get_last_sequence() && byte_count < kBatchBytes; ++sent_) {
@@ -162,14 +201,15 @@ void OwnerPipeline::send_mutations() {
     const auto reply = transport_.start_request(configuration_.mirror.name, request, kReplicateOptions);
     scope_.spawn(track_replication(reply, request.mutations.empty() ? committed_ : sent_,
                                    !request.mutations.empty() || !is_active_));
-  } while (!is_stopped_ && sent_ < get_copy().get_last_sequence());
+    if (sent_ == get_copy().get_last_sequence()) return;
+  }
 }
 
 Task<> OwnerPipeline::track_replication(Future<Result<Bytes>> reply, Sequence through, bool needs_sync) {
   const Instant send_time = get_time();
   const Future<Done> synced = needs_sync ? store_.sync() : Future<Done>::make_ready({});
   const Future<Done> prefetched = store_.prefetch_tail(configuration_.volume);
-  if (!co_await wait_for_mirror(reply)) co_return;
+  if (!co_await wait_for_acknowledgement(reply)) co_return;
   co_await synced;
   co_await prefetched;
   if (through > committed_ && store_.find_stepped_read(configuration_.volume)) co_await wait_for_stepped_reads();
@@ -192,20 +232,47 @@ Task<> OwnerPipeline::track_replication(Future<Result<Bytes>> reply, Sequence th
   events_.on_active();
 }
 
-Task<bool> OwnerPipeline::wait_for_mirror(Future<Result<Bytes>> reply) {
-  const Instant start = get_time();
-  while (!is_stopped_ && !co_await reply.wait_for(kMirrorSlowInterval)) {
-    if (is_stopped_) break;
-    if (get_time() - std::max(start, last_mirror_reply_) < kMirrorStallLimit) {
-      events_.on_mirror_slow();
-    } else {
-      transport_.disconnect(configuration_.mirror.name);
-    }
+Task<bool> OwnerPipeline::wait_for_acknowledgement(Future<Result<Bytes>> reply) {
+  const std::uint64_t epoch = stream_epoch_;
+  co_await wait_for_mirror(stream_channel_, reply);
+  if (epoch != stream_epoch_) co_return false;
+  if (check_mirror_reply(stream_channel_, reply)) {
+    acknowledged_epoch_ = epoch;
+    co_return true;
   }
-  if (is_stopped_) co_return false;
-  last_mirror_reply_ = get_time();
-  if (!reply.get_value()) events_.on_failure(reply.get_value().error());
-  co_return reply.get_value().has_value();
+  if (!is_stopped_ && epoch - acknowledged_epoch_ >= kMaxResumptionCount) events_.on_failure(reply.get_value().error());
+  if (!is_stopped_) co_await resume_stream();
+  co_return false;
+}
+
+Task<> OwnerPipeline::wait_for_mirror(const MirrorChannel& channel, Future<Result<Bytes>> reply) {
+  const Instant start = channel.disconnection_time.value_or(get_time());
+  while (!is_stopped_) {
+    const bool is_ready = co_await reply.wait_for(kMirrorSlowInterval);
+    if (is_stopped_ || (is_ready && reply.get_value())) break;
+    if (get_time() - std::max(start, channel.last_reply_time) >= kMirrorStallLimit) {
+      transport_.disconnect(configuration_.mirror.name);
+      events_.on_failure(make_error(ErrorCode::timeout, "no reply for {} s", kMirrorStallLimit / 1s).error());
+    } else if (!is_ready) {
+      events_.on_mirror_suspected();
+    }
+    if (is_ready) break;
+  }
+}
+
+bool OwnerPipeline::check_mirror_reply(MirrorChannel& channel, const Future<Result<Bytes>>& reply) {
+  if (is_stopped_) return false;
+  const Result<Bytes>& result = reply.get_value();
+  if (result) {
+    channel.last_reply_time = get_time();
+    channel.disconnection_time.reset();
+  } else if (is_connection_failure(result.error())) {
+    if (!channel.disconnection_time) channel.disconnection_time = get_time();
+    events_.on_mirror_suspected();
+  } else {
+    events_.on_failure(result.error());
+  }
+  return result.has_value();
 }
 
 // A commit would fail such a read. No further read starts meanwhile.
@@ -235,7 +302,7 @@ void OwnerPipeline::commit(Sequence through) {
 void OwnerPipeline::advance_tombstone_horizon() {
   // An incomplete mirror or a seed can still need any tombstone.
   if (!is_mirror_complete_ || seed_stream_) return;
-  if (const auto horizon = tombstone_schedule_.take_due_horizon(committed_, last_mirror_reply_)) {
+  if (const auto horizon = tombstone_schedule_.take_due_horizon(committed_, stream_channel_.last_reply_time)) {
     store_.raise_tombstone_horizon(configuration_.volume, *horizon);
   }
 }

@@ -25,8 +25,9 @@ class CachedReads;
 // pipeline.
 struct OwnerPipelineEvents {
   std::function<void()> on_active;
-  std::function<void()> on_mirror_slow;
-  std::function<void(const Error&)> on_failure;  // The mirror refused or is unreachable, so the generation must end.
+  std::function<void()> on_mirror_suspected;  // A request is unanswered, or its connection has failed.
+  // The mirror has refused a request, or answers none although it is not found unresponsive. The generation must end.
+  std::function<void(const Error&)> on_failure;
   std::function<void()> on_unrepairable_corruption;
   std::function<void(std::size_t byte_count)> on_charge;  // For each request that counts towards the limits.
   std::function<void()> on_snapshot_work;  // After the commit of a command for which snapshot::starts_work holds.
@@ -51,6 +52,8 @@ class OwnerPipeline {
   // True once both copies hold the generation and its start sequence.
   bool is_active() const { return is_active_ && !is_stopped_; }
   bool is_serving() const { return is_active() && !is_paused_; }
+  // True if a mutation or a read waits for the mirror.
+  bool has_waiting_request() const { return !commit_waiters_.empty() || !confirmations_.empty(); }
   bool is_mirror_complete() const { return is_mirror_complete_; }
   void mark_mirror_complete() { is_mirror_complete_ = true; }
   Sequence get_committed_sequence() const { return committed_; }
@@ -96,6 +99,14 @@ class OwnerPipeline {
     unanswered,  // A node that may hold the data did not answer.
   };
 
+  // The recent outcomes of the requests on one channel to the mirror.
+  struct MirrorChannel {
+    Instant last_reply_time;
+    std::optional<Instant> disconnection_time;  // Of the first failed connection since that reply.
+    // Grows with the time for which connections have been failing.
+    Duration draw_resend_delay() const;
+  };
+
   Result<Priority> observe_request(const IoRequest& request);
   Task<> report_snapshot_work(Sequence sequence);
   bool must_wait(bool is_mutation, Priority priority) const;
@@ -134,9 +145,16 @@ class OwnerPipeline {
   Task<> run_flush();
   Task<> run_commit_notice();
   Task<> run_confirmation();
+  void start_stream();
+  Task<> resume_stream();
   void send_mutations();
   Task<> track_replication(Future<Result<Bytes>> reply, Sequence through, bool needs_sync);
-  Task<bool> wait_for_mirror(Future<Result<Bytes>> reply);
+  // For a request of the stream. Yields false if the pipeline has stopped, or the request has been resent.
+  Task<bool> wait_for_acknowledgement(Future<Result<Bytes>> reply);
+  // Yields once `reply` is ready or the pipeline has stopped.
+  Task<> wait_for_mirror(const MirrorChannel& channel, Future<Result<Bytes>> reply);
+  // Returns true if the mirror has granted the request, and otherwise reports the event. Call it after wait_for_mirror.
+  bool check_mirror_reply(MirrorChannel& channel, const Future<Result<Bytes>>& reply);
   Task<> wait_for_stepped_reads();
   void commit(Sequence through);
   void advance_tombstone_horizon();
@@ -158,9 +176,15 @@ class OwnerPipeline {
   bool is_mirror_complete_ = false;
   StoreUsage mirror_usage_;
   Instant mirror_usage_time_;
-  Instant last_mirror_reply_;
   Instant last_renewal_time_;  // Or that of the activation.
   Instant pause_time_ = Instant::max();
+  MirrorChannel stream_channel_;
+  MirrorChannel confirmation_channel_;
+  // Counts the failures of the stream's connection. The requests of earlier epochs are resent, so their results are
+  // ignored.
+  std::uint64_t stream_epoch_ = 0;
+  std::uint64_t acknowledged_epoch_ = 0;
+  bool is_stream_interrupted_ = false;
 
   // committed_ <= sent_ <= the copy's last sequence, and committed_ equals its applied sequence.
   Sequence committed_ = 0;

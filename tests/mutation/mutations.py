@@ -58,9 +58,9 @@ MUTATIONS = [
              "if (!state || !state->is_complete) co_return false;",
              "if (!state || !state->is_complete) co_return state.has_value();"),
     Mutation("R7-one-copy-acknowledges", "replication/owner_pipeline.cpp",
-             "if (!co_await wait_for_mirror(reply)) co_return;",
+             "if (!co_await wait_for_acknowledgement(reply)) co_return;",
              "if (is_active_) { co_await synced; if (!is_stopped_) commit(through); }"
-             "if (!co_await wait_for_mirror(reply)) co_return;"),
+             "if (!co_await wait_for_acknowledgement(reply)) co_return;"),
     Mutation("R7-owner-acknowledges-before-fsync", "replication/owner_pipeline.cpp", "co_await synced;", ""),
     Mutation("R7-mirror-acknowledges-before-fsync", "node/peer_handlers.cpp",
              "co_await synced; co_await prefetched;", "co_await prefetched;"),
