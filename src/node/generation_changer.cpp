@@ -96,6 +96,8 @@ Task<Result<Member>> GenerationChanger::resolve_witness(std::string node_name) {
   proposed_witness_name_ = std::move(node_name);
   if (Status reserved = co_await reserve_role(volume_, reply->node); !reserved)
     co_return volume_.attach_status(std::move(reserved.error()));
+  if (co_await has_missed_drain_of(volume_, reply->node.name))
+    co_return volume_.refuse(ErrorCode::wrong_state, "new witness {} is drained", reply->node.name);
   co_return reply->node;
 }
 

@@ -1,6 +1,7 @@
 #include "node/move_source.h"
 
 #include "base/log.h"
+#include "node/spare.h"
 #include "placement/topology.h"
 #include "protocol/peer_drain.h"
 
@@ -239,18 +240,6 @@ Task<> MoveSource::open_vote_channels() {
   co_await destination.wait_until(deadline);
 }
 
-// A drain to which neither this node nor the destination answered has not seen the move, and may have succeeded.
-Task<bool> MoveSource::has_missed_drain_of(std::string destination_name) {
-  constexpr CallOptions kStatusCall{.timeout = kConnectWaitLimit};
-  const Result<NodeStatus> mirror =
-      co_await node_.transport.call(volume_.get_other_copy().name, GetNodeRequest{}, kStatusCall);
-  if (!mirror) co_return false;
-  const std::vector<PeerDrain> drains = list_requested_drains(mirror->intent);
-  if (std::ranges::count(drains, destination_name, &PeerDrain::node_name) == 0) co_return false;
-  const Result<NodeStatus> destination = co_await node_.transport.call(destination_name, GetNodeRequest{}, kStatusCall);
-  co_return destination.has_value() && has_missed_drain(node_.intent, drains, *destination);
-}
-
 Task<Result<EmptyReply>> MoveSource::prepare_destination() {
   SeedStream& stream = *pipeline_.get_seed_stream();
   const Duration wait_limit = kClientWaitLimit * (1 << get_move()->failed_handoff_count) +
@@ -279,7 +268,7 @@ Task<Status> MoveSource::run_handoff(VerbRequest request, Provenance provenance)
                           {plan.destination_name, plan.new_witness_name});
   co_await open_vote_channels();
   // The destination of a repair is a former copy, whose drain waits until the volume is redundant.
-  if (!plan.is_repair && co_await has_missed_drain_of(plan.destination_name)) {
+  if (!plan.is_repair && co_await has_missed_drain_of(volume_, plan.destination_name)) {
     provenance.cause = Cause::rollback;
     if (Status aborted = co_await run_abort(plan.id, std::move(provenance)); !aborted) co_return aborted;
     co_return refuse_drained_destination(volume_, plan.destination_name);

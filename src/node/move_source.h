@@ -39,7 +39,6 @@ class MoveSource {
   void record_start(MoveId move);
   Task<Status> record_abort(MoveId move, Provenance provenance, std::optional<Member> destination = {});
   Task<> open_vote_channels();
-  Task<bool> has_missed_drain_of(std::string destination_name);
   Task<Result<EmptyReply>> prepare_destination();
   Task<> run_move_watch(MoveId move);
   Task<> run_detach_watch();

@@ -122,4 +122,17 @@ Task<Status> reserve_role(Volume& volume, Member candidate) {
   co_return Status();
 }
 
+Task<bool> has_missed_drain_of(Volume& volume, std::string node_name) {
+  constexpr CallOptions kStatusCall{.timeout = kConnectWaitLimit};
+  NodeContext& node = volume.get_node();
+  const Result<NodeStatus> mirror =
+      co_await node.transport.call(volume.get_other_copy().name, GetNodeRequest{}, kStatusCall);
+  if (!mirror) co_return false;
+  const std::vector<PeerDrain> drains = list_requested_drains(mirror->intent);
+  if (std::ranges::count(drains, node_name, &PeerDrain::node_name) == 0) co_return false;
+  const Result<NodeStatus> candidate = co_await node.transport.call(node_name, GetNodeRequest{}, kStatusCall);
+  // Only the candidate's answer can show that the drain has ended.
+  co_return !candidate || has_missed_drain(node.intent, drains, *candidate);
+}
+
 }  // namespace fhv

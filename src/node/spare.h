@@ -16,4 +16,8 @@ Task<std::optional<Member>> find_spare(NodeContext& node, Configuration current,
 // the record, and waits until the volume is redundant.
 Task<Status> reserve_role(Volume& volume, Member candidate);
 
+// For an owner, before it gives `node_name` a role. Yields true if the mirror stores a drain of that node which neither
+// of them has received. Such a drain has not seen the new role, and may have succeeded.
+Task<bool> has_missed_drain_of(Volume& volume, std::string node_name);
+
 }  // namespace fhv

@@ -127,6 +127,30 @@ TEST_F(DrainedDestination, MoveEndsIfItsOwnerHasMissedTheDrain) {
   EXPECT_EQ(scan().nodes.get_status("n3")->incoming_move_count, 0);
 }
 
+TEST_F(DrainedDestination, MoveKeepsItsWitnessIfTheOwnerHasMissedTheDrainOfTheNewOne) {
+  const Configuration configuration = get_configuration();
+  const MovePlan plan{.id = MoveId{1},
+                      .source = configuration.mirror.id,
+                      .source_name = configuration.mirror.name,
+                      .destination_name = "n4",
+                      .new_witness_name = "n3",
+                      .hands_off_when_ready = true,
+                      .rate_limit = kDataSize / 16};
+  const Target target{volume_id, get_node("n4").id, configuration.generation};
+  ASSERT_TRUE(caller->call_node("n4", SeedRequest{target, plan, configuration.owner}));
+  store_missed_drain();
+  run_for(1min);
+  EXPECT_EQ(format_members(), "n0 n4 n2");
+}
+
+TEST_F(DrainedDestination, OwnerThatHasMissedTheDrainRefusesItAsWitness) {
+  store_missed_drain();
+  const VerbRequest request{
+      .target = get_owner_target(get_configuration()), .verb = Verb::replace_witness, .node_name = "n3"};
+  EXPECT_EQ(get_error_code(caller->call_node("n0", request)), ErrorCode::wrong_state);
+  EXPECT_EQ(format_members(), "n0 n1 n2");
+}
+
 TEST_F(DrainedDestination, DrainWithoutNodeIdsEndsOnlyWithANewDisk) {
   restart_after_missed_drain("n3");
   EXPECT_FALSE(is_schedulable(*scan().nodes.find_node("n3")));
