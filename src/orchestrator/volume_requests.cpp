@@ -4,6 +4,7 @@
 
 #include "base/quantity.h"
 #include "base/try.h"
+#include "base/visible_text.h"
 #include "client/block_client.h"
 #include "fleet/feature_level.h"
 #include "fleet/names.h"
@@ -60,6 +61,7 @@ Result<CreateRequest> make_create_request(SpecFields fields, std::vector<Request
   }
   const Result<std::uint64_t> size = fields.at("size").empty() ? 0 : parse_size(fields.at("size"));
   if (!size) return std::unexpected(size.error());
+  FHV_TRY(return, validate_visible_text("tenant", fields.at("tenant")));
   VolumeSpec& spec = request.spec.volume;
   spec = {{fields.at("name"), kind.value_or(VolumeKind::block), *size, fields.at("tenant")},
           fields.at("owner"),

@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "base/try.h"
+#include "base/visible_text.h"
 #include "io/file.h"
 #include "rpc/cluster.h"
 #include "rpc/cluster_secret.h"
@@ -174,6 +175,8 @@ Status create_credentials(const std::filesystem::path& cluster_directory) {
 
 Status issue_credential(const std::filesystem::path& cluster_directory, Grant grant,
                         const std::filesystem::path& output_directory) {
+  FHV_TRY(return, validate_visible_text("credential name", grant.name));
+  for (const std::string& volume : grant.volumes) FHV_TRY(return, validate_visible_text("volume name", volume));
   const Result<Credential> issuer = load_administrator_credential(cluster_directory);
   if (!issuer) return std::unexpected(issuer.error());
   if (std::ranges::find(issuer->revoked_names, grant.name) != issuer->revoked_names.end()) {

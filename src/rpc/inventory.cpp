@@ -4,6 +4,7 @@
 #include <unordered_set>
 
 #include "base/try.h"
+#include "base/visible_text.h"
 #include "io/file.h"
 #include "io/socket_address.h"
 #include "rpc/cluster.h"
@@ -17,7 +18,7 @@ constexpr std::size_t kMaxNameLength = 255;
 
 Status validate_name(std::string_view key, const std::string& name) {
   const bool has_separator = std::ranges::any_of(name, [](unsigned char byte) { return byte <= ' ' || byte == 0x7f; });
-  if (!name.empty() && name.size() <= kMaxNameLength && !has_separator) return {};
+  if (!name.empty() && name.size() <= kMaxNameLength && !has_separator) return validate_visible_text(key, name);
   return make_error(ErrorCode::invalid_argument, "{} '{}' must have 1 to {} bytes and no space or control character",
                     key, name, kMaxNameLength);
 }
@@ -41,8 +42,8 @@ std::optional<std::string> find_address_host(std::string_view address) {
 class NodeValidator {
  public:
   Status validate_node(const NodeEntry& node) {
-    for (const Status& status :
-         {validate_name("name", node.name), validate_name("rack", node.rack), validate_address(node.address)}) {
+    for (const Status& status : {validate_name("name", node.name), validate_name("rack", node.rack),
+                                 validate_address(node.address), validate_visible_text("address", node.address)}) {
       if (!status) return status;
     }
     if (node.address.starts_with("0.0.0.0:") || node.address.starts_with("[::]:") || node.address.ends_with(":0")) {
@@ -51,6 +52,7 @@ class NodeValidator {
                         node.name);
     }
     // A misspelled rack would let two copies share a real one, and hide the node from that rack's drain.
+    FHV_TRY(return, validate_ascii_word("rack", node.rack));
     if (const std::string& rack = racks_by_folded_name_.emplace(fold_case(node.rack), node.rack).first->second;
         rack != node.rack) {
       return make_error(ErrorCode::invalid_argument, "racks '{}' and '{}' differ only in letter case", rack, node.rack);
@@ -69,6 +71,7 @@ class NodeValidator {
   // Refuses the entries that probably split one machine into two hosts, or merge two machines.
   Status validate_host(const NodeEntry& node) {
     if (!node.host.empty()) FHV_TRY(return, validate_name("host", node.host));
+    FHV_TRY(return, validate_ascii_word("host", node.host));
     const std::string host = get_host_name(node);
     const NodeEntry& sibling = first_nodes_by_folded_host_.emplace(fold_case(host), node).first->second;
     if (!node.host.empty() || !sibling.host.empty()) {

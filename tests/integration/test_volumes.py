@@ -189,3 +189,11 @@ def test_status_warns_when_unreachable_nodes_may_hide_volumes(cluster):
     cluster.run("cluster", "down")
     status = cluster.run("status").stdout
     assert "may hold volumes that are not counted" in status and "none that is known" in status
+
+
+@pytest.mark.parametrize("name", ["acme\u00a0", "ac\u200bme", "\ufeffacme", "acme "])
+def test_name_with_an_invisible_character_is_refused(shared_cluster, tmp_path, name):
+    for words in (["volume", "create", "invisible", "--kind", "bucket", "--tenant", name],
+                  ["attachment", "take", "invisible", "--holder", name],
+                  ["credential", "create", name, "--volume-name", "invisible", "--output", tmp_path / "credential"]):
+        assert "no invisible character" in shared_cluster.run(*words, expected_status=2).stderr

@@ -2,6 +2,7 @@
 
 #include "base/codec.h"
 #include "base/try.h"
+#include "base/visible_text.h"
 #include "ownership/shards.h"
 #include "protocol/client_messages.h"
 #include "volume/block/snapshot_support.h"
@@ -459,7 +460,7 @@ bool admits_writer(const Attachment& attachment, const std::string& holder, Proc
 }
 
 Status validate_holder(std::string_view holder) {
-  if (!holder.empty() && holder.size() <= kMaxHolderLength) return {};
+  if (!holder.empty() && holder.size() <= kMaxHolderLength) return validate_visible_text("holder name", holder);
   return make_error(ErrorCode::invalid_argument, "holder name has {} bytes, expected 1 to {}", holder.size(),
                     kMaxHolderLength);
 }
