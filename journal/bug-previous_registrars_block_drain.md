@@ -1,6 +1,6 @@
 # During the upgrade to 0.4, a dead host cannot be drained if a node was ever removed
 
-**Status:** open.
+**Status:** obsolete.
 
 **Found by:** model-run testing of upgrades.
 
@@ -11,9 +11,6 @@ with `the name index cannot be read`, and `node retire` needs `--powered-off`. N
 so the drain lists the index. Registrars of 0.3.0 ignore the pages of a query. By the code, `key revoke` and lookups of an absent id
 need the same read. One removal suffices while a restarted node [awaits its audit](bug-lost_records_are_not_summed.md).
 
-**Fix:** None was tried; the drain's refusal names the upgrade as a remedy. A 0.3.0 registrar lists its entries only to a rebuild, which
-suspends the index. Ignoring the removals would again let a drain succeed over the last copy.
+**Fix:** Release 0.5 does not run beside 0.3, so every registrar can list its entries.
 
-**Cost:** None.
-
-**Test:** `previous_registrars_block_drain.py` in `tests/known_bugs`.
+**Test:** None remains, since no fleet can mix those releases.

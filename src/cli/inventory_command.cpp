@@ -107,7 +107,7 @@ Task<Status> check_node_is_unused(const Arguments& arguments, Transport& transpo
   const std::string name = arguments.get_text("NAME");
   const FleetView view = co_await scan_fleet(transport, {.proves_absence = true});
   if (view.nodes.find_node(name) == nullptr) co_return refuse_unknown_node(arguments);
-  co_return co_await prepare_erasure(transport, view, {name}, /*keeps_registrar_minority=*/false);
+  co_return co_await prepare_erasure(transport, view, {.node_names = {name}, .is_removal = true});
 }
 
 Status remove_node(const Arguments& arguments) {

@@ -1,5 +1,6 @@
 #include <fmt/chrono.h>
 
+#include <charconv>
 #include <nlohmann/json.hpp>
 
 #include "base/try.h"
@@ -104,8 +105,16 @@ Task<Status> run_limit(const Arguments& arguments, Transport& transport) {
 
 Task<Status> run_delete(const Arguments& arguments, Transport& transport) {
   const std::vector<std::string> names = arguments.get_list("NAME");
+  const std::string id_text = arguments.get_text("--id");
+  const char* id_end = id_text.data() + id_text.size();
+  VolumeId id;
+  const bool is_id_valid = std::from_chars(id_text.data(), id_end, id.value, 16).ptr == id_end && id;
+  if (arguments.has_value("--id") && (!is_id_valid || names.size() != 1)) {
+    co_return make_error(ErrorCode::invalid_argument, "--id {:?} must be the hexadecimal id of the only named volume",
+                         id_text);
+  }
   co_return co_await delete_in_order(arguments, names, [&](std::size_t index) {
-    return delete_user_volume(transport, names[index], arguments.has_value("--force"), get_initiator());
+    return delete_user_volume(transport, names[index], arguments.has_value("--force"), get_initiator(), id);
   });
 }
 
@@ -191,7 +200,8 @@ const CommandRegistration kDelete({
     .parameters = {{.name = "NAME", .help = "The volumes", .is_required = true, .is_repeated = true},
                    {.name = "--force",
                     .help = "Also if a client may use it, or it has snapshots",
-                    .type = ValueType::flag}},
+                    .type = ValueType::flag},
+                   {.name = "--id", .help = "The volume's id, needed if several volumes have the name"}},
     .run = run_with_transport<run_delete>,
 });
 

@@ -18,14 +18,19 @@ Status check_inventories(const FleetView& view) {
   return {};
 }
 
+bool lacks_name_index(const FleetView& view) {
+  const NodeTable& nodes = view.nodes;
+  return !nodes.get_unreported_volumes() && (!nodes.list_missing_names().empty() || nodes.can_hide_all_members());
+}
+
 Status check_unreported_volumes(const FleetView& view) {
-  if (!view.nodes.can_hide_all_members()) return {};
+  if (!lacks_name_index(view) && !view.nodes.can_hide_all_members()) return {};
   const std::vector<std::string> node_names = view.nodes.list_unreachable();
   const std::optional<std::vector<std::string>>& volume_names = view.nodes.get_unreported_volumes();
   if (!volume_names) {
     return make_error(ErrorCode::unreachable,
                       "besides the visible volumes, others may exist on the unreachable nodes {}, and the name index "
-                      "cannot be read: start them, or upgrade any running node that is older than 0.4",
+                      "cannot be read: start them, or retire those that are lost",
                       fmt::join(node_names, ", "));
   }
   return make_error(ErrorCode::unreachable,

@@ -12,6 +12,10 @@ namespace fhv {
 // host or in another rack. A node's inventory may lack entries, since that hides nothing from the caller.
 Status check_inventories(const FleetView& view);
 
+// True if only the name index could show that `view` has every volume, and the scan has not read it. One node that is
+// neither answering nor retired suffices: nothing records which other members of a volume were erased or removed.
+bool lacks_name_index(const FleetView& view);
+
 // Fails with `unreachable` if a volume or a shard that `view` lacks may exist on the unresponsive nodes.
 Status check_unreported_volumes(const FleetView& view);
 

@@ -413,7 +413,7 @@ class BatchCreator {
   }
 
   void check_absence_without_index(const Items& items, const NodeTable& nodes) const {
-    if (roster_.epoch != 0 || !(nodes.can_hide_name() || nodes.can_hide_degraded_volume())) return;
+    if (roster_.epoch != 0 || nodes.can_prove_absence()) return;
     for (Item* item : items) refuse_hidden_name(*item, nodes.list_unreachable());
   }
 
@@ -547,14 +547,6 @@ class BatchCreator {
     if (!recorded)
       fail_items(buckets,
                  {ErrorCode::unknown, "the bucket exists, but may not be listed yet: " + recorded.error().message});
-  }
-
-  static bool has_only_former_members(const VolumeView& volume) {
-    return volume.configuration.generation > 0 && !volume.configuration.is_deleted &&
-           std::ranges::all_of(volume.records, [&](const RecordSummary& record) {
-             return record.state == LocalState::superseded && !record.has_data &&
-                    find_role(volume.configuration, record.node.id) == Role::none;
-           });
   }
 
   // Fails each item whose name a node reports for another volume or claim.

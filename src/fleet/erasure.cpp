@@ -4,6 +4,8 @@
 
 #include "base/try.h"
 #include "fleet/completeness.h"
+#include "fleet/drain_members.h"
+#include "fleet/intent.h"
 #include "fleet/name_index_builder.h"
 #include "fleet/names.h"
 #include "fleet/reachability.h"
@@ -20,6 +22,7 @@ namespace fhv {
 namespace {
 
 constexpr std::size_t kMaxRunningInformCount = 64;
+constexpr std::size_t kMinDeletionHostCount = 2;  // While further hosts are unresponsive.
 
 std::vector<std::string> list_domains(const std::string& rack, const std::string& host) {
   return {"rack " + rack, "host " + host};
@@ -129,41 +132,45 @@ Task<Status> check_missing_nodes(Transport& transport, const NodeTable& nodes, s
   co_return Status();
 }
 
+Status check_drains_stored(const NodeTable& nodes, const ErasureRequest& request) {
+  FHV_TRY(return, check_drain_intents(nodes, request.node_names));
+  const DrainMembers members = list_drain_members(nodes, request.last_seen_draining_names);
+  for (const std::string& name : request.node_names) {
+    if (members.cordoned_names.contains(name)) continue;
+    return make_error(ErrorCode::unreachable,
+                      "node {0} does not answer, and no other node stores its drain, so it can gain roles when it "
+                      "returns: start it, or run 'fhv drain --node {0}'",
+                      name);
+  }
+  return {};
+}
+
+bool has_unresponsive_node(const NodeTable& nodes, const std::set<std::string>& node_names) {
+  return std::ranges::any_of(node_names, [&](const std::string& name) { return !nodes.get_status(name); });
+}
+
 // A node that answers lists its own roles. Those of an unresponsive one are known only from the other members.
-Task<Status> check_live_volumes(Transport& transport, const FleetView& view, std::set<std::string> node_names) {
+Task<Status> check_roles(Transport& transport, const FleetView& view, ErasureRequest request) {
+  std::set<std::string>& node_names = request.node_names;
   FHV_TRY(co_return, view.nodes.require_any_answer());
-  const auto is_unresponsive = [&](const std::string& name) { return !view.nodes.get_status(name); };
-  const bool has_unresponsive_node = std::ranges::any_of(node_names, is_unresponsive);
+  if (!request.is_removal) FHV_TRY(co_return, check_selection(view, node_names));
+  const bool needs_all_volumes = has_unresponsive_node(view.nodes, node_names);
   for (const std::string& name : co_await select_retired_names(transport, view, node_names)) node_names.erase(name);
+  if (!request.is_removal) FHV_TRY(co_return, check_drains_stored(view.nodes, request));
   FHV_TRY(co_return, check_dependent_volumes(view, node_names));
   std::vector<std::string> missing_names;
-  std::ranges::copy_if(node_names, std::back_inserter(missing_names), is_unresponsive);
+  std::ranges::copy_if(node_names, std::back_inserter(missing_names),
+                       [&](const std::string& name) { return !view.nodes.get_status(name); });
   if (!missing_names.empty()) {
     FHV_TRY(co_return, check_unknown_volumes(view));
     FHV_TRY(co_return, co_await check_former_copies(transport, view, missing_names));
   }
-  if (has_unresponsive_node) FHV_TRY(co_return, check_unreported_volumes(view));
+  if (needs_all_volumes) FHV_TRY(co_return, check_unreported_volumes(view));
   for (const NodeView& node : view.nodes) {
     if (!node.status || !node_names.contains(node.entry.name)) continue;
     FHV_TRY(co_return, check_answering_node(view, *node.status));
   }
   co_return co_await check_missing_nodes(transport, view.nodes, std::move(missing_names));
-}
-
-// Like check_live_volumes, but first rebuilds a name index that has lost its majority, if that is needed and possible.
-Task<Status> check_live_volumes_with_index(Transport& transport, const FleetView& view,
-                                           const std::set<std::string>& node_names) {
-  const NodeTable& nodes = view.nodes;
-  const auto is_unresponsive = [&](const std::string& name) { return !nodes.get_status(name); };
-  const bool lacks_index = !nodes.get_unreported_volumes() && nodes.can_hide_all_members();
-  if (!lacks_index || std::ranges::none_of(node_names, is_unresponsive))
-    co_return co_await check_live_volumes(transport, view, node_names);
-  if (const Result<NameRoster> roster = co_await update_name_index(transport, nodes); !roster) {
-    if (nodes.list_missing_names().empty()) co_return std::unexpected(roster.error());
-    co_return co_await check_live_volumes(transport, view, node_names);
-  }
-  const FleetView later_view = co_await scan_fleet(transport, {.proves_absence = true});
-  co_return co_await check_live_volumes(transport, later_view, node_names);
 }
 
 // Without the record of a deletion, the residual record of an earlier member would show the volume as `unknown`.
@@ -174,20 +181,53 @@ Task<Result<DeletionCopies>> list_needed_deletion_copies(Transport& transport, c
       transport, {.skipped_nodes = {skipped_names.begin(), skipped_names.end()}, .includes_archived = true});
   FHV_TRY(co_return, view.nodes.require_any_answer());
   for (const std::string& name : node_names) {
-    if (NodeView* node = view.nodes.find_node(name); node != nullptr && node->status) {
-      node->status->intent.is_draining = true;
-    } else if (nodes.get_status(name)) {
+    if (nodes.get_status(name) && !view.nodes.get_status(name))
       co_return make_error(ErrorCode::busy, "node {} did not list its records of deleted volumes", name);
-    }
   }
+  view.nodes.mark_as_draining(node_names);
+  std::vector<std::string> missing_names = view.nodes.list_missing_names();
+  std::erase_if(missing_names, [&](const std::string& name) {
+    return node_names.contains(name) || view.nodes.find_node(name)->has_peer_drain;
+  });
+  // Nothing shows which deletions an unresponsive node has copied.
+  const bool selects_all = has_unresponsive_node(view.nodes, node_names);
   const auto is_erased = [&](const RecordSummary& record) { return node_names.contains(record.node.name); };
   DeletionCopies copies;
   for (const auto& [id, volume] : view.volumes) {
     if (!volume.configuration.is_deleted) continue;
-    if (holds_role(volume, node_names) || std::ranges::any_of(volume.records, is_erased))
-      add_deletion_copies(volume, view.nodes, copies);
+    if (!selects_all && !holds_role(volume, node_names) && std::ranges::none_of(volume.records, is_erased)) continue;
+    if (add_deletion_copies(volume, view.nodes, copies) >= kMinDeletionHostCount || missing_names.empty()) continue;
+    co_return make_error(
+        ErrorCode::unreachable, "fewer than {} other hosts can store the deletion of volume '{}': start or retire {}",
+        kMinDeletionHostCount, get_display_name(volume.configuration.properties), fmt::join(missing_names, ", "));
   }
   co_return copies;
+}
+
+// What other nodes must still take over from nodes that have no role.
+struct Handover {
+  DeletionCopies deletion_copies;
+  bool needs_registrars = false;
+};
+
+Task<Result<Handover>> plan_handover(Transport& transport, const FleetView& view, const ErasureRequest& request) {
+  FHV_TRY(co_return, co_await check_roles(transport, view, request));
+  FHV_TRY_VALUE(co_return, copies, co_await list_needed_deletion_copies(transport, view.nodes, request.node_names));
+  FHV_TRY_VALUE(co_return, is_index_needed, co_await needs_registrars(transport, request.node_names, view.nodes));
+  co_return Handover{std::move(copies), is_index_needed};
+}
+
+Status check_handover_complete(const Handover& handover) {
+  if (handover.needs_registrars)
+    return make_error(ErrorCode::busy, "the name index has yet to be rebuilt on other nodes");
+  if (handover.deletion_copies.empty()) return {};
+  return make_error(ErrorCode::busy, "{} records of deleted volumes have yet to be copied",
+                    handover.deletion_copies.size());
+}
+
+Task<FleetView> scan_answering_nodes(Transport& transport, const NodeTable& nodes) {
+  const std::vector<std::string> skipped_names = nodes.list_unreachable();
+  return scan_fleet(transport, {.skipped_nodes = {skipped_names.begin(), skipped_names.end()}, .proves_absence = true});
 }
 
 Task<Status> copy_deletion(Transport& transport, std::string node_name, InformRequest request) {
@@ -195,6 +235,27 @@ Task<Status> copy_deletion(Transport& transport, std::string node_name, InformRe
   if (reply) co_return Status();
   co_return make_error(ErrorCode::busy, "node {} cannot copy the record of a deleted volume from {}: {}", node_name,
                        request.source.name, reply.error().message);
+}
+
+// In batches, so that a node that has stopped answering costs one timeout.
+Task<Status> copy_deletions(Transport& transport, DeletionCopies copies) {
+  while (!copies.empty()) {
+    std::vector<Task<Status>> calls;
+    for (; !copies.empty() && calls.size() < kMaxRunningInformCount; copies.pop_back())
+      calls.push_back(copy_deletion(transport, copies.back().first, copies.back().second));
+    FHV_TRY(co_return, co_await await_first_failure(std::move(calls), kMaxRunningInformCount));
+  }
+  co_return Status();
+}
+
+Task<Status> complete_handover(Transport& transport, const FleetView& view, const ErasureRequest& request) {
+  FHV_TRY_VALUE(co_return, handover, co_await plan_handover(transport, view, request));
+  if (handover.needs_registrars || request.is_removal)
+    FHV_TRY(co_return, co_await release_registrars(transport, request.node_names, view.nodes));
+  if (check_handover_complete(handover)) co_return Status();
+  FHV_TRY(co_return, co_await copy_deletions(transport, std::move(handover.deletion_copies)));
+  const FleetView later_view = co_await scan_answering_nodes(transport, view.nodes);
+  co_return co_await check_erasable(transport, later_view, request);
 }
 
 }  // namespace
@@ -262,27 +323,22 @@ Task<Status> check_coverage(Transport& transport, std::vector<NodeEntry> entries
   co_return check_domains(nodes, list_domains(rack, host), get_node_names(entries));
 }
 
-Task<Status> check_erasable(Transport& transport, const FleetView& view, std::set<std::string> node_names) {
-  FHV_TRY(co_return, co_await check_live_volumes(transport, view, node_names));
-  if (co_await needs_registrars(transport, node_names, view.nodes))
-    co_return make_error(ErrorCode::busy, "the name index has yet to be rebuilt on other nodes");
-  FHV_TRY_VALUE(co_return, copies, co_await list_needed_deletion_copies(transport, view.nodes, node_names));
-  if (copies.empty()) co_return Status();
-  co_return make_error(ErrorCode::busy, "{} records of deleted volumes have yet to be copied", copies.size());
+Task<Status> check_erasable(Transport& transport, const FleetView& view, ErasureRequest request) {
+  FHV_TRY_VALUE(co_return, handover, co_await plan_handover(transport, view, request));
+  co_return check_handover_complete(handover);
 }
 
-Task<Status> prepare_erasure(Transport& transport, const FleetView& view, std::set<std::string> node_names,
-                             bool keeps_registrar_minority) {
-  FHV_TRY(co_return, co_await check_live_volumes_with_index(transport, view, node_names));
-  FHV_TRY_VALUE(co_return, copies, co_await list_needed_deletion_copies(transport, view.nodes, node_names));
-  // In batches, so that a node that has stopped answering costs one timeout.
-  while (!copies.empty()) {
-    std::vector<Task<Status>> calls;
-    for (; !copies.empty() && calls.size() < kMaxRunningInformCount; copies.pop_back())
-      calls.push_back(copy_deletion(transport, copies.back().first, copies.back().second));
-    FHV_TRY(co_return, co_await await_first_failure(std::move(calls), kMaxRunningInformCount));
+Task<Status> prepare_erasure(Transport& transport, const FleetView& view, ErasureRequest request) {
+  if (has_unresponsive_node(view.nodes, request.node_names) && lacks_name_index(view)) {
+    const Result<NameRoster> roster = co_await update_name_index(transport, view.nodes);
+    if (roster) {
+      const FleetView later_view = co_await scan_answering_nodes(transport, view.nodes);
+      co_return co_await complete_handover(transport, later_view, request);
+    }
+    if (roster.error().code == ErrorCode::busy || view.nodes.list_missing_names().empty())
+      co_return std::unexpected(roster.error());
   }
-  co_return co_await release_registrars(transport, std::move(node_names), view.nodes, keeps_registrar_minority);
+  co_return co_await complete_handover(transport, view, request);
 }
 
 }  // namespace fhv

@@ -25,17 +25,24 @@ Status check_selection(const FleetView& view, const std::set<std::string>& node_
 // Either name can be empty.
 Task<Status> check_coverage(Transport& transport, std::vector<NodeEntry> entries, std::string rack, std::string host);
 
-// Succeeds if the fleet loses nothing by the erasure of `node_names`, even together with every draining node. A retired
-// node counts as erased already. It changes nothing. Fails with:
-// - `wrong_state` if a volume depends on the nodes;
-// - `unreachable` if they may hold something that a volume needs, and do not answer;
-// - `unreachable` or `busy` if only a peer reaches one, and does not find it cordoned and without a role;
-// - `busy` if they have an incoming move, an unreleased copy of a damaged volume, or a deletion record or a part of the
-//   name index that the other nodes need.
-Task<Status> check_erasable(Transport& transport, const FleetView& view, std::set<std::string> node_names);
+struct ErasureRequest {
+  std::set<std::string> node_names;
+  std::set<std::string> last_seen_draining_names;  // As for list_drain_members.
+  bool is_removal = false;  // The nodes leave the inventory next, so they need no drain, and stand for no rack or host.
+  auto operator<=>(const ErasureRequest&) const = default;
+};
 
-// Like check_erasable, but copies the deletion records to other nodes, and calls release_registrars.
-Task<Status> prepare_erasure(Transport& transport, const FleetView& view, std::set<std::string> node_names,
-                             bool keeps_registrar_minority);
+// The only decision that nodes are drained. Succeeds if they gain no role, and the fleet loses nothing by their
+// erasure, even together with every draining node. A retired node counts as erased already. It changes nothing. Fails
+// like check_selection, or with:
+// - `wrong_state` if a volume depends on the nodes;
+// - `unreachable` if one does not answer, and may hold something that a volume needs or lack its drain;
+// - `unreachable` or `busy` if only a peer reaches one, and does not find it cordoned and without a role;
+// - `busy` if one answers without its drain, or has an incoming move, an unreleased copy of a damaged volume, or a
+//   deletion record or a part of the name index that the other nodes need.
+Task<Status> check_erasable(Transport& transport, const FleetView& view, ErasureRequest request);
+
+// Rebuilds the name index and copies the deletion records as far as check_erasable needs that, and yields its result.
+Task<Status> prepare_erasure(Transport& transport, const FleetView& view, ErasureRequest request);
 
 }  // namespace fhv

@@ -39,6 +39,14 @@ std::vector<Member> list_capable_nodes(const NodeTable& nodes) {
   return members;
 }
 
+// True if every majority of `roster` includes one of `participants`, so that those have all of its entries.
+bool has_all_entries(const NameRoster& roster, const std::vector<Member>& participants) {
+  const std::size_t count = std::ranges::count_if(roster.registrars, [&](const Member& registrar) {
+    return std::ranges::count(participants, registrar.id, &Member::id) > 0;
+  });
+  return 2 * count >= roster.registrars.size();
+}
+
 // Returns the nodes of the inventory and of `rosters` that are not among `participants`, unless those have every
 // record that still exists or, like a creator's query, one record of every volume (R16).
 std::set<std::string> list_blocking_nodes(const NodeTable& nodes, const std::vector<NameRoster>& rosters,
@@ -48,14 +56,16 @@ std::set<std::string> list_blocking_nodes(const NodeTable& nodes, const std::vec
   for (const NameRoster& roster : rosters) {
     for (const Member& registrar : roster.registrars) missing_names.insert(registrar.name);
   }
-  // A single missing node never blocks: each entry is on two registrars, and the rebuild merges the other's entries.
   std::size_t lost_record_count = nodes.count_removed_nodes() > 0 ? 1 : 0;
   for (const Member& participant : participants) {
     missing_names.erase(participant.name);
     const NodeStatus* status = nodes.find_status(participant);
     if (status == nullptr || status->may_lack_records) lost_record_count = 1;
   }
-  if (missing_names.size() + lost_record_count < kMemberCount) return {};
+  // A volume can have lost more records than that. Only its entry then shows that it exists on the missing nodes.
+  const bool keeps_entries =
+      std::ranges::all_of(rosters, [&](const NameRoster& roster) { return has_all_entries(roster, participants); });
+  if (keeps_entries && missing_names.size() + lost_record_count < kMemberCount) return {};
   for (const std::string& name : nodes.list_vacant_names()) missing_names.erase(name);
   return missing_names;
 }
@@ -289,11 +299,15 @@ Task<NameRoster> fetch_roster(Transport& transport, const NodeTable& nodes) {
   return discover_roster(transport, std::move(names));
 }
 
+Task<Result<NameRoster>> fetch_latest_roster(Transport& transport, const NodeTable& nodes) {
+  NameRoster roster = co_await fetch_roster(transport, nodes);
+  if (roster.epoch >= nodes.get_name_index_status().chosen_epoch) co_return roster;
+  co_return make_error(ErrorCode::busy, "no node sent the name index's roster");
+}
+
 Task<Result<NameRoster>> update_name_index(Transport& transport, NodeTable nodes, NameIndexUpdate update) {
   const NameIndexStatus status = nodes.get_name_index_status();
-  const NameRoster current = co_await fetch_roster(transport, nodes);
-  if (current.epoch < status.chosen_epoch)
-    co_return make_error(ErrorCode::busy, "no node sent the name index's roster");
+  FHV_TRY_VALUE(co_return, current, co_await fetch_latest_roster(transport, nodes));
   const bool is_sealed = status.promise > current.epoch;
   if (is_sealed && status.is_rebuilding) co_return make_error(ErrorCode::busy, "the name index is being rebuilt");
   const bool has_majority = may_have_quorum(nodes, current);

@@ -17,6 +17,8 @@ struct NameIndexUpdate {
 
 // Yields the current roster as the nodes that answered know it. Its epoch is 0 if they know none.
 Task<NameRoster> fetch_roster(Transport& transport, const NodeTable& nodes);
+// The same, but fails with `busy` unless it gets the latest roster that `nodes` show.
+Task<Result<NameRoster>> fetch_latest_roster(Transport& transport, const NodeTable& nodes);
 
 // Yields a roster that accepts updates, after a rebuild if there is none or `nodes` offers better registrars. Its epoch
 // is 0 if the fleet has no index and cannot get one yet. Fails with `busy` during another process's rebuild, and with

@@ -48,7 +48,7 @@ Task<> verify_entries(Transport& transport, NameRoster roster, NameEntries& entr
 Task<Result<std::vector<NameEntry>>> scan_buckets(Transport& transport, std::string tenant) {
   const FleetView view = co_await scan_fleet(transport, {.proves_absence = true});
   FHV_TRY(co_return, view.nodes.check_access());
-  if (view.nodes.can_hide_name() || view.nodes.can_hide_degraded_volume()) {
+  if (!view.nodes.can_prove_absence()) {
     co_return make_error(ErrorCode::unreachable, "buckets may exist on the unreachable nodes {}",
                          fmt::join(view.nodes.list_unreachable(), ", "));
   }
@@ -60,15 +60,21 @@ Task<Result<std::vector<NameEntry>>> scan_buckets(Transport& transport, std::str
   co_return buckets;
 }
 
+// Fails at once, unlike a query, if `nodes` lack a quorum of the registrars.
+Task<Result<NameRoster>> fetch_readable_roster(Transport& transport, const NodeTable& nodes) {
+  NameRoster roster = co_await fetch_roster(transport, nodes);
+  std::vector<Member> answering_nodes;
+  for (const Member& registrar : roster.registrars) {
+    if (const NodeStatus* status = nodes.find_status(registrar)) answering_nodes.push_back(status->node);
+  }
+  if (has_quorum(roster, answering_nodes)) co_return roster;
+  co_return make_error(ErrorCode::unreachable, "the name index lacks a majority of its registrars");
+}
+
 Task<Result<NameEntries>> read_all_entries(Transport& transport, const FleetView& view) {
   constexpr std::size_t kEntriesPerRequest = 50'000;
-  QueryNamesRequest request{co_await fetch_roster(transport, view.nodes)};
-  std::vector<Member> answering_nodes;
-  for (const Member& registrar : request.roster.registrars) {
-    if (const NodeStatus* status = view.nodes.find_status(registrar)) answering_nodes.push_back(status->node);
-  }
-  if (!has_quorum(request.roster, answering_nodes))
-    co_return make_error(ErrorCode::unreachable, "the name index lacks a majority of its registrars");
+  FHV_TRY_VALUE(co_return, roster, co_await fetch_readable_roster(transport, view.nodes));
+  QueryNamesRequest request{std::move(roster)};
   const auto page_count = static_cast<std::uint32_t>(kNamePageCount / (1 + view.volumes.size() / kEntriesPerRequest));
   NameEntries entries;
   while (request.end_page < kNamePageCount) {
@@ -96,14 +102,16 @@ std::set<std::string> list_retired_registrars(const NameRoster& roster, const No
   return names;
 }
 
-bool has_quorum_without(const NameRoster& roster, const std::set<std::string>& node_names, const NodeTable& nodes) {
+// Returns the registrars that answer, and are neither draining nor among `node_names`.
+std::vector<Member> list_remaining_registrars(const NameRoster& roster, const std::set<std::string>& node_names,
+                                              const NodeTable& nodes) {
   std::vector<Member> others;
   for (const Member& registrar : roster.registrars) {
     const NodeStatus* status = nodes.find_status(registrar);
     if (status != nullptr && !has_drain(*nodes.find_node(registrar.name)) && !node_names.contains(registrar.name))
       others.push_back(status->node);
   }
-  return has_quorum(roster, others);
+  return others;
 }
 
 Task<Status> record_reservation(Transport& transport, NameEntry reservation) {
@@ -186,9 +194,25 @@ Task<bool> can_hide_named_volume(Transport& transport, const FleetView& view, st
   QueryNamesRequest request{.names = {name}};
   request.roster = co_await fetch_roster(transport, view.nodes);
   const Result<NameEntries> entries = co_await query_names(transport, std::move(request));
-  if (!entries) co_return view.nodes.can_hide_volume() || view.nodes.can_hide_degraded_volume();
+  if (!entries) co_return !view.nodes.can_prove_absence();
   co_return std::ranges::any_of(*entries, [&](const auto& entry) {
     return may_have_name(entry.second, name) && !view.volumes.contains(entry.first);
+  });
+}
+
+Task<> remove_unregistered_volumes(Transport& transport, FleetView& view) {
+  std::set<std::string> names;
+  for (const auto& [id, volume] : view.volumes) {
+    if (has_only_former_members(volume)) names.insert(volume.configuration.properties.name);
+  }
+  if (names.empty()) co_return;
+  const Result<NameRoster> roster = co_await fetch_readable_roster(transport, view.nodes);
+  if (!roster) co_return;
+  const QueryNamesRequest request{*roster, {names.begin(), names.end()}};
+  const Result<NameEntries> entries = co_await query_names(transport, request);
+  if (!entries) co_return;
+  std::erase_if(view.volumes, [&](const auto& entry) {
+    return has_only_former_members(entry.second) && !entries->contains(get_root_id(entry.second.configuration));
   });
 }
 
@@ -245,22 +269,19 @@ Task<Result<bool>> release_lost_name(Transport& transport, std::string name) {
   co_return true;
 }
 
-Task<bool> needs_registrars(Transport& transport, std::set<std::string> node_names, NodeTable nodes) {
-  const NameRoster roster = co_await fetch_roster(transport, nodes);
-  co_return has_registrar(roster, node_names) && !has_quorum_without(roster, node_names, nodes) &&
+Task<Result<bool>> needs_registrars(Transport& transport, std::set<std::string> node_names, NodeTable nodes) {
+  FHV_TRY_VALUE(co_return, roster, co_await fetch_latest_roster(transport, nodes));
+  nodes.mark_as_draining(node_names);
+  const std::size_t remaining_count = list_remaining_registrars(roster, node_names, nodes).size();
+  co_return has_registrar(roster, node_names) && !is_quorum_after_restarts(roster, remaining_count) &&
       !choose_registrars({nodes.begin(), nodes.end()}, roster.registrars).empty();
 }
 
-Task<Status> release_registrars(Transport& transport, std::set<std::string> node_names, NodeTable nodes,
-                                bool keeps_minority) {
-  const NameRoster roster = co_await fetch_roster(transport, nodes);
-  if (!has_registrar(roster, node_names) || (keeps_minority && has_quorum_without(roster, node_names, nodes)))
-    co_return Status();
+Task<Status> release_registrars(Transport& transport, std::set<std::string> node_names, NodeTable nodes) {
+  FHV_TRY_VALUE(co_return, roster, co_await fetch_latest_roster(transport, nodes));
+  if (!has_registrar(roster, node_names)) co_return Status();
   for (const Instant deadline = get_time() + kRebuildTimeout;;) {
-    for (const std::string& name : node_names) {
-      if (NodeView* node = nodes.find_node(name); node != nullptr && node->status)
-        node->status->intent.is_draining = true;
-    }
+    nodes.mark_as_draining(node_names);
     const Result<NameRoster> updated = co_await update_name_index(transport, nodes, {.may_shrink = true});
     if (updated) co_return Status();
     if (updated.error().code != ErrorCode::busy || get_time() >= deadline) co_return std::unexpected(updated.error());
@@ -276,7 +297,7 @@ Task<Status> replace_retired_registrars(Transport& transport) {
     const std::set<std::string> retired_names = list_retired_registrars(roster, nodes);
     if (retired_names.empty() || choose_registrars({nodes.begin(), nodes.end()}, roster.registrars).empty())
       co_return Status();
-    if (!has_quorum_without(roster, retired_names, nodes))
+    if (!has_quorum(roster, list_remaining_registrars(roster, retired_names, nodes)))
       co_return make_error(ErrorCode::unreachable, "those that answer and are not draining lack a majority");
     const Result<NameRoster> updated = co_await update_name_index(transport, nodes);
     if (updated && !list_retired_registrars(*updated, nodes).empty())

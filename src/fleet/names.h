@@ -33,6 +33,10 @@ Task<Status> activate_name_entry(Transport& transport, Configuration bucket);
 // Yields true if a volume that `view` lacks may have `name`. `view` is the result of a query for that name.
 Task<bool> can_hide_named_volume(Transport& transport, const FleetView& view, std::string name);
 
+// Removes the volumes that only former members report, and that the name index does not list. Those were deleted, even
+// if no record of that is left. It removes none if the index cannot be read.
+Task<> remove_unregistered_volumes(Transport& transport, FleetView& view);
+
 // Yields the display names of the registered volumes, and of the shards, that the full scan `view` lacks. Fails unless
 // a majority of the registrars answered it. It never rebuilds the index.
 Task<Result<std::vector<std::string>>> list_unreported_volumes(Transport& transport, const FleetView& view);
@@ -41,14 +45,12 @@ Task<Result<std::vector<std::string>>> list_unreported_volumes(Transport& transp
 // `unreachable` if a node that is not retired may have one. It calls reserve_name if the volume can have been a disk.
 Task<Result<bool>> release_lost_name(Transport& transport, std::string name);
 
-// Yields true if one of `node_names` is a registrar, the registrars that are neither those nor draining lack a quorum,
-// and enough nodes remain for a rebuild.
-Task<bool> needs_registrars(Transport& transport, std::set<std::string> node_names, NodeTable nodes);
+// Yields true if one of `node_names` is a registrar, the registrars that are neither those nor draining would lack a
+// quorum after a restart, and enough nodes remain for a rebuild. Fails like fetch_latest_roster.
+Task<Result<bool>> needs_registrars(Transport& transport, std::set<std::string> node_names, NodeTable nodes);
 
-// Moves the name index off `node_names`, which have no role, so that they can be switched off. With `keeps_minority`,
-// it does so only if needs_registrars yields true.
-Task<Status> release_registrars(Transport& transport, std::set<std::string> node_names, NodeTable nodes,
-                                bool keeps_minority);
+// Moves the name index off `node_names`, which have no role, so that they can be switched off.
+Task<Status> release_registrars(Transport& transport, std::set<std::string> node_names, NodeTable nodes);
 
 // Rebuilds the name index without its retired registrars, which count as failed ones until then. It does nothing if
 // fewer than three hosts remain, and otherwise fails if one stays a registrar. It needs a quorum of the others: a

@@ -31,28 +31,36 @@ void start_calls(Transport& transport, const std::vector<std::pair<std::string, 
 
 }  // namespace
 
-void add_deletion_copies(const VolumeView& volume, const NodeTable& nodes, DeletionCopies& copies) {
+std::size_t add_deletion_copies(const VolumeView& volume, const NodeTable& nodes, DeletionCopies& copies) {
   const Configuration& deletion = volume.configuration;
   const Member* source = nullptr;
-  std::set<std::string_view> holders;
+  std::set<std::string> hosts;
+  std::set<std::string_view> racks;
   for (const RecordSummary& record : volume.records) {
-    const NodeStatus* status = nodes.find_status(record.node);
-    if (record.state != LocalState::deleted || status == nullptr) continue;
-    if (holders.empty()) source = &record.node;
-    if (!has_drain(*nodes.find_node(record.node.name))) holders.insert(record.node.name);
+    if (record.state != LocalState::deleted || nodes.find_status(record.node) == nullptr) continue;
+    if (hosts.empty()) source = &record.node;
+    const NodeView& node = *nodes.find_node(record.node.name);
+    if (has_drain(node)) continue;
+    hosts.insert(get_host_name(node.entry));
+    racks.insert(node.entry.rack);
   }
-  if (source == nullptr) return;
-  const auto add_holder = [&](const NodeView& node) {
-    if (!node.status || has_drain(node) || has_hung_disk(*node.status)) return;
-    if (holders.size() < kRecordCount && holders.insert(node.entry.name).second)
-      copies.emplace_back(node.entry.name, InformRequest{deletion.volume, *source});
+  if (source == nullptr) return 0;
+  const auto add_holder = [&](const NodeView& node, bool needs_new_rack) {
+    if (!node.status || has_drain(node) || has_hung_disk(*node.status) || hosts.size() >= kRecordCount) return;
+    if ((needs_new_rack && racks.contains(node.entry.rack)) || !hosts.insert(get_host_name(node.entry)).second) return;
+    racks.insert(node.entry.rack);
+    copies.emplace_back(node.entry.name, InformRequest{deletion.volume, *source});
   };
   for (const Member* member : {&deletion.owner, &deletion.mirror, &deletion.witness}) {
-    if (const NodeView* node = nodes.find_node(member->name)) add_holder(*node);
+    if (const NodeView* node = nodes.find_node(member->name)) add_holder(*node, /*needs_new_rack=*/false);
   }
-  for (std::size_t offset = 0; offset < nodes.size() && holders.size() < kRecordCount; ++offset) {
-    add_holder(nodes.begin()[static_cast<std::ptrdiff_t>((deletion.volume.value + offset) % nodes.size())]);
+  for (const bool needs_new_rack : {true, false}) {
+    for (std::size_t offset = 0; offset < nodes.size() && hosts.size() < kRecordCount; ++offset) {
+      const auto index = static_cast<std::ptrdiff_t>((deletion.volume.value + offset) % nodes.size());
+      add_holder(nodes.begin()[index], needs_new_rack);
+    }
   }
+  return hosts.size();
 }
 
 RecordAudit plan_record_audit(const FleetView& view, const std::vector<Member>& running_boots) {

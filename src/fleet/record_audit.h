@@ -17,9 +17,10 @@ struct RecordAudit {
   std::vector<std::pair<std::string, ConfirmRecordsRequest>> confirmations;
 };
 
-// Adds requests until three nodes store the deletion of `volume`. Neither an unresponsive nor a draining node counts,
-// since it may lack the record or be erased.
-void add_deletion_copies(const VolumeView& volume, const NodeTable& nodes, DeletionCopies& copies);
+// Adds requests until three hosts store the deletion of `volume`, in further racks if there are any. Neither an
+// unresponsive nor a draining node counts, since it may lack the record or be erased. Returns the number of hosts that
+// then store it, which is lower if too few qualify.
+std::size_t add_deletion_copies(const VolumeView& volume, const NodeTable& nodes, DeletionCopies& copies);
 
 // `view` is a scan of the fleet, which began after each of `running_boots` had answered some request. It confirms
 // nothing unless it includes the archived records.

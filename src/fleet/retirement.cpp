@@ -237,7 +237,7 @@ Task<Result<Retirement>> plan_retirement(Transport& transport, const FleetView& 
   }
   retirement.node_ids.assign(ids.begin(), ids.end());
   retirement.volumes = list_affected_volumes(view, ids, !retirement.missed_nodes.empty());
-  retirement.may_omit_volumes = !view.nodes.get_unreported_volumes() && view.nodes.can_hide_all_members();
+  retirement.may_omit_volumes = lacks_name_index(view);
   FHV_TRY(co_return, check_missed_nodes(view, retirement, names));
   if (std::ranges::none_of(retirement.volumes, has_lone_copy)) {
     retirement.assertion_check = check_lost_volumes(retirement, assertions);

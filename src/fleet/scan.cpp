@@ -117,6 +117,7 @@ class RecordQuery {
     if (may_need_archived && !view_.includes_archived) co_await query_archived_records();
     if (!options_.names.empty()) co_return;
     co_await query_missing_relatives();
+    co_await remove_unregistered_volumes(transport_, view_);
     if (options_.proves_absence ? !view_.nodes.list_unreachable().empty()
                                 : options_.includes_residual && view_.nodes.can_hide_all_members()) {
       Result<std::vector<std::string>> names = co_await list_unreported_volumes(transport_, view_);

@@ -311,7 +311,10 @@ Task<Status> delete_snapshot(Transport& transport, SnapshotPath path, bool is_fo
 
 Task<Status> check_restorable(Transport& transport, VolumeClient& root, SnapshotInfo source) {
   FHV_TRY(co_return, co_await check_shards_restorable(root, source));
-  FHV_TRY_VALUE(co_return, located, co_await find_volume(transport, root.get_configuration().properties.name));
+  const std::string name = root.get_configuration().properties.name;
+  FHV_TRY_VALUE(co_return, located, co_await find_unique_volume(transport, name));
+  if (located.id != root.get_configuration().volume)
+    co_return make_error(ErrorCode::not_found, "another volume has the name '{}' now", name);
   co_return co_await check_content_replaceable(transport, std::move(located));
 }
 

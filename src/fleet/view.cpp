@@ -98,6 +98,12 @@ NameIndexStatus NodeTable::get_name_index_status() const {
   return highest;
 }
 
+void NodeTable::mark_as_draining(const std::set<std::string>& node_names) {
+  for (const std::string& name : node_names) {
+    if (NodeView* node = find_node(name); node != nullptr && node->status) node->status->intent.is_draining = true;
+  }
+}
+
 Status NodeTable::check_access() const {
   const auto denying = std::ranges::find_if(nodes_, &NodeView::has_denied_access);
   if (denying == nodes_.end() || list_unreachable().size() < nodes_.size()) return {};
@@ -163,10 +169,10 @@ bool NodeTable::can_hide_all_members() const {
   return can_hide_volume() || unresponsive_hosts.size() + count_lost_records() >= kMemberCount;
 }
 
-bool NodeTable::can_hide_degraded_volume() const {
+bool NodeTable::can_prove_absence() const {
+  if (get_name_index_status().chosen_epoch != 0) return !can_hide_all_members();
   // A fleet that has never had enough nodes running to build its name index has never been audited either.
-  const bool has_index = get_name_index_status().chosen_epoch != 0;
-  return (has_index ? count_lost_records() : count_removed_nodes()) > 0 && can_hide_all_members();
+  return !can_hide_name() && (count_removed_nodes() == 0 || !can_hide_all_members());
 }
 
 std::size_t NodeTable::count_removed_nodes() const {
@@ -218,6 +224,14 @@ std::uint64_t get_backfill_bytes(const VolumeView& volume) {
 bool is_redundant(const VolumeView& volume) {
   return (volume.state == VolumeState::attached || volume.state == VolumeState::detached) &&
          volume.complete_copies.size() == 2 && volume.is_witness_confirmed;
+}
+
+bool has_only_former_members(const VolumeView& volume) {
+  return volume.configuration.generation > 0 && !volume.configuration.is_deleted &&
+         std::ranges::all_of(volume.records, [&](const RecordSummary& record) {
+           return record.state == LocalState::superseded && !record.has_data &&
+                  find_role(volume.configuration, record.node.id) == Role::none;
+         });
 }
 
 bool has_redundant_deletion(const VolumeView& volume) {

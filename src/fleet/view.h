@@ -68,6 +68,8 @@ class NodeTable {
   std::vector<std::string> list_missing_names() const;
   // The highest epochs among the nodes that answered.
   NameIndexStatus get_name_index_status() const;
+  // Changes the statuses of `node_names` in this table, so that no record or registrar is placed on them.
+  void mark_as_draining(const std::set<std::string>& node_names);
   // Fails with `permission_denied` if a node refused the caller's credential and none accepted it.
   Status check_access() const;
   // Like check_access, and also fails with `unreachable` if there are nodes and none answered.
@@ -85,9 +87,9 @@ class NodeTable {
   // Otherwise it assumes only that the members of a volume are on three hosts, since racks can be edited, and that
   // all but count_lost_records() of them have its record.
   bool can_hide_all_members() const;
-  // Like can_hide_all_members, but false unless a volume may have lost a record. The rack rules of can_hide_volume and
-  // can_hide_name do not cover such a volume: its remaining records can share a rack.
-  bool can_hide_degraded_volume() const;
+  // True if a lookup or a listing may deny a volume that no node reported. Racks prove nothing once the fleet has a
+  // name index, since drains and lost disks can confine a volume's records to any of them.
+  bool can_prove_absence() const;
   // The number of retired nodes that have left the inventory. A hidden volume may still list them as members.
   std::size_t count_removed_nodes() const;
   // The display names of the registered volumes, and of the shards, that no node reported. Absent unless the scan has
@@ -123,6 +125,8 @@ const RecordSummary* find_record(const VolumeView& volume, NodeId node);
 std::uint64_t get_backfill_bytes(const VolumeView& volume);
 // True if both copies are complete and the witness has confirmed the generation.
 bool is_redundant(const VolumeView& volume);
+// True if every record of `volume` is a residual one of an earlier member. Those nodes do not hear of a deletion.
+bool has_only_former_members(const VolumeView& volume);
 // True if three nodes store the volume's deletion.
 bool has_redundant_deletion(const VolumeView& volume);
 // True if a failover or maintenance rotated the witness out of a copy, and the nodes wait for it to return.

@@ -288,6 +288,39 @@ Task<Result<VolumeStatus>> send_update(Transport& transport, const LocatedVolume
   co_return reply;
 }
 
+std::vector<const VolumeView*> list_named_roots(const FleetView& view, const std::string& name) {
+  std::vector<const VolumeView*> volumes = list_live_volumes(view);
+  std::erase_if(volumes, [&](const VolumeView* volume) {
+    return has_parent(volume->configuration.properties) || volume->configuration.properties.name != name;
+  });
+  return volumes;
+}
+
+// Yields a view that has a live root with `name`, or fails as find_volume does.
+Task<Result<FleetView>> scan_name(Transport& transport, std::string name, ScanOptions options) {
+  options.names = {name};
+  FleetView view = co_await scan_fleet(transport, std::move(options));
+  FHV_TRY(co_return, view.nodes.check_access());
+  co_await remove_unregistered_volumes(transport, view);
+  if (!list_named_roots(view, name).empty()) co_return view;
+  if (!co_await can_hide_named_volume(transport, view, name))
+    co_return make_error(ErrorCode::not_found, "no volume is named {:?}", name);
+  co_return make_error(ErrorCode::unreachable, "volume {:?} was not found, but may exist on the unreachable nodes {}",
+                       name, fmt::join(view.nodes.list_unreachable(), ", "));
+}
+
+std::unexpected<Error> refuse_ambiguous_name(const std::string& name, const std::vector<const VolumeView*>& roots) {
+  std::vector<std::string> descriptions;
+  descriptions.reserve(roots.size());
+  for (const VolumeView* root : roots) {
+    descriptions.push_back(fmt::format("{:016x} ({}, last owner {})", root->configuration.volume.value,
+                                       get_state_name(root->state), root->configuration.owner.name));
+  }
+  return make_error(ErrorCode::wrong_state,
+                    "{0} volumes have the name '{1}': {2}; 'fhv volume delete {1} --id ID' deletes one of them",
+                    roots.size(), name, fmt::join(descriptions, " and "));
+}
+
 }  // namespace
 
 Target get_owner_target(const Configuration& configuration) {
@@ -304,7 +337,7 @@ std::unexpected<Error> make_refusal(ErrorCode code, const VolumeView& volume, st
 Task<Result<FleetView>> scan_all_volumes(Transport& transport) {
   FleetView view = co_await scan_fleet(transport);
   FHV_TRY(co_return, view.nodes.check_access());
-  if ((view.nodes.can_hide_volume() && view.nodes.can_hide_all_members()) || view.nodes.can_hide_degraded_volume()) {
+  if (!view.nodes.can_prove_absence()) {
     co_return make_error(ErrorCode::unreachable, "volumes may exist on the unreachable nodes {}",
                          fmt::join(view.nodes.list_unreachable(), ", "));
   }
@@ -321,18 +354,26 @@ Task<Result<std::vector<Configuration>>> list_volumes(Transport& transport) {
 }
 
 Task<Result<LocatedVolume>> find_volume(Transport& transport, std::string name, std::string required_node) {
-  LocatedVolume located{co_await scan_fleet(transport, {.names = {name}, .required_nodes = {required_node}})};
-  FHV_TRY(co_return, located.view.nodes.check_access());
-  for (const VolumeView* volume : list_live_volumes(located.view)) {
-    if (has_parent(volume->configuration.properties) || volume->configuration.properties.name != name) continue;
-    // An outdated record of a deleted volume can share the name, and is then `unknown`.
-    if (!located.id || volume->state != VolumeState::unknown) located.id = volume->configuration.volume;
+  FHV_TRY_VALUE(co_return, view, co_await scan_name(transport, name, {.required_nodes = {required_node}}));
+  // An outdated record of a deleted volume can share the name, and is then `unknown`.
+  const VolumeView* root = std::ranges::min(
+      list_named_roots(view, name), {}, [](const VolumeView* volume) { return volume->state == VolumeState::unknown; });
+  const VolumeId id = root->configuration.volume;
+  co_return LocatedVolume{std::move(view), id};
+}
+
+Task<Result<LocatedVolume>> find_unique_volume(Transport& transport, std::string name, VolumeId id) {
+  if (id) {
+    Result<LocatedVolume> located = co_await find_volume(transport, name);
+    if (!located || located->id == id) co_return located;
   }
-  if (located.id) co_return located;
-  if (!co_await can_hide_named_volume(transport, located.view, name))
-    co_return make_error(ErrorCode::not_found, "no volume is named {:?}", name);
-  co_return make_error(ErrorCode::unreachable, "volume {:?} was not found, but may exist on the unreachable nodes {}",
-                       name, fmt::join(located.view.nodes.list_unreachable(), ", "));
+  FHV_TRY_VALUE(co_return, view, co_await scan_name(transport, name, {.waits_for_all = true}));
+  std::vector<const VolumeView*> roots = list_named_roots(view, name);
+  if (id) std::erase_if(roots, [&](const VolumeView* root) { return root->configuration.volume != id; });
+  if (roots.empty()) co_return make_error(ErrorCode::not_found, "no volume '{}' has the id {:016x}", name, id.value);
+  if (roots.size() > 1) co_return refuse_ambiguous_name(name, roots);
+  id = roots.front()->configuration.volume;
+  co_return LocatedVolume{std::move(view), id};
 }
 
 Result<LocatedVolume> select_shard(const LocatedVolume& located, std::uint64_t index) {
@@ -458,12 +499,11 @@ Task<Status> delete_unreported_volume(Transport& transport, std::string name, st
 
 Task<Status> delete_volume(Transport& transport, std::string name, std::string initiator, VolumeId expected_id,
                            bool deletes_snapshots) {
-  Result<LocatedVolume> located = co_await find_volume(transport, name);
+  Result<LocatedVolume> located = co_await find_unique_volume(transport, name, expected_id);
   if (!located && located.error().code == ErrorCode::not_found && !expected_id) {
     co_return co_await delete_unreported_volume(transport, name, initiator, std::move(located.error()));
   }
   if (!located) co_return std::unexpected(std::move(located.error()));
-  if (expected_id && located->id != expected_id) co_return make_error(ErrorCode::not_found, "the volume was replaced");
   const VolumeProperties properties = located->get_configuration().properties;
   const bool has_shards = std::ranges::any_of(located->view.volumes, [](const auto& entry) {
     return is_live(entry.second) && is_sharded(entry.second.configuration.properties);

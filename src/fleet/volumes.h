@@ -56,6 +56,10 @@ struct LocatedVolume {
 // `unreachable`.
 Task<Result<LocatedVolume>> find_volume(Transport& transport, std::string name, std::string required_node = {});
 
+// Like find_volume, for an operation that destroys data. Fails with `wrong_state` if several volumes have the name.
+// With `id`, it selects that one instead, and fails with `not_found` if only others have the name.
+Task<Result<LocatedVolume>> find_unique_volume(Transport& transport, std::string name, VolumeId id = {});
+
 // Returns shard `index` of the root `located`, with a view of its own. Fails with `not_found` if the map has no such
 // index, and with `unreachable` if no node reported the shard.
 Result<LocatedVolume> select_shard(const LocatedVolume& located, std::uint64_t index);
@@ -74,8 +78,8 @@ Task<Result<Configuration>> fetch_history(Transport& transport, const VolumeView
 // A volume whose copies are both retired can be deleted too, if every node other than its copies answers.
 // So can the shards of a root of which no record is left, if every node answers.
 // The root is deleted first, and an orchestrator deletes the shards that this call does not reach.
-// With `expected_id`, deletion fails with `not_found` if the name now belongs to another volume. Without
-// `deletes_snapshots`, it fails with `busy` if the volume has any.
+// It selects the volume as find_unique_volume does. Without `deletes_snapshots`, it fails with `busy` if the volume has
+// any.
 Task<Status> delete_volume(Transport& transport, std::string name, std::string initiator, VolumeId expected_id = {},
                            bool deletes_snapshots = false);
 // The part of that for a name that find_volume did not find. Yields `absence` if there is nothing to delete.

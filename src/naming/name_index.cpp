@@ -79,7 +79,11 @@ bool has_quorum(const NameRoster& roster, const std::vector<Member>& nodes) {
     ++count;
     if (node->boot == registrar.boot) ++listed_boot_count;
   }
-  return 2 * listed_boot_count > roster.registrars.size() || 2 * count > roster.registrars.size() + 1;
+  return 2 * listed_boot_count > roster.registrars.size() || is_quorum_after_restarts(roster, count);
+}
+
+bool is_quorum_after_restarts(const NameRoster& roster, std::size_t registrar_count) {
+  return 2 * registrar_count > roster.registrars.size() + 1;
 }
 
 Task<NameRoster> discover_roster(Transport& transport, std::vector<std::string> node_names) {

@@ -22,6 +22,8 @@ void merge_entries(NameEntries& entries, const std::vector<NameEntry>& updates);
 // True if `nodes` include a majority of the registrars. One that has restarted may have an old disk, so a quorum that
 // needs it shares two registrars with every other quorum.
 bool has_quorum(const NameRoster& roster, const std::vector<Member>& nodes);
+// True if any `registrar_count` registrars are a quorum, whichever of them have restarted.
+bool is_quorum_after_restarts(const NameRoster& roster, std::size_t registrar_count);
 
 // Asks up to eight of `node_names` for the roster. Its epoch is 0 if the first three that answer know none.
 Task<NameRoster> discover_roster(Transport& transport, std::vector<std::string> node_names);

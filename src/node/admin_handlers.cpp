@@ -40,6 +40,7 @@ Task<Result<NodeStatus>> handle_set_intent(HandlerContext& context, SetIntentReq
   const bool was_in_maintenance = intent.is_in_maintenance;
   intent.is_cordoned = request.is_cordoned.value_or(intent.is_cordoned);
   intent.is_draining = request.is_draining.value_or(intent.is_draining);
+  intent.drain_scope = intent.is_draining ? std::max(intent.drain_scope, request.drain_scope) : DrainScope::node;
   intent.is_in_maintenance = request.is_in_maintenance.value_or(intent.is_in_maintenance);
   intent.keeps_racks_apart = request.keeps_racks_apart.value_or(intent.keeps_racks_apart);
   intent.is_drain_paused = request.is_drain_paused.value_or(intent.is_drain_paused);

@@ -68,7 +68,7 @@ class ApiHandler {
   struct RequestedDrain {
     Future<Status> admitted;
     bool is_running = true;
-    bool has_ended = false;  // One of its nodes has answered without the intent since.
+    bool is_complete = false;  // It has succeeded, and none of its nodes has answered without the intent since.
     TaskScope scope;
 
     bool is_admitted() const { return admitted.is_ready() && admitted.get_value(); }

@@ -51,9 +51,9 @@ Task<bool> has_node_in_service(Transport& transport, const std::vector<NodeEntry
   co_return !check_drain_intents(co_await query_nodes(transport, nodes), names);
 }
 
-// Sets `admitted` once the intent is stored or the drain is refused, and `has_ended` once a node is in service again.
+// Sets `admitted` once the intent is stored or the drain is refused. The flags are those of RequestedDrain.
 Task<> run_drain(Transport& transport, DrainTarget target, std::optional<std::uint64_t> rate_limit,
-                 bool allows_shared_rack, Future<Status> admitted, bool& is_running, bool& has_ended) {
+                 bool allows_shared_rack, Future<Status> admitted, bool& is_running, bool& is_complete) {
   const Future<Done> reported;
   TaskScope scope;
   scope.spawn(confirm_admission(reported, admitted));
@@ -63,9 +63,10 @@ Task<> run_drain(Transport& transport, DrainTarget target, std::optional<std::ui
   admitted.set_value(status);
   log_message(LogLevel::info, "drain of {}: {}", target.label, status ? "complete" : status.error().message);
   is_running = false;
-  if (!admitted.get_value()) co_return;
+  if (!status) co_return;
+  is_complete = true;
   while (!co_await has_node_in_service(transport, target.nodes)) co_await sleep_for(kEndCheckInterval);
-  has_ended = true;
+  is_complete = false;
 }
 
 }  // namespace
@@ -88,7 +89,7 @@ ApiHandler::Response ApiHandler::put_drain(ApiRequest& request) {
   RequestedDrain& drain = drains_[target.label];
   const Future<Status> admitted = drain.admitted;
   drain.scope.spawn(
-      run_drain(transport_, target, rate_limit, allows_shared_rack, admitted, drain.is_running, drain.has_ended));
+      run_drain(transport_, target, rate_limit, allows_shared_rack, admitted, drain.is_running, drain.is_complete));
   if (const Status status = co_await admitted; !status) {
     if (remove_drain(target.label)) drains_.insert(std::move(predecessor));
     co_return std::unexpected(status.error());
@@ -102,8 +103,12 @@ ApiHandler::Response ApiHandler::put_drain(ApiRequest& request) {
 ApiHandler::Response ApiHandler::get_drain(ApiRequest& request) {
   FHV_TRY_VALUE(co_return, target, find_target(transport_, request));
   const auto drain = drains_.find(target.label);
-  const bool is_requested = drain != drains_.end() && drain->second.is_admitted() && !drain->second.has_ended;
-  FHV_TRY_VALUE(co_return, status, co_await inspect_drain(transport_, std::move(target.nodes), is_requested));
+  const bool is_running = drain != drains_.end() && drain->second.is_admitted() && drain->second.is_running;
+  std::set<std::string> last_seen_names = list_last_seen_draining(reconciler_);
+  // Such a drain can have seen the intents later than the reconciler's last probe.
+  if (drain != drains_.end() && drain->second.is_complete) last_seen_names.merge(get_node_names(target.nodes));
+  FHV_TRY_VALUE(co_return, status,
+                co_await inspect_drain(transport_, std::move(target.nodes), std::move(last_seen_names), is_running));
   co_return ApiReply{dump_json(format_drain(status))};
 }
 

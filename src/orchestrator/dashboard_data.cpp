@@ -4,7 +4,6 @@
 
 #include "fleet/erasure.h"
 #include "fleet/move.h"
-#include "orchestrator/draining_peers.h"
 #include "orchestrator/summary.h"
 
 namespace fhv {
@@ -102,18 +101,16 @@ Json format_move_row(const MoveRow& row, const NodeTable& nodes) {
 
 Json format_dashboard_drains(const Reconciler& reconciler, DrainConfirmations& confirmations) {
   const FleetView& view = reconciler.get_view();
-  const std::set<std::string> draining_peers = list_draining_peers(view.nodes);
-  std::map<std::string, std::vector<NodeEntry>> nodes_by_rack;
+  const std::set<std::string> last_seen_names = list_last_seen_draining(reconciler);
+  const DrainMembers members = list_drain_members(view.nodes, last_seen_names);
+  std::map<std::string, std::set<std::string>> names_by_rack;
   for (const NodeView& node : view.nodes) {
-    const NodeStatus* status = reconciler.find_last_status(node.entry.name);
-    if ((status != nullptr && status->intent.is_draining) || draining_peers.contains(node.entry.name))
-      nodes_by_rack[node.entry.rack].push_back(node.entry);
+    if (members.contains(node.entry.name)) names_by_rack[node.entry.rack].insert(node.entry.name);
   }
   Json drains = Json::object();
-  for (const auto& [rack, nodes] : nodes_by_rack) {
-    const std::set<std::string> names = get_node_names(nodes);
-    DrainStatus drain = describe_drain(view, reconciler.get_plan(), nodes, true);
-    if (drain.needs_end_check()) drain.apply_end_check(confirmations.get_result(view, names));
+  for (const auto& [rack, names] : names_by_rack) {
+    DrainStatus drain = describe_drain(view, reconciler.get_plan(), names, members);
+    if (drain.needs_end_check()) drain.apply_end_check(confirmations.get_result(view, {names, last_seen_names}));
     drains[rack] = format_drain(drain);
     drains[rack]["nodes"] = names;
   }

@@ -18,8 +18,7 @@ struct DashboardQuery {
 
 // A sharded volume is one row of each list.
 Json format_dashboard(const FleetView& view, const DashboardQuery& query);
-// The draining nodes of each rack count as one drain. An unresponsive node is among them if it was draining when it
-// last answered, or if other nodes store its drain.
+// The nodes of each rack that list_drain_members returns count as one drain.
 Json format_dashboard_drains(const Reconciler& reconciler, DrainConfirmations& confirmations);
 
 }  // namespace fhv

@@ -12,8 +12,8 @@ constexpr Duration kRefreshInterval = 1min;
 
 }  // namespace
 
-DrainConfirmations::Key DrainConfirmations::make_key(const FleetView& view, const std::set<std::string>& node_names) {
-  Key key{.node_names = node_names, .unresponsive_names = view.nodes.list_unreachable()};
+DrainConfirmations::Key DrainConfirmations::make_key(const FleetView& view, const ErasureRequest& request) {
+  Key key{.request = request, .unresponsive_names = view.nodes.list_unreachable()};
   for (const NodeView& node : view.nodes) {
     if (node.status && node.status->intent.is_draining) key.draining_names.push_back(node.entry.name);
   }
@@ -25,10 +25,10 @@ DrainConfirmations::Key DrainConfirmations::make_key(const FleetView& view, cons
   return key;
 }
 
-Status DrainConfirmations::get_result(const FleetView& view, const std::set<std::string>& node_names) {
+Status DrainConfirmations::get_result(const FleetView& view, const ErasureRequest& request) {
   std::erase_if(entries_,
                 [](const auto& entry) { return get_time() > entry.second.request_time + kMaxRequestInterval; });
-  Entry& entry = entries_[make_key(view, node_names)];
+  Entry& entry = entries_[make_key(view, request)];
   entry.request_time = get_time();
   if (get_time() >= entry.due_time && checks_.is_empty()) checks_.spawn(run_due_checks());
   return entry.result;
@@ -41,7 +41,7 @@ Task<> DrainConfirmations::run_due_checks() {
   }
   const FleetView view = co_await scan_fleet(transport_, {.proves_absence = true});
   for (const Key& key : keys) {
-    Status result = co_await check_drain_end(transport_, view, key.node_names);
+    Status result = co_await check_erasable(transport_, view, key.request);
     const auto entry = entries_.find(key);
     if (entry == entries_.end()) continue;
     entry->second.due_time = get_time() + (result ? kRefreshInterval : kRetryInterval);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "fleet/erasure.h"
 #include "orchestrator/drain_control.h"
 
 namespace fhv {
@@ -10,10 +11,10 @@ class DrainConfirmations {
  public:
   explicit DrainConfirmations(Transport& transport) : transport_(transport) {}
 
-  // Returns the last result of check_drain_end for `node_names`, on which no volume of `view` depends, or `busy` until
-  // there is one. A result is discarded after a pause in the calls, or when `view` shows a change of what it
+  // Returns the last result of check_erasable for `request`, on whose nodes no volume of `view` depends, or `busy`
+  // until there is one. A result is discarded after a pause in the calls, or when `view` shows a change of what it
   // depends on.
-  Status get_result(const FleetView& view, const std::set<std::string>& node_names);
+  Status get_result(const FleetView& view, const ErasureRequest& request);
 
  private:
   struct Entry {
@@ -22,14 +23,14 @@ class DrainConfirmations {
     Instant due_time = get_time();
   };
   struct Key {
-    std::set<std::string> node_names;
+    ErasureRequest request;
     std::vector<std::string> unresponsive_names;
     std::vector<std::string> draining_names;
     std::vector<VolumeId> impaired_volumes;  // Damaged, lacking writes, or in an unknown state.
     auto operator<=>(const Key&) const = default;
   };
 
-  static Key make_key(const FleetView& view, const std::set<std::string>& node_names);
+  static Key make_key(const FleetView& view, const ErasureRequest& request);
   Task<> run_due_checks();
 
   Transport& transport_;

@@ -64,24 +64,31 @@ void DrainStatus::apply_end_check(Status result) {
   }
 }
 
-DrainStatus describe_drain(const FleetView& view, const Plan& plan, const std::vector<NodeEntry>& nodes,
-                           bool is_requested) {
-  const std::set<std::string> draining_peers = list_draining_peers(view.nodes);
-  std::vector<NodeIntent> intents;
-  bool has_unpaused_role = false;
-  for (const NodeEntry& node : nodes) {
-    const Result<NodeStatus> status = view.nodes.get_status(node.name);
-    if (!status) continue;
-    intents.emplace_back(status->intent).is_draining |= draining_peers.contains(node.name);
-    has_unpaused_role |= !status->intent.is_drain_paused && count_roles(*status) > 0;
+std::set<std::string> list_last_seen_draining(const Reconciler& reconciler) {
+  std::set<std::string> names;
+  for (const NodeView& node : reconciler.get_view().nodes) {
+    const NodeStatus* status = reconciler.find_last_status(node.entry.name);
+    if (status != nullptr && status->intent.is_draining) names.insert(node.entry.name);
   }
+  return names;
+}
+
+DrainStatus describe_drain(const FleetView& view, const Plan& plan, const std::set<std::string>& node_names,
+                           const DrainMembers& members) {
   DrainStatus status;
-  const std::size_t permanent_count = add_pending_volumes(status, view, plan, get_node_names(nodes));
-  is_requested |= std::ranges::includes(draining_peers, get_node_names(nodes));
-  if (intents.empty() ? !is_requested : !std::ranges::all_of(intents, &NodeIntent::is_draining)) return status;
+  const std::size_t permanent_count = add_pending_volumes(status, view, plan, node_names);
+  bool is_paused = false;
+  bool has_unpaused_role = false;
+  for (const std::string& name : node_names) {
+    if (!members.contains(name)) return status;
+    const Result<NodeStatus> node = view.nodes.get_status(name);
+    if (!node) continue;
+    is_paused |= node->intent.is_drain_paused;
+    has_unpaused_role |= !node->intent.is_drain_paused && count_roles(*node) > 0;
+  }
   status.state = DrainState::draining;
   if (status.pending_count == 0) return status;
-  if (!has_unpaused_role && std::ranges::any_of(intents, &NodeIntent::is_drain_paused)) {
+  if (is_paused && !has_unpaused_role) {
     status.state = DrainState::paused;
   } else if (permanent_count == status.pending_count) {
     status.state = DrainState::blocked;
@@ -89,24 +96,24 @@ DrainStatus describe_drain(const FleetView& view, const Plan& plan, const std::v
   return status;
 }
 
-Task<Status> check_drain_end(Transport& transport, const FleetView& view, std::set<std::string> node_names) {
-  FHV_TRY(co_return, check_selection(view, node_names));
-  FHV_TRY(co_return, check_drain_intents(view.nodes, node_names));
-  co_return co_await check_erasable(transport, view, std::move(node_names));
-}
-
-Task<Result<DrainStatus>> inspect_drain(Transport& transport, std::vector<NodeEntry> nodes, bool is_requested) {
+Task<Result<DrainStatus>> inspect_drain(Transport& transport, std::vector<NodeEntry> nodes,
+                                        std::set<std::string> last_seen_draining_names, bool is_running) {
   const DryRun dry_run = co_await preview_drain(transport, nodes, false);
-  FHV_TRY(co_return, dry_run.view.nodes.require_any_answer());
-  is_requested &= std::ranges::none_of(
-      nodes, [&](const NodeEntry& node) { return is_peer_drain_cancelled(dry_run.view.nodes, node.name); });
-  DrainStatus status = describe_drain(dry_run.view, dry_run.plan, nodes, is_requested);
+  const FleetView& view = dry_run.view;
+  FHV_TRY(co_return, view.nodes.require_any_answer());
+  const ErasureRequest request{get_node_names(nodes), std::move(last_seen_draining_names)};
+  DrainMembers members = list_drain_members(view.nodes, request.last_seen_draining_names);
+  for (const std::string& name : request.node_names) {
+    if (is_running && !view.nodes.get_status(name) && !members.contains(name) &&
+        !is_peer_drain_cancelled(view.nodes, name))
+      members.unconfirmed_names.insert(name);
+  }
+  DrainStatus status = describe_drain(view, dry_run.plan, request.node_names, members);
   if (status.state == DrainState::none) {
     status.obstacle = dry_run.admission.status;
     status.blocked.insert(status.blocked.end(), dry_run.admission.blocked.begin(), dry_run.admission.blocked.end());
   }
-  if (status.needs_end_check())
-    status.apply_end_check(co_await check_drain_end(transport, dry_run.view, get_node_names(nodes)));
+  if (status.needs_end_check()) status.apply_end_check(co_await check_erasable(transport, view, request));
   co_return status;
 }
 

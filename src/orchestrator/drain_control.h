@@ -2,6 +2,7 @@
 
 // Inspects and changes a drain without waiting for it. `label`, such as "rack r1", names `nodes` in errors.
 
+#include "fleet/drain_members.h"
 #include "orchestrator/operations.h"
 
 namespace fhv {
@@ -23,19 +24,21 @@ struct DrainStatus {
   Status obstacle;  // Why a new drain would be refused, or why the end of this one cannot be confirmed.
 
   bool needs_end_check() const { return state != DrainState::none && pending_count == 0; }
-  // `result` is that of check_drain_end.
+  // `result` is that of check_erasable.
   void apply_end_check(Status result);
 };
 
-// Describes the drain of `nodes` from `view`, and from a `plan` that covers those nodes. A drain exists if each of them
-// that answers has the intent or is about to get it; if none answers, it exists if `is_requested` or if other nodes
-// store it. The state is never `drained`.
-DrainStatus describe_drain(const FleetView& view, const Plan& plan, const std::vector<NodeEntry>& nodes,
-                           bool is_requested);
-// Succeeds if `fhv drain` would exit 0 at once. `view` is from a scan with ScanOptions::proves_absence.
-Task<Status> check_drain_end(Transport& transport, const FleetView& view, std::set<std::string> node_names);
-// Both of these from a new scan.
-Task<Result<DrainStatus>> inspect_drain(Transport& transport, std::vector<NodeEntry> nodes, bool is_requested);
+// Returns the nodes that had the intent of a drain when they last answered `reconciler`.
+std::set<std::string> list_last_seen_draining(const Reconciler& reconciler);
+
+// Describes the drain of `node_names` from `view`, and from a `plan` that covers those nodes. Its state is `none`
+// unless all of them are among `members`, and is never `drained`.
+DrainStatus describe_drain(const FleetView& view, const Plan& plan, const std::set<std::string>& node_names,
+                           const DrainMembers& members);
+// Combines describe_drain and check_erasable, from a new scan. With `is_running`, the caller is running the drain, so
+// it covers the unresponsive nodes even before other nodes store that.
+Task<Result<DrainStatus>> inspect_drain(Transport& transport, std::vector<NodeEntry> nodes,
+                                        std::set<std::string> last_seen_draining_names = {}, bool is_running = false);
 
 // Yields the changed nodes. Fails with `wrong_state` if none of `nodes` is known to be draining, and with
 // `unknown` if a node does not answer.

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "base/try.h"
+#include "fleet/drain_members.h"
 #include "fleet/erasure.h"
 #include "fleet/feature_level.h"
 #include "fleet/intent.h"
@@ -82,8 +83,10 @@ class ProgressTracker {
 class DrainIntent {
  public:
   DrainIntent(Transport& transport, std::vector<NodeEntry> nodes, std::optional<std::uint64_t> rate_limit,
-              bool keeps_racks_apart)
-      : transport_(transport), nodes_(std::move(nodes)), request_(make_drain_request(rate_limit, keeps_racks_apart)) {}
+              bool keeps_racks_apart, DrainScope scope)
+      : transport_(transport), nodes_(std::move(nodes)), request_(make_drain_request(rate_limit, keeps_racks_apart)) {
+    request_.drain_scope = scope;
+  }
 
   Task<> store_intent(Reconciler& reconciler, std::vector<NodeEntry> nodes) {
     const NodeTable replies = co_await set_intent(transport_, std::move(nodes), request_);
@@ -239,7 +242,8 @@ Task<Status> drain_nodes(Transport& transport, std::vector<NodeEntry> nodes, std
     if (observer) observer({.blocked = admission.blocked, .missing_bytes = admission.missing_bytes});
     co_return admission.status;
   }
-  DrainIntent intent(transport, nodes, rate_limit, admission.keeps_racks_apart);
+  DrainIntent intent(transport, nodes, rate_limit, admission.keeps_racks_apart,
+                     get_drain_scope(reconciler.get_view().nodes, get_node_names(nodes)));
   co_await intent.store_intent(reconciler, nodes);
   const auto store_on_peers = [&](std::set<std::string> names) {
     return add_draining_peers(transport, reconciler.get_view().nodes, std::move(names), rate_limit,
@@ -266,14 +270,15 @@ Task<Status> drain_nodes(Transport& transport, std::vector<NodeEntry> nodes, std
     if (!plan.pending.empty()) {
       pending_time = get_time();
     } else if (is_full_scan) {
-      FHV_TRY(co_return, check_selection(reconciler.get_view(), get_node_names(nodes)));
       Status status = cordon_check;
-      if (status) {
-        co_await store_on_peers(intent.list_unstored_names(reconciler.get_view().nodes));
-        status = co_await prepare_erasure(transport, reconciler.get_view(), get_node_names(nodes),
-                                          /*keeps_registrar_minority=*/true);
+      if (const auto names = intent.list_unstored_names(reconciler.get_view().nodes); status && !names.empty()) {
+        co_await store_on_peers(names);
+        status = make_error(ErrorCode::busy, "no other node stores the drain of the unreachable {}", *names.begin());
       }
-      if (status || status.error().code != ErrorCode::busy) co_return status;
+      if (status) status = co_await prepare_erasure(transport, reconciler.get_view(), {get_node_names(nodes)});
+      // After `wrong_state`, the next pass plans for the volume that a later scan has found.
+      if (status || (status.error().code != ErrorCode::busy && status.error().code != ErrorCode::wrong_state))
+        co_return status;
       if (get_time() > pending_time + kErasureTimeout)
         co_return make_partial_failure(status.error(), "the drain is blocked, and stays in effect");
       co_await intent.store_through_peers(reconciler.get_view().nodes);

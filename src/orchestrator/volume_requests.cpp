@@ -128,20 +128,20 @@ Task<std::vector<Status>> create_user_volumes(Transport& transport, std::vector<
   co_return results;
 }
 
-Task<Status> delete_user_volume(Transport& transport, std::string name, bool is_forced, std::string initiator) {
+Task<Status> delete_user_volume(Transport& transport, std::string name, bool is_forced, std::string initiator,
+                                VolumeId id) {
   const Status name_check = check_unreserved_name(name);
-  VolumeId checked_id;
   if (!is_forced || !name_check) {
-    Result<LocatedVolume> located = co_await find_volume(transport, name);
-    if (!located && located.error().code == ErrorCode::not_found)
+    Result<LocatedVolume> located = co_await find_unique_volume(transport, name, id);
+    if (!located && located.error().code == ErrorCode::not_found && !id)
       co_return co_await delete_unreported_volume(transport, name, initiator,
                                                   name_check ? located.error() : name_check.error());
     if (!located) co_return std::unexpected(std::move(located.error()));
     if (!is_lost(*located)) FHV_TRY(co_return, name_check);
     if (!is_forced) FHV_TRY(co_return, co_await check_volume_unused(transport, *located));
-    checked_id = located->id;
+    id = located->id;
   }
-  co_return co_await delete_volume(transport, std::move(name), std::move(initiator), checked_id,
+  co_return co_await delete_volume(transport, std::move(name), std::move(initiator), id,
                                    /*deletes_snapshots=*/is_forced);
 }
 

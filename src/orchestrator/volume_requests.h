@@ -25,8 +25,9 @@ Result<CreateRequest> parse_create_request(std::string_view text, SpecFields fie
 Task<std::vector<Status>> create_user_volumes(Transport& transport, std::vector<CreateRequest> requests,
                                               std::string initiator, CloneObserver observer = {});
 
-// Refuses a reserved name and, unless `is_forced`, a volume that a client has open.
-Task<Status> delete_user_volume(Transport& transport, std::string name, bool is_forced, std::string initiator);
+// Refuses a reserved name and, unless `is_forced`, a volume that a client has open. `id` is as for find_unique_volume.
+Task<Status> delete_user_volume(Transport& transport, std::string name, bool is_forced, std::string initiator,
+                                VolumeId id = {});
 
 // Declares that every NBD client of the disk `name` has stopped, and yields its new attachment. If the disk was deleted
 // under a client, it frees the name instead, and yields nullopt.

@@ -35,6 +35,7 @@ struct SetIntentRequest {
   FeatureLevel common_node_level = FeatureLevel::base;  // Never lowers the stored one.
   // Unless empty, the receiver only forwards the request to this node. One before version 0.4.0 would apply it itself.
   std::string relayed_name;
+  DrainScope drain_scope = DrainScope::node;  // Never narrows that of a drain in progress.
 };
 
 // Selects the records with the lowest ids from `first_volume` on.

@@ -78,6 +78,9 @@ struct PeerDrain {
   bool keeps_racks_apart = false;
 };
 
+// The nodes that an operator has drained together with a node.
+enum class DrainScope : std::uint8_t { node, host, rack };
+
 // Operator intent, stored on the node that it concerns.
 struct NodeIntent {
   bool is_cordoned = false;        // Accepts no new claim, seed or witness role.
@@ -99,6 +102,7 @@ struct NodeIntent {
   std::vector<NodeId> possibly_running_nodes;
   // Every node of the fleet was seen with this level. Unlike `enabled_feature_level`, it excludes no program.
   FeatureLevel common_node_level = FeatureLevel::base;
+  DrainScope drain_scope = DrainScope::node;  // Shows that an unresponsive node belongs to this one's drain.
 };
 
 // The copies on one node whose other copies are in `rack`.

@@ -117,7 +117,7 @@ MUTATIONS = [
              "co_return true;"),
     Mutation("R16-no-query-after-claim", "fleet/creation.cpp",
              "co_await check_claims(select_items(items, true));", ""),
-    force_false("R16-timeout-is-absence", "fleet/creation.cpp", "nodes.can_hide_name()", "fleet_test"),
+    Mutation("R16-timeout-is-absence", "fleet/creation.cpp", "nodes.can_prove_absence()", "true", "fleet_test"),
     force_false("R16-minority-of-racks-creates", "fleet/view.cpp", "2 * unresponsive_racks.size() >= racks.size()",
                 "fleet_test"),
     force_false("R16-claim-stays-in-two-racks", "fleet/creation.cpp", "racks.size() < 3", "fleet_test"),

@@ -12,7 +12,7 @@ class DeadHost : public StaleInventoryFixture {
  protected:
   Status check_removal(const Member& node) {
     const FleetView view = caller->run_task(scan_fleet(get_transport(), {.proves_absence = true}));
-    return caller->run_task(prepare_erasure(get_transport(), view, {node.name}, false));
+    return caller->run_task(prepare_erasure(get_transport(), view, {.node_names = {node.name}, .is_removal = true}));
   }
 
   std::vector<Member> stop_host_with_three_nodes() {

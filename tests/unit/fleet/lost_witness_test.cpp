@@ -27,7 +27,7 @@ class LostWitness : public LostDiskFixture {
 
   Status prepare_removal(const Member& node) {
     const FleetView view = scan_for_absence();
-    return caller->run_task(prepare_erasure(get_transport(), view, {node.name}, /*keeps_registrar_minority=*/false));
+    return caller->run_task(prepare_erasure(get_transport(), view, {.node_names = {node.name}, .is_removal = true}));
   }
 
   void retire_and_remove(const Member& node, const RetirementAssertions& assertions = {}) {
@@ -69,6 +69,15 @@ class LostWitness : public LostDiskFixture {
     EXPECT_EQ(caller->run_task(find_volume(get_transport(), "v0")).error().code, ErrorCode::unreachable);
     EXPECT_EQ(caller->run_task(execute_command(block::Read{.length = 512}, {})).error().code, ErrorCode::unreachable);
     EXPECT_FALSE(caller->run_task(prepare_retirement(get_transport(), view.nodes.list_unreachable(), false, {})));
+  }
+
+  // Precondition: `node_names` are stopped, and have the only records of v0.
+  void expect_refused_erasure(const std::vector<std::string>& node_names) {
+    const std::vector<NodeEntry> nodes = select_nodes(get_transport(), "", node_names).value();
+    ASSERT_TRUE(list_live_volumes(scan_for_absence()).empty());
+    EXPECT_FALSE(caller->run_task(prepare_retirement(get_transport(), node_names, false, {})));
+    EXPECT_FALSE(caller->run_task(drain_nodes(get_transport(), nodes, {}, {})));
+    EXPECT_FALSE(prepare_removal({.name = node_names.front()}));
   }
 
   std::vector<NodeEntry> inventory;
@@ -135,6 +144,53 @@ TEST_F(LostWitness, DrainOfADeadHostRebuildsAnUnreadableIndex) {
   const std::vector<NodeEntry> drained_nodes = select_nodes(get_transport(), "", {configuration.witness.name}).value();
   EXPECT_TRUE(caller->run_task(drain_nodes(get_transport(), drained_nodes, {}, {})));
   expect_redundant_data();
+}
+
+TEST_F(LostWitness, DrainOfTheLastCopyFailsAfterTwoErasures) {
+  start_fleet(4);
+  stop_node(configuration.owner);
+  restart_with_disk(configuration.mirror, {});
+  restart_with_disk(configuration.witness, {});
+  expect_refused_erasure({configuration.owner.name});
+}
+
+TEST_F(LostWitness, DrainOfTheLastCopyFailsIfOnlyItAndErasedRegistrarsHadTheName) {
+  start_fleet(4);
+  const std::string other_name = list_other_registrars().at(0).name;
+  ASSERT_TRUE(caller->run_task(delete_volume(get_transport(), "v0", "test")));
+  ASSERT_TRUE(caller->call_node(other_name, SetIntentRequest{.is_cordoned = true}));
+  index_filter.is_rejected = [&](const ReceivedCall& call) {
+    return call.server_name == other_name && call.method == std::to_underlying(Method::query_names);
+  };
+  cluster->network.set_call_filter(&index_filter);
+  ASSERT_TRUE(create_first_volume());
+  cluster->simulator.run_for(1s);
+  cluster->network.set_call_filter(nullptr);
+  configuration = caller->run_task(find_volume(get_transport(), "v0")).value().get_configuration();
+  for (const Member& member : {configuration.owner, configuration.mirror, configuration.witness}) stop_node(member);
+  restart_with_disk(configuration.mirror, {});
+  restart_with_disk(configuration.witness, {});
+  expect_refused_erasure({configuration.owner.name});
+}
+
+TEST_F(LostWitness, DrainOfBothCopiesFailsAfterAForcedRemoval) {
+  for (const Member& member : {configuration.owner, configuration.mirror, configuration.witness}) stop_node(member);
+  std::erase_if(inventory, [&](const NodeEntry& entry) { return entry.name == configuration.witness.name; });
+  distribute_inventory();
+  reject_index_queries();
+  expect_refused_erasure({configuration.owner.name, configuration.mirror.name});
+}
+
+TEST_F(LostWitness, PartitionDoesNotProveAbsenceOfAVolumeThatADrainHasConfinedToTwoRacks) {
+  start_cluster(6, 3, 1);
+  ASSERT_TRUE(caller->run_task(drain_nodes(get_transport(), get_rack("r0"), {}, {}, /*allows_shared_rack=*/true)));
+  for (const char* name : {"n0", "n3"}) restart_with_disk({.name = name}, {});
+  ASSERT_TRUE(caller->run_task(create_volume(get_transport(), make_spec("other"), "test")));  // This audits both.
+  for (const char* name : {"n1", "n2", "n4", "n5"}) stop_node({.name = name});
+
+  EXPECT_EQ(caller->run_task(find_volume(get_transport(), "v0")).error().code, ErrorCode::unreachable);
+  EXPECT_EQ(caller->run_task(delete_volume(get_transport(), "v0", "test")).error().code, ErrorCode::unreachable);
+  EXPECT_FALSE(caller->run_task(list_volumes(get_transport())));
 }
 
 }  // namespace

@@ -169,9 +169,10 @@ TEST(FindVolume, ReportsAbsenceOnlyIfUnresponsiveNodesCannotHideVolume) {
     ErrorCode expected_code;
   };
   const TestCase test_cases[] = {
-      {3, {}, ErrorCode::not_found},           {1, {0, 1}, ErrorCode::not_found},
-      {3, {0, 1, 3, 4}, ErrorCode::not_found}, {3, {0, 1, 2}, ErrorCode::unreachable},
-      {1, {0, 1, 2}, ErrorCode::unreachable},  {2, {0, 1, 2}, ErrorCode::unreachable},
+      {3, {}, ErrorCode::not_found},          {1, {0, 1}, ErrorCode::not_found},
+      {3, {0, 3, 6}, ErrorCode::not_found},   {3, {0, 1, 3, 4}, ErrorCode::unreachable},
+      {3, {0, 1, 2}, ErrorCode::unreachable}, {1, {0, 1, 2}, ErrorCode::unreachable},
+      {2, {0, 1, 2}, ErrorCode::unreachable},
   };
   for (const TestCase& test_case : test_cases) {
     FakeFleet fleet(9, test_case.rack_count);

@@ -25,7 +25,7 @@ class Erasure : public StaleInventoryFixture {
   }
 
   DrainState get_drain_state(const std::vector<Member>& nodes) {
-    return caller->run_task(inspect_drain(get_transport(), get_entries(nodes), true)).value().state;
+    return caller->run_task(inspect_drain(get_transport(), get_entries(nodes))).value().state;
   }
 
   void store_drain_intent(const std::vector<Member>& nodes) {
@@ -254,10 +254,10 @@ TEST_F(Erasure, DrainReplacesADestinationThatStaysInMaintenance) {
 
 Task<bool> is_confirmed_after_damage(Transport& transport, FleetView view, std::set<std::string> names) {
   DrainConfirmations confirmations(transport);
-  for (int attempt = 0; attempt < 60 && !confirmations.get_result(view, names); ++attempt) co_await sleep_for(1s);
-  EXPECT_TRUE(confirmations.get_result(view, names));
+  for (int attempt = 0; attempt < 60 && !confirmations.get_result(view, {names}); ++attempt) co_await sleep_for(1s);
+  EXPECT_TRUE(confirmations.get_result(view, {names}));
   view.volumes.begin()->second.damage = "a lost sector";
-  co_return confirmations.get_result(view, names).has_value();
+  co_return confirmations.get_result(view, {names}).has_value();
 }
 
 TEST_F(Erasure, ConfirmationOfADrainEndsWithTheReportOfALostSector) {

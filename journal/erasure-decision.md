@@ -1,0 +1,36 @@
+# One decision that nodes can be erased
+
+## Problem
+
+In 0.4.0 the command ended a drain with `prepare_erasure`, and the API and the dashboard with `check_drain_end`. The three also differed
+in which unresponsive nodes they took to be part of a drain. Four reproductions showed a rack as empty that was not:
+[an undrained node that was down, and a node that an orchestrator's restart had forgotten](bug-api_reports_undrained_rack.md),
+[a volume with lost records](bug-uncounted_lost_records_hide_volume.md) and [a misspelled rack](bug-invisible_character_splits_rack.md).
+
+## Decision
+
+`check_erasable` is the only source of success. `prepare_erasure` does the work that it lists, scans again and returns its result.
+`list_drain_members` alone says which nodes a drain covers. An unresponsive node needs a stored drain, and the name index.
+
+## How a stopped node is known to belong to a drain
+
+| option | result |
+|---|---|
+| Any unresponsive node in a rack with draining ones | Wrong for `drain --node` beside a dead host, which a dashboard test covers |
+| Store every drain on all peers from its start | Rejected by calculation: a rack of 800 nodes adds about 32 kB to each of 8,000 statuses a second |
+| The orchestrator stores the drain on the peers when a node stops answering | Misses a node that stops while none runs, and has the same cost once a drained rack is switched off |
+| Each draining node stores the drain's scope: node, host or rack | Chosen. One byte |
+
+The scope shows only that a node is covered, not that it has stored its cordon, so the state is `blocked` until the node returns or a
+repeated drain stores it on the peers. An orchestrator does not act on the scope: one node of a drained rack can be back in service
+with a new disk, and its crash must not drain it. What an orchestrator saw in a node's last answer still counts, unless the peers
+store a cancellation. Otherwise every drained rack would turn `blocked` when it is switched off.
+
+## Counting lost records
+
+A volume is hidden if all its records are on unresponsive nodes or lost. 0.4.0 estimated the lost ones from retirements and audits, and
+each fix added a case. Lookups and listings keep that estimate as their fallback, because a fleet of three would otherwise fail them
+after one restart and one crash. What erases data no longer uses it.
+
+A drain also rebuilds the index unless the remaining registrars are a quorum even after restarts. That differs from a plain majority
+only for an odd number, and keeps a fleet of three hosts able to rebuild after a disk's replacement and one more failure.
