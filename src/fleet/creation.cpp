@@ -9,9 +9,7 @@
 #include <span>
 #include <unordered_set>
 
-#include "base/log.h"
 #include "base/try.h"
-#include "fleet/feature_level.h"
 #include "fleet/initial_content.h"
 #include "fleet/name_index_builder.h"
 #include "fleet/names.h"
@@ -81,11 +79,9 @@ NodesByRack group_answering_nodes(const NodeTable& nodes) {
 }
 
 // See may_predate_client_records.
-VolumeId draw_volume_id(const VolumeSpec& spec, const NodeTable& nodes) {
+VolumeId draw_volume_id(const VolumeSpec& spec) {
   const auto id = draw_id<VolumeId>();
-  const bool records_clients = spec.properties.kind == VolumeKind::block &&
-                               require_upgraded_nodes(nodes, FeatureLevel::strict_fencing, "a client record");
-  return records_clients && id.value != 1 ? VolumeId{id.value - 1} : id;
+  return spec.properties.kind == VolumeKind::block && id.value != 1 ? VolumeId{id.value - 1} : id;
 }
 
 // Returns one node in each of enough further racks that the records of `claim` span three, as far as racks answer.
@@ -178,23 +174,13 @@ std::uint64_t count_requested_shards(const VolumeSpec& spec) {
   return std::max(spec.min_shard_count, count_needed_shards(initial, spec.properties.size_bytes));
 }
 
-// True if earlier programs could not open the volume.
-bool uses_sharding(const VolumeSpec& spec) {
-  return spec.owner_name.empty() && (spec.properties.shard_size != 0 || count_requested_shards(spec) > 1);
-}
-
-// Adds the shard map and the root's requested nodes. A fleet that cannot have shards yet gets a whole volume, unless
-// `spec` has a choice of its own.
-Result<VolumeSpec> make_root_spec(const VolumeSpec& spec, const Status& shard_support) {
+// Adds the shard map and the root's requested nodes.
+VolumeSpec make_root_spec(const VolumeSpec& spec) {
   Configuration root{.properties = spec.properties};
   VolumeProperties& properties = root.properties;
   const std::uint64_t shard_count = count_requested_shards(spec);
   if (properties.kind == VolumeKind::file) properties.is_kept_whole = false;
-  if (!shard_support) {
-    if (properties.shard_size != 0 || properties.is_kept_whole) return std::unexpected(shard_support.error());
-    if (shard_count > 1)
-      log_message(LogLevel::warning, "volume '{}' stays whole: {}", properties.name, shard_support.error().message);
-  } else if (!spec.owner_name.empty() && properties.kind != VolumeKind::file) {
+  if (!spec.owner_name.empty() && properties.kind != VolumeKind::file) {
     properties.shard_size = 0;
     properties.is_kept_whole = true;
   } else if (shard_count > 1) {
@@ -292,11 +278,7 @@ class BatchCreator {
     const NodeTable nodes = std::move(view.nodes);
     if (!std::exchange(has_audited_, true)) co_await audit_records(transport_, nodes);
     co_await open_name_index(select_items(items, true), nodes);
-    co_await enable_initial_features(transport_, nodes);
-    Status shard_support;
-    if (std::ranges::any_of(select_items(items, true), [](const Item* item) { return uses_sharding(*item->spec); }))
-      shard_support = co_await enable_feature(transport_, nodes, FeatureLevel::shards, "sharding");
-    ShardsByRoot shards_by_root = place_items(items, nodes, shard_support);
+    ShardsByRoot shards_by_root = place_items(items, nodes);
     items = select_items(items, true);
     co_await send_claims(items);
     co_await spread_claims(select_items(items, true), nodes);
@@ -384,13 +366,12 @@ class BatchCreator {
     }
   }
 
-  ShardsByRoot place_items(const Items& items, const NodeTable& nodes, const Status& shard_support) {
+  ShardsByRoot place_items(const Items& items, const NodeTable& nodes) {
     Placement placement(nodes);
-    const Status node_support = require_feature_level(nodes, FeatureLevel::shards, "sharding");
     ShardsByRoot shards_by_root;
     const auto place_item = [&](Item& item) -> Status {
-      FHV_TRY_VALUE(return, spec, make_root_spec(*item.spec, uses_sharding(*item.spec) ? shard_support : node_support));
-      FHV_TRY_VALUE(return, claim, place_volume(spec, draw_volume_id(spec, nodes), nodes, placement, content_));
+      const VolumeSpec spec = make_root_spec(*item.spec);
+      FHV_TRY_VALUE(return, claim, place_volume(spec, draw_volume_id(spec), nodes, placement, content_));
       item.claim = std::move(claim);
       own_claims_.insert(item.claim.volume);
       if (!is_sharded(spec.properties)) return {};

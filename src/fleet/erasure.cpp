@@ -106,8 +106,8 @@ Status check_answering_node(const FleetView& view, const NodeStatus& status) {
 }
 
 // A node that is cordoned and has no role in one status gains none.
-Task<Status> check_through_peer(Transport& transport, const NodeTable& nodes, ReachedNode reached) {
-  const Result<NodeStatus> status = co_await relay_intent(transport, nodes, reached, SetIntentRequest());
+Task<Status> check_through_peer(Transport& transport, ReachedNode reached) {
+  const Result<NodeStatus> status = co_await relay_intent(transport, reached, SetIntentRequest());
   if (status && status->intent.is_cordoned && count_roles(*status) == 0 && status->incoming_move_count == 0)
     co_return Status();
   co_return make_error(status ? ErrorCode::busy : ErrorCode::unreachable,
@@ -123,7 +123,7 @@ Task<Status> check_missing_nodes(Transport& transport, const NodeTable& nodes, s
     // Scans skip a node whose disk hangs, or that has only just returned. Both answer probes.
     const Result<ProbeReply> reply = co_await transport.call(name, ProbeRequest{}, {.timeout = 2s});
     if (!reply || reply->node.id != reached.node.id) {
-      FHV_TRY(co_return, co_await check_through_peer(transport, nodes, reached));
+      FHV_TRY(co_return, co_await check_through_peer(transport, reached));
     } else if (!reply->is_cordoned) {
       co_return make_error(ErrorCode::busy, "node {} did not list its records, and is not cordoned: drain or stop it",
                            name);

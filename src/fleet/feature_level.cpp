@@ -19,7 +19,6 @@ FeatureLevel get_observed_node_level(const NodeTable& nodes) {
 
 Task<> record_node_level(Transport& transport, NodeTable nodes) {
   const FeatureLevel level = get_observed_node_level(nodes);
-  if (level < FeatureLevel::strict_fencing) co_return;  // Earlier nodes do not store it.
   std::vector<NodeEntry> entries;
   for (const NodeView& node : nodes) {
     if (node.status && node.status->intent.common_node_level < level) entries.push_back(node.entry);
@@ -74,14 +73,6 @@ Task<Status> enable_feature(Transport& transport, const NodeTable& nodes, Featur
   // scans that would return a record of the feature, so an earlier program sees at most what a partition would show it.
   if (!entries.empty()) co_await set_intent(transport, std::move(entries), request);
   co_return Status();
-}
-
-Task<> enable_initial_features(Transport& transport, const NodeTable& nodes) {
-  const auto is_unused = [](const NodeView& node) {
-    return node.status && node.status->owner_count + node.status->mirror_count + node.status->witness_count == 0;
-  };
-  if (std::ranges::all_of(nodes, is_unused))
-    co_await enable_feature(transport, nodes, FeatureLevel::snapshots, "a snapshot");
 }
 
 }  // namespace fhv

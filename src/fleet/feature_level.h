@@ -25,8 +25,4 @@ Task<> record_node_level(Transport& transport, NodeTable nodes);
 // Otherwise it stores `level` on the nodes, which from then on refuse the scans of such programs.
 Task<Status> enable_feature(Transport& transport, const NodeTable& nodes, FeatureLevel level, std::string feature_name);
 
-// For a creator. A fleet without volumes serves no earlier program, so if all its nodes answer, this enables
-// snapshots. They then do not wait for an unresponsive node's version.
-Task<> enable_initial_features(Transport& transport, const NodeTable& nodes);
-
 }  // namespace fhv

@@ -1,6 +1,5 @@
 #include "fleet/reachability.h"
 
-#include "base/try.h"
 #include "io/task_pool.h"
 #include "protocol/peer_messages.h"
 
@@ -23,22 +22,14 @@ Task<std::vector<ReachedNode>> probe_through_peers(Transport& transport, const N
       if (std::ranges::count(node_names, reached.name) == 0 ||
           std::ranges::count(status->intent.banned_nodes, reached.id) > 0)
         continue;
-      const auto known = std::ranges::find(reached_nodes, reached, &ReachedNode::node);
-      if (known == reached_nodes.end()) {
+      if (std::ranges::count(reached_nodes, reached, &ReachedNode::node) == 0)
         reached_nodes.push_back({reached, reply->node.name});
-      } else if (status->feature_level > nodes.get_status(known->peer_name)->feature_level) {
-        known->peer_name = reply->node.name;
-      }
     }
   }
   co_return reached_nodes;
 }
 
-Task<Result<NodeStatus>> relay_intent(Transport& transport, const NodeTable& nodes, ReachedNode reached,
-                                      SetIntentRequest request) {
-  FHV_TRY_VALUE(co_return, peer, nodes.get_status(reached.peer_name));
-  if (peer.feature_level < FeatureLevel::strict_fencing)
-    co_return make_error(ErrorCode::unsupported, "node {} runs version {}", reached.peer_name, get_version(peer));
+Task<Result<NodeStatus>> relay_intent(Transport& transport, ReachedNode reached, SetIntentRequest request) {
   request.relayed_name = reached.node.name;
   request.receiver_names = {reached.node.name};
   co_return co_await transport.call(reached.peer_name, request, {.timeout = 5s});

@@ -1,7 +1,6 @@
 #include "fleet/snapshots.h"
 
 #include "client/snapshot_client.h"
-#include "fleet/feature_level.h"
 #include "fleet/scan.h"
 #include "fleet/usage.h"
 #include "io/task_pool.h"
@@ -34,17 +33,6 @@ Task<Result<OpenRoot>> open_root(Transport& transport, std::string name) {
   co_return root;
 }
 
-// An owner of an earlier version cannot parse the command.
-Task<Result<Catalog>> fetch_catalog_from_any_version(Transport& transport, VolumeClient& root) {
-  Result<Catalog> catalog = co_await fetch_catalog(root);
-  if (!catalog && catalog.error().code == ErrorCode::invalid_argument) {
-    const NodeTable nodes = co_await query_nodes(transport, transport.list_nodes());
-    const Status supported = require_feature_level(nodes, FeatureLevel::snapshots, "a snapshot");
-    if (!supported && supported.error().code == ErrorCode::unsupported) co_return std::unexpected(supported.error());
-  }
-  co_return catalog;
-}
-
 // Yields the first catalog that `is_final` accepts. `subject` continues if the root stops answering.
 template <typename Predicate>
 Task<Result<Catalog>> poll_catalog(VolumeClient& root, std::string subject, Predicate is_final) {
@@ -57,32 +45,6 @@ Task<Result<Catalog>> poll_catalog(VolumeClient& root, std::string subject, Pred
     }
     if (!catalog || is_final(*catalog)) co_return catalog;
   }
-}
-
-// A snapshot leaves no mark in the configuration, so a member of version 0.2 would stay one, and fail as a copy. An
-// unresponsive member is known to be upgraded only if the fleet has stored the level, which needs every node's answer.
-Task<Status> check_snapshot_support(Transport& transport, const std::string& volume_name) {
-  const ScanOptions options{.names = {volume_name}, .waits_for_all = true};
-  const FleetView view = co_await scan_fleet(transport, options);
-  FHV_TRY(co_return, require_feature_level(view.nodes, FeatureLevel::snapshots, "a snapshot"));
-  const auto has_level = [](const NodeView& node) {
-    return node.status && node.status->intent.enabled_feature_level >= FeatureLevel::snapshots;
-  };
-  if (std::ranges::any_of(view.nodes, has_level)) co_return Status();
-  const std::vector<std::string> missing_names = view.nodes.list_missing_names();
-  // This fails while an earlier gateway is connected, which does no harm to a snapshot.
-  if (missing_names.empty()) co_await enable_feature(transport, view.nodes, FeatureLevel::snapshots, "a snapshot");
-  for (const VolumeView* shard : list_live_volumes(view)) {
-    for (const Role role : {Role::owner, Role::mirror, Role::witness}) {
-      const std::string& name = get_member(shard->configuration, role).name;
-      if (std::ranges::count(missing_names, name) == 0) continue;
-      co_return make_error(ErrorCode::unreachable,
-                           "the first snapshot needs the version of node '{}', a member of volume '{}', which does not "
-                           "answer: start it, drain it, or let an orchestrator replace it",
-                           name, get_display_name(shard->configuration.properties));
-    }
-  }
-  co_return Status();
 }
 
 // The owner refuses too, but with an error that a client retries, since a restore ends by itself. An open import lasts
@@ -232,7 +194,7 @@ Task<Status> check_replacement_space(Transport& transport, VolumeClient& root, c
 
 Task<Result<CutNumber>> send_restore(Transport& transport, VolumeClient& root, const SnapshotPath& path,
                                      std::function<void(std::string_view)> step_observer = {}) {
-  FHV_TRY_VALUE(co_return, catalog, co_await fetch_catalog_from_any_version(transport, root));
+  FHV_TRY_VALUE(co_return, catalog, co_await fetch_catalog(root));
   FHV_TRY_VALUE(co_return, source, select_snapshot(catalog, path));
   FHV_TRY(co_return, check_no_open_import(catalog, path));
   const std::optional<PendingRestore>& restore = catalog.state.restore;
@@ -262,19 +224,15 @@ Task<Result<CutNumber>> send_restore(Transport& transport, VolumeClient& root, c
 
 Task<Result<Catalog>> list_snapshots(Transport& transport, std::string volume_name) {
   FHV_TRY_VALUE(co_return, root, co_await open_root(transport, std::move(volume_name)));
-  co_return co_await fetch_catalog_from_any_version(transport, *root.volume);
+  co_return co_await fetch_catalog(*root.volume);
 }
 
 Task<Result<SnapshotInfo>> create_snapshot(Transport& transport, SnapshotPath path, SnapshotId id) {
   FHV_TRY(co_return, validate_snapshot_name(path.snapshot_name));
   if (!id) id = draw_id<SnapshotId>();
   FHV_TRY_VALUE(co_return, root, co_await open_root(transport, path.volume_name));
-  FHV_TRY_VALUE(co_return, initial_catalog, co_await fetch_catalog_from_any_version(transport, *root.volume));
+  FHV_TRY_VALUE(co_return, initial_catalog, co_await fetch_catalog(*root.volume));
   FHV_TRY(co_return, check_no_open_import(initial_catalog, path));
-  // Only a volume's first snapshot waits for the whole fleet.
-  if (initial_catalog.state.last_number == 0) {
-    FHV_TRY(co_return, co_await check_snapshot_support(transport, path.volume_name));
-  }
   FHV_TRY(co_return, co_await execute_command(*root.volume, Create{path.snapshot_name, id}));
 
   const std::string text = format_snapshot_path(path);
@@ -295,7 +253,7 @@ Task<Result<SnapshotInfo>> create_snapshot(Transport& transport, SnapshotPath pa
 
 Task<Status> delete_snapshot(Transport& transport, SnapshotPath path, bool is_forced) {
   FHV_TRY_VALUE(co_return, root, co_await open_root(transport, path.volume_name));
-  FHV_TRY_VALUE(co_return, catalog, co_await fetch_catalog_from_any_version(transport, *root.volume));
+  FHV_TRY_VALUE(co_return, catalog, co_await fetch_catalog(*root.volume));
   FHV_TRY_VALUE(co_return, snapshot, select_snapshot(catalog, path));
   if (catalog.state.restore && catalog.state.restore->source.id == snapshot.id) {
     FHV_TRY(co_return, check_no_open_import(catalog, path));

@@ -5,14 +5,12 @@
 #include "base/log.h"
 #include "base/try.h"
 #include "fleet/completeness.h"
-#include "fleet/feature_level.h"
 #include "fleet/intent.h"
 #include "fleet/names.h"
 #include "fleet/scan.h"
 #include "fleet/shards.h"
 #include "io/partial_effect.h"
 #include "ownership/bucket_names.h"
-#include "ownership/feature_level.h"
 #include "protocol/client_messages.h"
 
 namespace fhv {
@@ -83,14 +81,6 @@ Task<Status> delete_lost_volume(Transport& transport, LocatedVolume located, std
   co_return Status();
 }
 
-// An owner before version 0.4 demands no reservation, and the mirror can be the owner that gets the verb.
-bool has_copy_without_client_records(const LocatedVolume& located) {
-  return std::ranges::any_of(std::array{Role::owner, Role::mirror}, [&](Role role) {
-    const NodeStatus* node = located.view.nodes.find_status(get_member(located.get_configuration(), role));
-    return node != nullptr && node->feature_level < FeatureLevel::strict_fencing;
-  });
-}
-
 // Appends the remedy to `error` if the volume lacks two members, without which it cannot decide a deletion.
 Error add_retirement_remedy(Error error, const LocatedVolume& located) {
   const VolumeView& volume = located.get_volume();
@@ -112,8 +102,7 @@ Task<Status> send_deletion(Transport& transport, LocatedVolume located, std::str
                            std::vector<NameEntry>& reservations) {
   const VolumeProperties properties = located.get_configuration().properties;
   // The records of a lost disk's clients are lost too.
-  if (properties.kind == VolumeKind::block && !has_parent(properties) &&
-      (is_lost(located) || has_copy_without_client_records(located))) {
+  if (properties.kind == VolumeKind::block && !has_parent(properties) && is_lost(located)) {
     FHV_TRY_VALUE(co_return, reservation, co_await reserve_name(transport, properties.name));
     reservations.push_back(std::move(reservation));
   }
@@ -235,19 +224,6 @@ Task<Result<Configuration>> prepare_update(Transport& transport, const LocatedVo
     if (stored.properties.is_kept_whole && change.min_shard_count > 1)
       co_return make_error(ErrorCode::invalid_argument, "volume '{}' must stay whole", properties.name);
     if (stored.properties.is_kept_whole) shard_count = 1;
-  }
-  if (change.shard_size || shard_count > count_shards(properties)) {
-    const NodeTable nodes = co_await query_nodes(transport, transport.list_nodes());
-    Status supported = require_feature_level(nodes, FeatureLevel::shards, "sharding");
-    if (!properties.is_kept_whole &&
-        get_required_feature_level(root.get_configuration().properties) < FeatureLevel::shards)
-      supported = co_await enable_feature(transport, nodes, FeatureLevel::shards, "sharding");
-    if (!supported) {
-      if (properties.shard_size != 0 || change.shard_size || change.min_shard_count > 1)
-        co_return std::unexpected(std::move(supported.error()));
-      log_message(LogLevel::warning, "volume '{}' stays whole: {}", properties.name, supported.error().message);
-      shard_count = 1;
-    }
   }
   FHV_TRY(co_return, check_shard_count(properties, shard_count));
   if (shard_count > count_shards(properties))
@@ -565,8 +541,6 @@ Task<Status> displace_bucket(Transport& transport, const FleetView& view, Volume
   const VolumeProperties properties = view.volumes.at(id).configuration.properties;
   const std::string name = make_displaced_name(get_original_name(properties.name));
   if (properties.name != name) {
-    FHV_TRY(co_return, co_await enable_feature(transport, view.nodes, FeatureLevel::shards,
-                                               fmt::format("taking the name of the bucket '{}'", properties.name)));
     FHV_TRY_VALUE(co_return, status,
                   co_await send_owner_verb(transport, select_volume(view, id), [&](VerbRequest& request) {
                     request.verb = Verb::update;

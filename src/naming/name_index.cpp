@@ -131,7 +131,7 @@ Task<Result<NameEntries>> query_names(Transport& transport, QueryNamesRequest re
     }
     if (answer.record.promise > request.roster.epoch)
       co_return make_error(ErrorCode::busy, "the name index is being rebuilt");
-    if (!answer.is_granted || (request.end_page != 0 && !answer.includes_pages)) continue;
+    if (!answer.is_granted) continue;
     std::erase(missing_names, answer.node.name);
     granting_nodes.push_back(std::move(answer.node));
     merge_entries(entries, answer.entries);

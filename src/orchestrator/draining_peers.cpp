@@ -34,7 +34,7 @@ Task<Status> store_drains(Transport& transport, const NodeTable& nodes, std::vec
   std::set<std::string> rack_names, host_names;
   std::vector<Task<NodeTable>> calls;
   for (const NodeView& node : nodes) {
-    if (!node.status || node.status->feature_level < FeatureLevel::strict_fencing) continue;
+    if (!node.status) continue;
     const bool holds_ends = is_schedulable(node) && !changed_names.contains(node.entry.name) &&
                             (rack_names.insert(node.entry.rack).second || host_names.size() < kMinEndHolderCount) &&
                             host_names.insert(get_host_name(node.entry)).second;
@@ -85,10 +85,10 @@ Task<> relay_drains(Transport& transport, const NodeTable& nodes, const PeerDrai
   }
   for (const ReachedNode& reached : co_await probe_through_peers(transport, nodes, std::move(names))) {
     const PeerDrain& drain = drains.at(reached.node.name);
-    const Result<NodeStatus> status = co_await relay_intent(transport, nodes, reached, SetIntentRequest());
+    const Result<NodeStatus> status = co_await relay_intent(transport, reached, SetIntentRequest());
     if (!status || status->intent.is_draining || !is_requested_for(drain, *status)) continue;
     if (co_await is_latest_version(transport, nodes, drain))
-      co_await relay_intent(transport, nodes, reached, make_drain_request(drain.rate_limit, drain.keeps_racks_apart));
+      co_await relay_intent(transport, reached, make_drain_request(drain.rate_limit, drain.keeps_racks_apart));
   }
 }
 

@@ -6,7 +6,6 @@
 #include "base/try.h"
 #include "fleet/drain_members.h"
 #include "fleet/erasure.h"
-#include "fleet/feature_level.h"
 #include "fleet/intent.h"
 #include "fleet/reachability.h"
 #include "fleet/scan.h"
@@ -104,7 +103,7 @@ class DrainIntent {
     }
     for (const ReachedNode& reached : co_await probe_through_peers(transport_, nodes, std::move(names))) {
       if (confirmed_ids_.contains(reached.node.id)) continue;
-      if (co_await relay_intent(transport_, nodes, reached, request_)) confirmed_ids_.insert(reached.node.id);
+      if (co_await relay_intent(transport_, reached, request_)) confirmed_ids_.insert(reached.node.id);
     }
   }
 
@@ -324,10 +323,6 @@ Task<Status> rebalance_fleet(Transport& transport, std::uint64_t rate_limit, Pro
   Instant progress_time = get_time();
   while (true) {
     const bool is_full_scan = co_await reconciler.update_view();
-    if (rate_limit > 0 && moves.empty()) {
-      FHV_TRY(co_return, require_feature_level(reconciler.get_view().nodes, FeatureLevel::exact_configurations,
-                                               "the rate limit of a rebalance"));
-    }
     const Plan& plan = reconciler.update_plan([&](Planner& planner) {
       if (supervise_rebalance(planner, moves)) return;
       failure_count = count_failed_moves(planner, moves);

@@ -118,13 +118,12 @@ void Placement::add_candidate(const NodeView& node, const Location& location) {
 void Placement::summarize_candidates() {
   std::set<std::size_t> rack_indexes, host_indexes;
   std::vector<double> fills;
-  CopyLoad total, reported;
+  CopyLoad total;
   for (const Candidate& candidate : candidates_) {
     rack_indexes.insert(candidate.location.rack_index);
     host_indexes.insert(candidate.location.host_index);
     fills.push_back(candidate.get_fill());
     total.add_load(candidate.load);
-    if (candidate.node->status->provisioned_bytes) reported.add_load(candidate.load);
     total_usable_bytes_ += static_cast<double>(candidate.usable_bytes);
     mean_capacity_bytes_ += get_capacity_bytes(candidate) / static_cast<double>(candidates_.size());
   }
@@ -134,12 +133,6 @@ void Placement::summarize_candidates() {
   typical_fill_ =
       std::max(fills[(fills.size() - 1) / 2], static_cast<double>(total.allocated_bytes) / total_usable_bytes_);
   copy_overhead_ = std::max(kMiB, total.allocated_bytes / std::max(total.copy_count, 1U) / 4);
-  // A node of version 0.2.0 reports no provisioned bytes, and would otherwise get every new volume.
-  for (Candidate& candidate : candidates_) {
-    if (candidate.node->status->provisioned_bytes) continue;
-    candidate.load.provisioned_bytes =
-        reported.provisioned_bytes / std::max(reported.copy_count, 1U) * candidate.load.copy_count;
-  }
 }
 
 Candidate* Placement::choose_node(const PlacementRequest& request) {

@@ -46,16 +46,6 @@ class WriterRecordTest : public SnapshotFixture {
     return !status && status.error().message.contains("attachment reset");
   }
 
-  void report_version_03() {
-    filter.rewrite_reply = [](const ReceivedCall& call, const Bytes& body) {
-      if (call.method != std::to_underlying(FindNamesRequest::kMethod)) return body;
-      ScanReply reply = decode<ScanReply>(body).value();
-      reply.node.feature_level = FeatureLevel::snapshots;
-      return encode(reply);
-    };
-    cluster->network.set_call_filter(&filter);
-  }
-
   Configuration members;
   FunctionFilter filter;
 };
@@ -182,21 +172,6 @@ TEST_F(WriterRecordTest, ReservationSurvivesTheEntryFormatOfVersion03) {
   EXPECT_TRUE(caller->run_task(list_unreported_volumes(get_transport(), view)).value().empty());
   EXPECT_TRUE(caller->run_task(reset_disk_clients(get_transport(), "reserved")));
   EXPECT_TRUE(create_disk({{.name = "reserved", .size_bytes = kShardSize}}));
-}
-
-TEST_F(WriterRecordTest, RefusedDeletionByAnOwnerOfVersion03LeavesNoReservation) {
-  ASSERT_TRUE(caller->run_task(create_snapshot(get_transport(), make_path("base"))));
-  report_version_03();
-  ASSERT_EQ(delete_disk().error().code, ErrorCode::busy);
-  cluster->network.set_call_filter(nullptr);
-  ASSERT_TRUE(caller->run_task(delete_volume(get_transport(), "disk", "test", {}, /*deletes_snapshots=*/true)));
-  EXPECT_TRUE(create_disk({{.name = "disk", .size_bytes = kShardSize}}));
-}
-
-TEST_F(WriterRecordTest, DeletionByAnOwnerOfVersion03ReservesTheName) {
-  report_version_03();
-  ASSERT_TRUE(caller->run_task(delete_user_volume(get_transport(), "disk", true, "test")));
-  EXPECT_TRUE(is_refused_for_writer(create_disk({{.name = "disk", .size_bytes = kShardSize}})));
 }
 
 TEST_F(WriterRecordTest, ResetReleasesAReservedNameThatABucketHas) {
