@@ -1,6 +1,6 @@
 # A reverted NFS client gets old replies for new calls
 
-**Status:** open.
+**Status:** a [documented limit](../docs/nfs.md#limits-of-nfsv3-and-of-linuxs-client), which no server can remove.
 
 **Found by:** a review of the documented limits.
 
