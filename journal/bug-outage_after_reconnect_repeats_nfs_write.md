@@ -1,6 +1,6 @@
 # An outage right after an NFS reconnection made resends run twice
 
-**Status:** fixed.
+**Status:** fixed. Release 0.5 [replaces the mechanism](nfs-refusals.md).
 
 **Found by:** model-run testing of NFS.
 
@@ -18,5 +18,4 @@ pass while TCP keepalive probes are unacknowledged, and never for an id before t
 **Cost:** [K3](bug-k3.md) applies for longer. One probe per second during the resend period. If a proxy hides an outage, and the
 tree is mid-move when it ends, a gateway without `--retry-timeout` can still [refuse a resend](bug-refused_late_resend_runs_twice.md).
 
-**Test:** `test_resend_is_recognized_after_the_resend_period` and `test_resend_after_an_outage_is_not_refused` in
-`tests/integration/test_nfs_resends.py`.
+**Test:** `test_late_resends_that_meet_a_detached_tree_run_once` in `tests/integration/test_nfs_resends.py`.

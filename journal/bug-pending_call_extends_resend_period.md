@@ -1,6 +1,6 @@
 # A pending NFS call extended the resend period
 
-**Status:** fixed.
+**Status:** fixed. Release 0.5 [replaces the mechanism](nfs-refusals.md).
 
 **Found by:** the fault campaign with seed 2, in one of four runs.
 
@@ -15,4 +15,4 @@ replies.
 
 **Cost:** None.
 
-**Test:** `test_resend_period_ends_while_a_call_waits` in tests/integration/test_nfs.py.
+**Test:** `test_late_resends_that_meet_a_detached_tree_run_once` in `tests/integration/test_nfs_resends.py`.

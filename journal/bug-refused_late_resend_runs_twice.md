@@ -1,6 +1,6 @@
 # The retry of a refused NFS resend runs twice
 
-**Status:** open. It now needs a retry through another or a restarted gateway, or after 65,536 later refusals.
+**Status:** fixed.
 
 **Found by:** a model-run review of the fix for [late resends](bug-outage_after_reconnect_repeats_nfs_write.md).
 
@@ -11,7 +11,9 @@ id, and it runs over later writes.
 **Cause:** Such a resend has the same bytes and timing as the new call of an idle client, which P5 requires to be refused. Only the
 tree's stored results tell them apart, and a detached tree serves no request.
 
-**Fix:** Partial. The connection remembers the id of each refused change that is not proven to be new. The next call with the same
+**Fix:** A refused change [is discarded and resent under the same id](nfs-refusals.md), so aliases no longer exist.
+
+**Partial fix of 0.4:** The connection remembers the id of each refused change that is not proven to be new. The next call with the same
 contents carries it as `RequestId::alias`, and the owner [does not run it](bug-stale_alias_drops_nfs_call.md) if that id has a result. `SharedAliases` keeps a copy
 for the other connections of that address until such a call has an outcome. Without that copy, a reconnection still ran it twice.
 
@@ -20,8 +22,6 @@ most changes would then [wait during a move](bug-k18.md), against P5 and `test_r
 gateway. Gateways have no storage, and a detached tree cannot record the refusal. That gateway and the tree therefore see the same calls as for
 a new REMOVE of a reused name, which must run.
 
-**Cost:** One appended field. The changes of an address are hashed again while it has an alias.
-With 4,096 aliases, a connection's unproven changes wait.
+**Cost:** See [the decision](nfs-refusals.md).
 
-**Test:** `test_retry_of_a_refused_late_resend_does_not_run_on_another_connection` in `tests/integration/test_nfs_resends.py`.
-For the remainder, `refused_late_resend_runs_twice.py` in `tests/known_bugs`.
+**Test:** `test_late_resends_that_meet_a_detached_tree_run_once` in `tests/integration/test_nfs_resends.py`.

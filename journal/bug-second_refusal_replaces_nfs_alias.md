@@ -1,6 +1,6 @@
 # A second refusal replaced the alias of an NFS resend, which then ran twice
 
-**Status:** fixed.
+**Status:** fixed. Release 0.5 [replaces the mechanism](nfs-refusals.md).
 
 **Found by:** model-run testing of the fix for [refused resends](bug-refused_late_resend_runs_twice.md).
 
@@ -17,4 +17,4 @@ run, and a retry can carry only one.
 
 **Cost:** Such a change waits for the end of the move instead of getting `NFS3ERR_JUKEBOX`.
 
-**Test:** `test_equal_late_calls_on_two_connections_do_not_run_twice` in `tests/integration/test_nfs_resends.py`.
+**Test:** `test_late_resends_that_meet_a_detached_tree_run_once` in `tests/integration/test_nfs_resends.py`.

@@ -1,6 +1,6 @@
 # A shared alias outlives its NFS call, and fails an equal new call
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by:** model-run testing of the fix for [refused resends](bug-refused_late_resend_runs_twice.md).
 
@@ -10,13 +10,12 @@ effect, and succeeds if it is repeated.
 
 **Cause:** The first gateway still expects a retry, so `SharedAliases` gives the new call the id of the refused one, which has run.
 
-**Fix:** None.
+**Fix:** A refused change [is discarded and resent under the same id](nfs-refusals.md), so aliases no longer exist.
 
 **Failed attempts:** Giving no shared alias to a call that follows a mount ended the error. But Linux shares one connection between its
 mounts, so a retry can follow a mount too, and with that change it ran twice. Not tried: an expiry, after which a delayed retry
 would run twice too.
 
-**Cost:** None.
+**Cost:** See [the decision](nfs-refusals.md).
 
-**Test:** `shared_alias_fails_new_nfs_call.py` in `tests/known_bugs`. The attempt fails
-`test_retry_of_a_refused_late_resend_does_not_run_after_a_second_mount` in `tests/integration/test_nfs_resends.py`.
+**Test:** `test_late_resends_that_meet_a_detached_tree_run_once` in `tests/integration/test_nfs_resends.py`.

@@ -1,6 +1,6 @@
 # The alias of an abandoned NFS resend dropped a new call
 
-**Status:** fixed.
+**Status:** fixed. Release 0.5 [replaces the mechanism](nfs-refusals.md).
 
 **Found by:** model-run testing of the fix for [refused resends](bug-refused_late_resend_runs_twice.md).
 
@@ -18,5 +18,4 @@ timing. Forgetting the alias was rejected, since a delayed retry would then run 
 **Cost:** The true retry of a resend that had run [can get `NFS3ERR_IO`](bug-first_nfs_retry_fails_the_others.md). A new WRITE that
 succeeds by the comparison leaves the file's times unchanged.
 
-**Test:** `tests/integration/test_nfs_resends.py`: `test_call_that_may_follow_an_abandoned_resend_fails_once` and
-`test_write_that_equals_a_refused_late_resend_succeeds_only_if_the_file_has_its_data`.
+**Test:** `test_late_resends_that_meet_a_detached_tree_run_once` in `tests/integration/test_nfs_resends.py`.

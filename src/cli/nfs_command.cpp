@@ -99,7 +99,7 @@ const CommandRegistration kNfsGateway({
                     .help = "HOST:PORT, for both MOUNT and NFS",
                     .type = ValueType::address,
                     .is_required = true},
-                   make_retry_parameter("answering NFS3ERR_JUKEBOX"),
+                   make_retry_parameter("making the client retry"),
                    {.name = "--allow-uid",
                     .help = "A further user of this machine, such as a proxy's, who may connect and state any uid",
                     .type = ValueType::integer,

@@ -156,6 +156,8 @@ CASES = {
     "retried while detached": (None, [FIRST, make_final("a"), make_detachment("nfs0")]),
     "queued while detached": ("queued", [FIRST, make_final("a"), make_detachment("c0")]),
     "NFS change is queued while detached": ("queued", [NFS_FIRST, make_final("a"), make_detachment("nfs0")]),
+    "NFS change is resent after a detachment": (None, [dataclasses.replace(NFS_FIRST, was_resent=True), make_final("a"),
+                                                       make_detachment("nfs0")]),
     "NFS change is held after a failure": (None, [NFS_FIRST, make_final("a"), make_detachment("nfs0"),
                                                   {"type": "fault", "start": 0.2, "end": 3}]),
     "holder writes": (None, [FIRST, make_final("a"), make_attachment("c0")]),

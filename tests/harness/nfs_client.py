@@ -1,6 +1,7 @@
 """A minimal NFSv3 client, for the calls that stock clients cannot be made to send: repeated, altered or malformed."""
 
 import random
+import select
 import socket
 import struct
 
@@ -41,6 +42,12 @@ class NfsClient:
         record = encode(xid, 0, 2, program, version, procedure, 1, credential, 0, b"", *fields)
         self.socket.sendall(encode(LAST_FRAGMENT | len(record)) + record)
 
+    def has_input(self, timeout_seconds):
+        """Ignores what an earlier read has buffered."""
+        poller = select.poll()
+        poller.register(self.socket, select.POLLIN)
+        return bool(poller.poll(1000 * timeout_seconds))
+
     def close(self):
         self.reader.close()
         self.socket.close()
@@ -77,6 +84,9 @@ class NfsClient:
             status, results[self.reply_xid] = self.receive_result()
             assert status == OK
         return [results[xid] for xid in sorted(results)]
+
+    def wait_for_close(self):
+        assert self.reader.read(1) == b"", "the gateway sent a reply instead of closing the connection"
 
     def try_mount(self, path):
         return self.call(1, path.encode(), program=MOUNT_PROGRAM)

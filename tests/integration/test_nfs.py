@@ -4,13 +4,12 @@ import os
 import re
 import socket
 import subprocess
-import time
-import urllib.request
 
 import pytest
 
 from harness import nfs_client as nfs
 from harness import reserve_port, wait_until
+from harness.environment import read_metric_sum
 from harness.files import RETRY_OPTIONS, Mover, create_tree, move_owner, send_verb
 from harness.guest import HOST_ADDRESS, Guest
 from harness.nfs_client import NfsClient
@@ -47,6 +46,27 @@ while [ ! -e /strict/stop ]; do
 done
 cmp /tmp/data - <&4
 echo "wrote $count lines"
+"""
+# Each `echo` sends one WRITE, and no other call.
+TWO_WRITERS_SCRIPT = """
+options=vers=3,proto=tcp,port={port},mountport={port},mountproto=tcp,nolock,addr={host},sync,actimeo=600
+mkdir /other
+mount -t nfs -o $options {host}:/{name} /mnt
+mount -t nfs -o $options,lookupcache=none {host}:/{other_name} /other
+write_lines() {{
+  count=1
+  while [ ! -e /other/stop ]; do
+    echo $count
+    count=$((count + 1))
+  done
+}}
+exec 3>/mnt/log 4>/other/log
+echo 0 >&3
+echo 0 >&4
+write_lines >&3 &
+echo "files are open"
+write_lines >&4
+wait $!
 """
 # The two mounts have separate caches. One writes the first page while the other has it cached and writes the second.
 INTERLEAVED_WRITES_SCRIPT = MOUNT_SCRIPT + """
@@ -141,6 +161,33 @@ def test_linux_client_keeps_files_open_across_moves_failover_and_gateway_restart
 
 
 @pytest.mark.root
+def test_linux_client_resends_discarded_writes_and_keeps_using_its_other_tree(cluster):
+    name, other_name = create_tree(cluster), create_tree(cluster)
+    metrics_address = f"127.0.0.1:{reserve_port()}"
+    gateway = cluster.start_gateway("nfs", "--metrics-listen", metrics_address)
+    path, other_path = (cluster.mount(tree_name, *RETRY_OPTIONS) for tree_name in (name, other_name))
+
+    def wait_for_increase(get_value, description):
+        initial_value = get_value()
+        wait_until(lambda: get_value() > initial_value, description, 50)  # Below the client's own timeout of 60 s.
+
+    script = TWO_WRITERS_SCRIPT.format(host=HOST_ADDRESS, port=gateway.port, name=name, other_name=other_name)
+    with Guest(cluster.root, script, modules=["nfsv3"], has_network=True) as guest:
+        guest.wait_for_output("files are open")
+        send_verb(cluster, "detach", name)
+        wait_until(lambda: read_metric_sum(metrics_address, "fhv_nfs_discarded_calls_total"), "a discarded WRITE")
+        wait_for_increase(lambda: (other_path / "log").stat().st_size, "a write to the other tree")
+        send_verb(cluster, "attach", name)
+        for _ in range(4):
+            wait_for_increase(lambda: (path / "log").stat().st_size, "a write to the moved tree")
+            move_owner(cluster, name)
+        (other_path / "stop").touch()
+        guest.wait_for_success()
+    for lines in ((root / "log").read_text().split() for root in (path, other_path)):
+        assert lines == [str(index) for index in range(len(lines))]
+
+
+@pytest.mark.root
 def test_linux_client_sees_a_write_that_preceded_its_own(shared_cluster, gateway, tree):
     script = INTERLEAVED_WRITES_SCRIPT.format(host=HOST_ADDRESS, port=gateway.port, name=tree)
     with Guest(shared_cluster.root, script, modules=["nfsv3"], has_network=True) as guest:
@@ -163,7 +210,7 @@ def test_resent_calls_run_once_across_a_move_and_another_gateway(shared_cluster,
     assert client.call(nfs.REMOVE, root, b"another name", xid=3)[0] == nfs.NOENT
 
 
-@pytest.mark.parametrize("evidence", ["MNT", "FSINFO", "idle time"])
+@pytest.mark.parametrize("evidence", ["MNT", "FSINFO"])
 def test_restarted_client_that_reuses_its_xids_has_its_calls_applied(shared_cluster, gateway, tree, evidence):
     client, other_client = NfsClient(gateway), NfsClient(gateway)
     root = client.mount(tree)
@@ -184,11 +231,7 @@ def test_restarted_client_that_reuses_its_xids_has_its_calls_applied(shared_clus
     client.close()
     overwrite_effects(b"first")
     restarted = NfsClient(gateway)
-    if evidence == "idle time":
-        assert restarted.call(nfs.GETATTR, root)[0] == nfs.OK
-        time.sleep(5.5)
-    else:
-        assert (restarted.try_mount(f"/{tree}") if evidence == "MNT" else restarted.call(nfs.FSINFO, root))[0] == nfs.OK
+    assert (restarted.try_mount(f"/{tree}") if evidence == "MNT" else restarted.call(nfs.FSINFO, root))[0] == nfs.OK
     replies = send_calls(restarted)
     assert read_effects() == (b"same", nfs.OK)
 
@@ -258,27 +301,6 @@ def test_redundant_chmod_is_checked_and_its_resend_undoes_nothing(gateway, tree)
         client.uid = 1001
 
 
-def test_detached_tree_gives_jukebox_except_to_a_possible_resend(shared_cluster, tree):
-    metrics_address = f"127.0.0.1:{reserve_port()}"
-    gateway = shared_cluster.start_gateway("nfs", "--metrics-listen", metrics_address)
-    client = NfsClient(gateway)
-    root = client.mount(tree)
-    executed_call = (nfs.MKDIR, root, b"executed", *nfs.NO_ATTRIBUTES)
-    reply = client.call(*executed_call, xid=1)
-    send_verb(shared_cluster, "detach", tree)
-    assert client.call(nfs.GETATTR, root)[0] == nfs.JUKEBOX
-    assert client.call(nfs.MKDIR, root, b"refused", *nfs.NO_ATTRIBUTES)[0] == nfs.JUKEBOX
-    reconnected = NfsClient(gateway)
-    reconnected.send_call(*executed_call, xid=1)
-    assert reconnected.call(nfs.GETATTR, root)[0] == nfs.JUKEBOX
-
-    send_verb(shared_cluster, "attach", tree)
-    assert reconnected.receive_result() == reply
-    assert client.call(nfs.LOOKUP, root, b"refused")[0] == nfs.NOENT
-    with urllib.request.urlopen(f"http://{metrics_address}/metrics") as response:
-        assert b"fhv_nfs_jukebox_total 3\n" in response.read()
-
-
 @pytest.mark.parametrize("mode, modify_time, expected_status",
                          [(0o666, (1,), nfs.OK), (0o644, (1,), nfs.ACCES), (0o666, (2, 5, 0), nfs.PERM)],
                          ids=["server_time", "no_write_access", "client_time"])
@@ -297,18 +319,6 @@ def test_setattr_with_a_mismatched_guard_is_refused(gateway, tree):
     file = client.create_file(client.mount(tree), b"file")
     guard = (1, 0, 0)
     assert client.call(nfs.SETATTR, file, *nfs.NO_ATTRIBUTES, *guard)[0] == nfs.NOT_SYNC
-
-
-def test_resend_period_ends_while_a_call_waits(shared_cluster, tree):
-    gateway = shared_cluster.start_gateway("nfs")
-    root = NfsClient(gateway).mount(tree)
-    send_verb(shared_cluster, "detach", tree)
-    reconnected = NfsClient(gateway)
-    reconnected.send_call(nfs.MKDIR, root, b"held", *nfs.NO_ATTRIBUTES)
-    time.sleep(10)  # Twice the resend period.
-    assert reconnected.call(nfs.MKDIR, root, b"refused", *nfs.NO_ATTRIBUTES)[0] == nfs.JUKEBOX
-    send_verb(shared_cluster, "attach", tree)
-    assert reconnected.receive_result()[0] == nfs.OK
 
 
 def test_altered_handles_are_rejected(shared_cluster, gateway, tree):

@@ -60,33 +60,13 @@ def test_unread_replies_are_bounded_and_delay_no_other_client(shared_cluster, ga
     assert read_resident_size() < initial_size + 768 * MIB
 
 
-def test_detached_tree_does_not_block_another_on_the_same_connection(shared_cluster, gateway, tree):
+@pytest.mark.parametrize("reconnects", [False, True])
+def test_changes_for_a_detached_tree_do_not_block_another_on_the_connection(shared_cluster, gateway, tree, reconnects):
     client = NfsClient(gateway)
     detached_root, root = client.mount(tree), client.mount(create_tree(shared_cluster))
     send_verb(shared_cluster, "detach", tree)
-    names = {client.next_xid + index: b"%d" % index for index in range(200)}
-    for name in names.values():
-        client.send_call(nfs.MKDIR, detached_root, name, *nfs.NO_ATTRIBUTES)
-    other_xid = client.next_xid
-    client.send_call(nfs.GETATTR, root)
-    statuses = {}
-    while other_xid not in statuses:
-        statuses[client.reply_xid] = client.receive_result()[0]
-    assert statuses.pop(other_xid) == nfs.OK
-
-    send_verb(shared_cluster, "attach", tree)
-    while len(statuses) < len(names):
-        statuses[client.reply_xid] = client.receive_result()[0]
-    for xid, name in names.items():
-        expected_status = {nfs.OK: nfs.OK, nfs.JUKEBOX: nfs.NOENT}[statuses[xid]]
-        assert client.call(nfs.LOOKUP, detached_root, name)[0] == expected_status
-
-
-def test_resends_for_a_detached_tree_do_not_block_another_on_a_new_connection(shared_cluster, gateway, tree):
-    client = NfsClient(gateway)
-    detached_root, root = client.mount(tree), client.mount(create_tree(shared_cluster))
-    send_verb(shared_cluster, "detach", tree)
-    client = NfsClient(gateway)
+    if reconnects:
+        client = NfsClient(gateway)
     names = {client.next_xid + index: b"%d" % index for index in range(300)}
     for name in names.values():
         client.send_call(nfs.MKDIR, detached_root, name, *nfs.NO_ATTRIBUTES)
@@ -100,6 +80,32 @@ def test_resends_for_a_detached_tree_do_not_block_another_on_a_new_connection(sh
     for xid, name in names.items():
         client.send_call(nfs.MKDIR, detached_root, name, *nfs.NO_ATTRIBUTES, xid=xid)
     assert [client.receive_result()[0] for _ in names] == [nfs.OK] * len(names)
+
+
+def test_resends_for_a_limited_tree_do_not_block_another_on_the_next_connection(shared_cluster, gateway, tree):
+    client = NfsClient(gateway)
+    limited_root, root = client.mount(tree), client.mount(create_tree(shared_cluster))
+    shared_cluster.run("volume", "limit", tree, "--iops", 25)
+    unanswered_xids = set(range(client.next_xid + 1, client.next_xid + 1001))
+
+    def receive_reply():
+        assert client.receive_result()[0] == nfs.OK
+        unanswered_xids.discard(client.reply_xid)
+
+    def resend_calls_and_use_other_tree():
+        for xid in sorted(unanswered_xids):
+            client.send_call(nfs.MKDIR, limited_root, b"%d" % xid, *nfs.NO_ATTRIBUTES, xid=xid)
+        client.send_call(nfs.GETATTR, root)
+        while client.reply_xid != client.next_xid - 1:
+            receive_reply()
+
+    resend_calls_and_use_other_tree()
+    with pytest.raises(ConnectionResetError):
+        while True:
+            receive_reply()
+    client = NfsClient(gateway)
+    resend_calls_and_use_other_tree()
+    assert len(unanswered_xids) > 500
 
 
 @pytest.mark.parametrize(("rule", "expected_status"), [("127.0.0.1,ro", nfs.ROFS), ("--none", nfs.ACCES)])

@@ -14,19 +14,16 @@ namespace fhv::file {
 
 // The call's arguments cannot be decoded.
 inline constexpr int kGarbageArguments = EBADMSG;
-// The call gets no reply; see TreeCalls. It is no errno value, so no command can fail with it.
-inline constexpr int kDiscarded = -1;
 
 // One call in progress.
 class NfsCall {
  public:
-  NfsCall(const NfsService& service, NfsPeer& peer, Caller caller, std::uint32_t xid, std::uint32_t procedure,
-          RequestId request_id, Bytes arguments)
+  NfsCall(const NfsService& service, NfsPeer& peer, Caller caller, std::uint32_t xid, RequestId request_id,
+          Bytes arguments)
       : service(service),
         peer(peer),
         caller(std::move(caller)),
         arguments(std::move(arguments)),
-        procedure_(procedure),
         id_(request_id),
         arrival_(peer.resends.record_arrival(request_id.number, xid)) {}
 
@@ -40,24 +37,18 @@ class NfsCall {
 
   std::uint64_t get_number() const { return id_.number; }
   bool is_mutation() const { return is_mutation_; }
-  bool has_alias() const { return id_.alias.has_value(); }
   // The client mounts the call's tree. Precondition: a command has succeeded.
   void record_mount() { peer.resends.record_mount(volume, arrival_.xid); }
-  // Call it before a mutation is answered with NFS3ERR_JUKEBOX.
-  void expect_retry();
-  // Call it once a mutation has an outcome that the client does not retry.
-  void remove_shared_alias();
+  // Leaves the mutation unanswered, for the client to resend. Fails if the connection must be closed at once.
+  Status discard_mutation();
 
   // Runs `command` in the call's tree.
-  //
-  // After NFS3ERR_JUKEBOX a client retries under a new transaction id, which is not deduplicated. A mutation that may
-  // already have run is therefore never reported as refused (R10): it is repeated here until its outcome is known.
   template <typename Request>
   Task<FileResult<typename Request::Reply>> execute(Request command, Bytes payload = {}) {
-    bool may_have_run = Request::kIsMutation && prepare_mutation();
-    if (!may_have_run && (exceeds_budget || peer.tree_calls.is_stalled(volume))) co_return std::unexpected(kRefused);
-    if (may_have_run && peer.tree_calls.try_discard_resend(volume)) co_return std::unexpected(kDiscarded);
-    const TreeCalls::Entry entry(peer.tree_calls, volume, may_have_run);
+    is_mutation_ = Request::kIsMutation;
+    if (is_mutation_) id_.first_use_bound = peer.resends.find_first_use_bound(arrival_, volume);
+    if (must_refuse()) co_return std::unexpected(kRefused);
+    const TreeCalls::Entry entry(peer.tree_calls, volume, is_mutation_);
     if (max_result_size > 0)
       result_memory = co_await service.memory->reserve_bytes({volume, peer.address}, max_result_size);
     while (true) {
@@ -74,9 +65,7 @@ class NfsCall {
       }
       if (reply) co_return reply;
       if (reply.error() == EDQUOT || reply.error() == ENOSPC) service.session_expiry->start_expiry(volume);
-      may_have_run |= reply.error() == kOutcomeUnknown;
-      if (!may_have_run || (reply.error() != kRefused && reply.error() != kOutcomeUnknown)) co_return reply;
-      if (get_time() - start_time_ > kUnknownOutcomeTimeout) co_return std::unexpected(kOutcomeUnknown);
+      if (!should_repeat(reply.error())) co_return reply;
       co_await sleep_for(kRepeatInterval);
     }
   }
@@ -105,18 +94,15 @@ class NfsCall {
   Bytes result_data;   // Follows `result`, and is padded.
 
  private:
-  static constexpr Duration kUnknownOutcomeTimeout = 30s;
   static constexpr Duration kRepeatInterval = 20ms;
 
-  // Returns true if the client may have sent this call on an earlier connection too.
-  bool prepare_mutation();
-  std::uint64_t hash_content() const;
+  // True if the call would delay those of other trees, or the resend of discarded mutations.
+  bool must_refuse() const;
+  bool should_repeat(int error_number) const;
   // Also gives the connection a position in the tree.
   Task<FileResult<FileClient>> open_tree() const;
 
-  const std::uint32_t procedure_;
   RequestId id_;
-  std::optional<RequestAlias> retry_alias_;  // The alias that the retry of this call must carry.
   const ResendDetector::Arrival arrival_;
   bool is_mutation_ = false;
   const Instant start_time_ = get_time();

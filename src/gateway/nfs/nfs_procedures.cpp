@@ -88,20 +88,6 @@ Outcome read_file(NfsCall& call, const READ3args& arguments) {
                                              arguments.offset + count >= reply->attributes.size, count});
 }
 
-// For a WRITE that is either the retry of one that has run, or new. If the file has `data` at `offset`, success is
-// correct for both. Fails with EIO otherwise.
-Outcome confirm_write(NfsCall& call, InodeNumber inode, std::uint64_t offset, Bytes data) {
-  const auto length = static_cast<std::uint32_t>(data.size());
-  const auto current = co_await call.execute(Read{inode, offset, length, DataAccess::by_mode_or_owner});
-  if (!current || current->data.view() != data.view()) co_return std::unexpected(EIO);
-  // Without previous attributes, Linux assumes that no other client has changed the file, and keeps its cached pages.
-  const Attributes& file = current->attributes;
-  const PreviousAttributes previous{
-      .inode = inode, .size = file.size, .modify_time = file.modify_time, .change_time = file.change_time};
-  co_return call.add_result(xdr_WRITE3resok,
-                            {make_wcc_data(call.volume, {previous}, file), length, FILE_SYNC, kVerifier});
-}
-
 Outcome write_file(NfsCall& call, const WRITE3args& arguments) {
   if (arguments.data_length > call.trailing_arguments.size() || arguments.count > arguments.data_length) {
     co_return std::unexpected(kGarbageArguments);
@@ -110,9 +96,6 @@ Outcome write_file(NfsCall& call, const WRITE3args& arguments) {
   FHV_CO_RETURN_IF_ERROR(inode);
   const Bytes data = call.trailing_arguments.slice(0, arguments.count);
   const auto reply = co_await call.execute(Write{*inode, arguments.offset, DataAccess::by_mode_or_owner}, data);
-  if (!reply && reply.error() == EIO && call.has_alias()) {
-    co_return co_await confirm_write(call, *inode, arguments.offset, data);
-  }
   FHV_CO_RETURN_IF_ERROR(reply);
   co_return call.add_result(xdr_WRITE3resok, {call.describe_change(*reply), arguments.count, FILE_SYNC, kVerifier});
 }

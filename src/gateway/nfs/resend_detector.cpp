@@ -5,8 +5,6 @@
 namespace fhv::file {
 namespace {
 
-// A connection can carry resends until it has been idle this long, in total and after its first call.
-constexpr Duration kResendPeriod = 5s;
 constexpr std::size_t kMaxRefusalCount = kMaxSlotCount;
 // Linux's limit on the unanswered calls of a connection.
 constexpr std::uint32_t kMaxBacklogCallCount = 65536;
@@ -19,25 +17,36 @@ bool is_shortly_before(std::uint32_t xid, std::uint32_t later_xid) {
 }  // namespace
 
 ResendDetector::Arrival ResendDetector::record_arrival(std::uint64_t number, std::uint32_t xid) {
-  const Arrival arrival{number, xid, call_count_, is_in_resend_period()};
+  const Arrival arrival{number, xid, call_count_};
   if (call_count_ == 0) first_xid_ = xid;
   ++call_count_;
   return arrival;
 }
 
-ResendDetector::Verdict ResendDetector::classify_mutation(const Arrival& call, VolumeId tree) {
-  const TreeEvidence evidence = has_position(tree) ? trees_.at(tree) : TreeEvidence{};
-  // Linux shares one connection between its mounts, so an earlier mount's resend can follow a mount.
-  const bool follows_mount =
-      evidence.mount_xid && call.index >= evidence.mount_index && !is_shortly_before(call.xid, *evidence.mount_xid);
-  if (call.is_in_resend_period && !follows_mount) possible_resends_.insert(call.number);
-  if (possible_resends_.contains(call.number)) return {.may_be_resend = true};
-  if (!follows_mount) {
-    if (is_shortly_before(call.xid, first_xid_)) return {.may_be_resend = true};
-    if (is_shortly_before(first_xid_, call.xid))
-      return {.may_be_resend = aliases_.size() >= kMaxRefusalCount, .needs_alias = true};
+HistoryPosition ResendDetector::find_first_use_bound(const Arrival& call, VolumeId tree) {
+  if (possible_resends_.contains(call.number)) return {};
+  if (!follows_mount(call, tree)) {
+    if (call.index < kMaxSlotCount) possible_resends_.insert(call.number);
+    // The first call can be the resend of one that waited for a detached tree, with an id far below the other resends'.
+    if (call.index < kMaxBacklogCallCount) return {};
+    if (is_shortly_before(call.xid, first_xid_) || is_shortly_before(first_xid_, call.xid)) return {};
   }
-  return {.first_use_bound = call.index >= evidence.position_index ? evidence.position : HistoryPosition{}};
+  const auto evidence = trees_.find(tree);
+  if (evidence == trees_.end() || call.index < evidence->second.position_index) return {};
+  return evidence->second.position;
+}
+
+bool ResendDetector::record_possible_resend(std::uint64_t number) {
+  possible_resends_.insert(number);
+  return possible_resends_.size() <= kMaxSlotCount + kMaxBacklogCallCount;
+}
+
+bool ResendDetector::follows_mount(const Arrival& call, VolumeId tree) const {
+  const auto entry = trees_.find(tree);
+  if (entry == trees_.end()) return false;
+  const TreeEvidence& evidence = entry->second;
+  // Linux shares one connection between its mounts, so an earlier mount's resend can follow a mount.
+  return evidence.mount_xid && call.index >= evidence.mount_index && !is_shortly_before(call.xid, *evidence.mount_xid);
 }
 
 void ResendDetector::record_position(VolumeId tree, HistoryPosition position) {
@@ -68,15 +77,6 @@ std::optional<int> ResendDetector::find_refusal(std::uint64_t number) const {
   return refusal == refusals_.end() ? std::nullopt : std::optional(refusal->second);
 }
 
-void ResendDetector::record_alias(std::uint64_t content_hash, RequestAlias alias) {
-  aliases_.emplace(content_hash, alias);
-}
-
-std::optional<RequestAlias> ResendDetector::take_alias(std::uint64_t content_hash) {
-  const auto entry = aliases_.extract(content_hash);
-  return entry ? std::optional(entry.mapped()) : std::nullopt;
-}
-
 void ResendDetector::record_empty_input() {
   for (auto& [tree, evidence] : trees_) {
     evidence.position_index = std::min(evidence.position_index, call_count_);
@@ -84,12 +84,6 @@ void ResendDetector::record_empty_input() {
   }
   evictable_refusal_count_ = refusals_.size();
   needs_empty_input_ = false;
-}
-
-bool ResendDetector::is_in_resend_period() const { return idle_time_ < kResendPeriod && call_count_ < kMaxSlotCount; }
-
-void ResendDetector::record_idle_time(Duration duration) {
-  if (call_count_ > 0) idle_time_ += duration;
 }
 
 }  // namespace fhv::file

@@ -4,7 +4,6 @@
 #include <map>
 #include <set>
 
-#include "io/scheduler.h"
 #include "protocol/client_messages.h"
 
 namespace fhv::file {
@@ -14,23 +13,22 @@ namespace fhv::file {
 // A client resends its unanswered calls after it reconnects. They may have run already, on this gateway or another.
 // Any delay can precede a resend, so only a mount or a distant transaction id proves that a call is new. Such a call
 // runs even if an earlier connection carried the same bytes, as after a restart of the client. It can still be
-// overtaken by its own resend on a later connection. The end of the resend period only permits refusals.
+// overtaken by its own resend on a later connection.
 class ResendDetector {
  public:
   struct Arrival {
     std::uint64_t number = 0;  // As in RequestId.
     std::uint32_t xid = 0;
     std::uint64_t index = 0;
-    bool is_in_resend_period = false;
-  };
-  struct Verdict {
-    bool may_be_resend = false;
-    bool needs_alias = false;         // The call may be refused, but is not proven to be new.
-    HistoryPosition first_use_bound;  // As in RequestId.
   };
 
   Arrival record_arrival(std::uint64_t number, std::uint32_t xid);
-  Verdict classify_mutation(const Arrival& call, VolumeId tree);
+  // As in RequestId. It is empty unless the mutation `call` is proven to be new.
+  HistoryPosition find_first_use_bound(const Arrival& call, VolumeId tree);
+  // Keeps a retransmission of the mutation `number` from counting as new. Returns false if too many are recorded.
+  [[nodiscard]] bool record_possible_resend(std::uint64_t number);
+  // True if the client sent `call` after it had mounted `tree` on this connection.
+  bool follows_mount(const Arrival& call, VolumeId tree) const;
 
   bool has_position(VolumeId tree) const { return trees_.contains(tree); }
   // Only the first position of a tree counts. It must precede every mutation of this connection.
@@ -38,26 +36,14 @@ class ResendDetector {
   // The call `xid` mounts `tree`, so the calls that follow its reply are new. Precondition: has_position(tree).
   void record_mount(VolumeId tree, std::uint32_t xid);
 
-  // The client takes a refused mutation as not executed, so a retransmission that is on its way must be refused too.
+  // For an error that the tree has not stored, such as ENOSPC: a retransmission that is on its way must get it too.
   // Returns false if too many refusals may still have one, and the call must stay unanswered.
   [[nodiscard]] bool record_refusal(std::uint64_t number, int error_number);
   std::optional<int> find_refusal(std::uint64_t number) const;
 
-  // A client repeats a refused call under a new transaction id. `content_hash` covers the rest of the call.
-  void record_alias(std::uint64_t content_hash, RequestAlias alias);
-  bool has_aliases() const { return !aliases_.empty(); }
-  // The client may have abandoned the refused call, so the call that takes the alias can also be a new one.
-  std::optional<RequestAlias> take_alias(std::uint64_t content_hash);
-
   // A position, a mount or a refusal says nothing about the calls that were waiting in the socket at that time.
   bool needs_empty_input() const { return needs_empty_input_; }
   void record_empty_input();
-
-  bool is_in_resend_period() const;
-  // For time in which the connection was read and had no input. A client resends without awaiting replies.
-  void record_idle_time(Duration duration);
-  // For time in which the client did not acknowledge. Its TCP backoff can delay a resend by as much again.
-  void record_unreachable_time(Duration duration) { idle_time_ -= duration; }
 
  private:
   static constexpr std::uint64_t kNoIndex = ~std::uint64_t{0};
@@ -71,14 +57,12 @@ class ResendDetector {
 
   std::uint64_t call_count_ = 0;
   std::uint32_t first_xid_ = 0;
-  Duration idle_time_{};
   bool needs_empty_input_ = false;
   std::map<VolumeId, TreeEvidence> trees_;
   std::set<std::uint64_t> possible_resends_;
   std::map<std::uint64_t, int> refusals_;
   std::deque<std::uint64_t> refusal_order_;
   std::size_t evictable_refusal_count_ = 0;
-  std::multimap<std::uint64_t, RequestAlias> aliases_;
 };
 
 }  // namespace fhv::file

@@ -2,10 +2,6 @@
 
 #include "gateway/nfs/server.h"
 
-#include <netinet/in.h>
-#include <netinet/tcp.h>
-#include <sys/socket.h>
-
 #include <bit>
 
 #include "base/log.h"
@@ -33,35 +29,22 @@ constexpr Duration kFirstCallTimeout = 10s;
 constexpr Duration kRecordTimeout = 60s;
 constexpr Duration kIdleTimeout = 6min;  // Linux closes an idle connection itself after 5 minutes.
 constexpr Duration kReplyTimeout = 3min;
-constexpr Duration kIdleSampleInterval = 100ms;
-constexpr int kKeepAliveIntervalSeconds = 1;
-constexpr int kMaxKeepAliveProbeCount = 127;  // The kernel's maximum.
 
-void set_keep_alive(const Stream& stream, bool is_enabled) {
-  const auto set_option = [&stream](int level, int option, int value) {
-    ::setsockopt(stream.get_descriptor(), level, option, &value, sizeof value);
-  };
-  set_option(IPPROTO_TCP, TCP_KEEPIDLE, kKeepAliveIntervalSeconds);
-  set_option(IPPROTO_TCP, TCP_KEEPINTVL, kKeepAliveIntervalSeconds);
-  set_option(IPPROTO_TCP, TCP_KEEPCNT, kMaxKeepAliveProbeCount);
-  set_option(SOL_SOCKET, SO_KEEPALIVE, is_enabled ? 1 : 0);
-}
-
-// True if a probe or a retransmission awaits its acknowledgement.
-bool is_peer_unreachable(const Stream& stream) {
-  tcp_info info{};
-  socklen_t info_size = sizeof info;
-  return ::getsockopt(stream.get_descriptor(), IPPROTO_TCP, TCP_INFO, &info, &info_size) == 0 &&
-         (info.tcpi_probes > 0 || info.tcpi_retransmits > 0);
-}
+// The addresses whose connection for several trees the gateway has closed, until they reconnect.
+using SharingAddresses = std::multiset<std::string>;
 
 class Connection {
  public:
-  Connection(const NfsService& service, Stream& stream, std::string address)
-      : service_(service), stream_(stream), peer_{std::move(address), &connection_} {}
+  Connection(const NfsService& service, SharingAddresses& sharing_addresses, Stream& stream, std::string address)
+      : service_(service),
+        sharing_addresses_(sharing_addresses),
+        stream_(stream),
+        peer_{std::move(address), &connection_} {
+    if (sharing_addresses_.extract(peer_.address)) peer_.tree_calls.mark_shared();
+    peer_.on_discarded_mutation = [this](VolumeId tree) { scope_.spawn(request_resends(tree)); };
+  }
 
   Task<> serve() {
-    scope_.spawn(sample_idle_time());
     scope_.spawn(close_when_stalled());
     for (Duration timeout = kFirstCallTimeout;; timeout = kIdleTimeout) {
       timer_.clear_deadline();
@@ -143,11 +126,6 @@ class Connection {
     Bytes call = Bytes::concatenate(std::exchange(record.fragments, {}));
     Result<ByteChain> reply = co_await execute_rpc_call(service_, peer_, std::move(call), record.exceeds_budget);
     if (!reply) co_return close_connection(reply.error());
-    if (peer_.tree_calls.needs_reconnection())
-      co_return close_connection(
-          make_error(ErrorCode::unknown,
-                     "the client must resend the calls that were discarded while their tree did not answer")
-              .error());
     if (reply->empty()) co_return;
     if (peer_.resends.needs_empty_input() && is_input_empty()) peer_.resends.record_empty_input();
     const std::uint32_t mark = std::byteswap(static_cast<std::uint32_t>(get_total_size(*reply)) | kLastFragmentBit);
@@ -169,21 +147,13 @@ class Connection {
     return is_between_records_ && connection_.is_open() && (watch_ == nullptr || !watch_->has_read_ahead());
   }
 
-  // A late sample counts for little more than its interval, since a pause of the gateway delays the resends too.
-  // Keepalive probes tell an idle client from an outage.
-  Task<> sample_idle_time() {
-    set_keep_alive(stream_, true);
-    while (peer_.resends.is_in_resend_period()) {
-      const Instant start_time = get_time();
-      co_await sleep_for(kIdleSampleInterval);
-      if (is_peer_unreachable(stream_)) {
-        peer_.resends.record_unreachable_time(kIdleSampleInterval);
-      } else if (is_input_empty()) {
-        peer_.resends.record_empty_input();
-        peer_.resends.record_idle_time(std::min(get_time() - start_time, 2 * kIdleSampleInterval));
-      }
-    }
-    set_keep_alive(stream_, false);
+  Task<> request_resends(VolumeId tree) {
+    co_await wait_until_resendable(service_, peer_, tree);
+    if (sharing_addresses_.size() == kMaxConnectionCount) sharing_addresses_.clear();
+    if (peer_.tree_calls.is_shared()) sharing_addresses_.insert(peer_.address);
+    log_message(LogLevel::info, "closing the NFS connection from {}, so that it resends its changes to tree {:016x}",
+                stream_.get_peer_host(), tree.value);
+    stream_.shut_down();
   }
 
   void close_connection(const Error& error) {
@@ -192,6 +162,7 @@ class Connection {
   }
 
   const NfsService& service_;
+  SharingAddresses& sharing_addresses_;
   Stream& stream_;
   PeerWatch* const watch_ = stream_.watch_peer();
   SocketConnection connection_{watch_, /*is_pipelined=*/true};
@@ -206,11 +177,11 @@ class Connection {
   TaskScope scope_;
 };
 
-Task<> serve_connection(const NfsService& service, std::unique_ptr<Stream> stream, std::string address,
-                        Metric& connection_count) {
+Task<> serve_connection(const NfsService& service, SharingAddresses& sharing_addresses, std::unique_ptr<Stream> stream,
+                        std::string address, Metric& connection_count) {
   if (std::cmp_greater_equal(connection_count.load(), kMaxConnectionCount)) co_return;
   ++connection_count;
-  co_await Connection(service, *stream, std::move(address)).serve();
+  co_await Connection(service, sharing_addresses, *stream, std::move(address)).serve();
   --connection_count;
 }
 
@@ -218,6 +189,7 @@ Task<> serve_connection(const NfsService& service, std::unique_ptr<Stream> strea
 
 Task<> serve_nfs(const NfsService& service, Listener& listener, TrustedLocalClients trusted) {
   Metric& connection_count = get_metric(MetricType::gauge, "fhv_nfs_connections", "Open NFS connections.");
+  SharingAddresses sharing_addresses;
   TaskScope connections;
   while (true) {
     std::unique_ptr<Stream> stream = co_await listener.accept_stream();
@@ -225,7 +197,7 @@ Task<> serve_nfs(const NfsService& service, Listener& listener, TrustedLocalClie
     const Result<std::string> address = parse_export_address(host.substr(0, host.find('%')));
     if (!address) continue;
     if (const Status allowed = check_local_user(*stream, *address, trusted)) {
-      connections.spawn(serve_connection(service, std::move(stream), *address, connection_count));
+      connections.spawn(serve_connection(service, sharing_addresses, std::move(stream), *address, connection_count));
     } else {
       log_message(LogLevel::warning, "refusing the NFS connection from {}: {}", host, allowed.error().message);
     }

@@ -3,8 +3,8 @@
 #define XXH_INLINE_ALL
 #include <xxhash.h>
 
-#include "base/log.h"
 #include "base/metrics.h"
+#include "base/try.h"
 #include "gateway/nfs/call.h"
 #include "volume/file/export_rules.h"
 
@@ -15,6 +15,12 @@ constexpr unsigned kNfsProgram = 100003;
 constexpr unsigned kMountProgram = 100005;
 constexpr unsigned kProgramVersion = 3;
 constexpr unsigned kXdrUnitSize = 4;
+// Linux connects at most once in 3 s, and all its mounts wait meanwhile. So the mutations that arrive this soon after a
+// reconnection are repeated here, for up to kRepeatTimeout, before they are discarded.
+constexpr Duration kReconnectionPeriod = 5s;
+constexpr Duration kRepeatTimeout = 30s;
+constexpr Duration kAttachTimeout = 10s;
+constexpr Duration kMaxProbeInterval = 1s;
 
 std::optional<Caller> authenticate_caller(const authentication& credential, const std::string& address) {
   if (credential.flavor == AUTH_NONE)
@@ -56,27 +62,26 @@ ByteChain make_reply(unsigned xid, std::initializer_list<unsigned> words, std::s
   return {Bytes::copy_from(reply.append(result))};
 }
 
+bool is_temporary_error(int error_number) { return error_number == kRefused || error_number == kOutcomeUnknown; }
+
 // The tree stores every other result of a mutation, and repeats it for a retransmission.
 bool is_unstored_error(int error_number) {
-  return error_number == kRefused || error_number == ENOSPC || error_number == EIO || is_export_refusal(error_number);
+  return error_number == ENOSPC || error_number == EIO || is_export_refusal(error_number);
+}
+
+Task<FileResult<FileClient>> open_tree_by_id(Client& client, VolumeId tree, CallerConnection* connection = nullptr) {
+  Result<std::shared_ptr<VolumeClient>> opened = co_await client.open_volume_by_id(tree);
+  if (opened) co_return FileClient(std::move(*opened), connection);
+  if (opened.error().code == ErrorCode::not_found) co_return std::unexpected(ESTALE);
+  co_return std::unexpected(is_retryable(opened.error()) ? kRefused : EIO);
 }
 
 Task<FileResult<void>> run_unless_refused(const Procedure& procedure, NfsCall& call) {
   ResendDetector& resends = call.peer.resends;
   if (const std::optional<int> refusal = resends.find_refusal(call.get_number())) co_return std::unexpected(*refusal);
   const FileResult<void> outcome = co_await procedure.run(call);
-  if (outcome || (outcome.error() != kRefused && outcome.error() != kOutcomeUnknown && outcome.error() != kDiscarded)) {
-    call.remove_shared_alias();
-  }
   if (outcome || !call.is_mutation() || !is_unstored_error(outcome.error())) co_return outcome;
   if (!resends.record_refusal(call.get_number(), outcome.error())) co_return std::unexpected(kOutcomeUnknown);
-  if (outcome.error() == kRefused) call.expect_retry();
-  if (outcome.error() == EIO && call.has_alias()) {
-    log_message(LogLevel::error,
-                "failing an NFS call from {}: it equals a refused call that may have run; check the file before "
-                "repeating it, and set --retry-timeout to avoid refusals",
-                call.peer.address);
-  }
   co_return outcome;
 }
 
@@ -93,9 +98,11 @@ Task<Result<ByteChain>> run_procedure(const Procedure& procedure, NfsCall& call,
     if (call.result_memory) reply.back() = attach_owner(reply.back(), call.result_memory);
     co_return reply;
   }
-  if (outcome.error() == kDiscarded) co_return ByteChain{};
+  if (call.is_mutation() && is_temporary_error(outcome.error())) {
+    FHV_TRY(co_return, call.discard_mutation());
+    co_return ByteChain{};
+  }
   if (outcome.error() == kGarbageArguments) co_return make_reply(xid, {GARBAGE_ARGS});
-  if (outcome.error() == kOutcomeUnknown) co_return make_error(ErrorCode::unknown, "call {} has no known outcome", xid);
   if (outcome.error() == kRefused) ++jukebox_count;
   co_return make_reply(xid, {SUCCESS, convert_error_number(outcome.error())},
                        std::string(procedure.absent_attribute_count * kXdrUnitSize, '\0'));
@@ -118,41 +125,31 @@ FileResult<EntryName> NfsCall::resolve_entry(const diropargs3& entry) {
   return EntryName{*directory, std::string(view_opaque(entry.name))};
 }
 
-bool NfsCall::prepare_mutation() {
-  const ResendDetector::Verdict verdict = peer.resends.classify_mutation(arrival_, volume);
-  is_mutation_ = true;
-  id_.first_use_bound = verdict.first_use_bound;
-  if (peer.resends.has_aliases()) retry_alias_ = id_.alias = peer.resends.take_alias(hash_content());
-  if (!retry_alias_ && verdict.needs_alias) retry_alias_ = {id_.client, id_.slot, id_.number};
-  if (!id_.alias && service.aliases->has_aliases(peer.address)) {
-    id_.alias = service.aliases->find_alias(peer.address, hash_content());
-    // Either id may have run, and a retry carries only one alias, so this call must not be refused.
-    if (id_.alias && verdict.needs_alias) return true;
-  }
-  return verdict.may_be_resend;
+bool NfsCall::must_refuse() const {
+  if (exceeds_budget || peer.tree_calls.is_stalled(volume)) return true;
+  if (!is_mutation_) return false;
+  // After a reconnection, the first call for another tree can be behind any number of resends.
+  return peer.tree_calls.has_discarded_mutation(volume) ||
+         (peer.tree_calls.is_unresponsive(volume) && !peer.resends.follows_mount(arrival_, volume));
 }
 
-std::uint64_t NfsCall::hash_content() const { return hash_call(/*xid=*/0, procedure_, caller, arguments.view()); }
-
-void NfsCall::expect_retry() {
-  if (!retry_alias_) return;
-  const std::uint64_t content_hash = hash_content();
-  peer.resends.record_alias(content_hash, *retry_alias_);
-  service.aliases->record_alias(peer.address, content_hash, *retry_alias_);
+bool NfsCall::should_repeat(int error_number) const {
+  return is_mutation_ && is_temporary_error(error_number) && !peer.resends.follows_mount(arrival_, volume) &&
+         start_time_ - *peer.first_call_time < kReconnectionPeriod && get_time() - start_time_ < kRepeatTimeout;
 }
 
-void NfsCall::remove_shared_alias() {
-  if (id_.alias) service.aliases->remove_alias(peer.address, hash_content());
+Status NfsCall::discard_mutation() {
+  static Metric& discarded_count = get_metric(MetricType::counter, "fhv_nfs_discarded_calls_total",
+                                              "NFS changes left unanswered, for the client to resend.");
+  ++discarded_count;
+  if (id_.first_use_bound == HistoryPosition{} && !peer.resends.record_possible_resend(id_.number))
+    return make_error(ErrorCode::busy, "too many of its calls were discarded, the last with id {}", arrival_.xid);
+  if (peer.tree_calls.record_discarded_mutation(volume)) peer.on_discarded_mutation(volume);
+  return {};
 }
 
 Task<FileResult<FileClient>> NfsCall::open_tree() const {
-  Result<std::shared_ptr<VolumeClient>> opened = co_await service.client.open_volume_by_id(volume);
-  if (!opened) {
-    co_return std::unexpected(opened.error().code == ErrorCode::not_found ? ESTALE
-                              : is_retryable(opened.error())              ? kRefused
-                                                                          : EIO);
-  }
-  FileClient tree(std::move(*opened), peer.connection);
+  FHV_TRY_VALUE(co_return, tree, co_await open_tree_by_id(service.client, volume, peer.connection));
   if (!peer.resends.has_position(volume)) {
     const FileResult<HistoryPosition> position = co_await tree.fetch_position();
     FHV_CO_RETURN_IF_ERROR(position);
@@ -200,11 +197,27 @@ Task<Result<ByteChain>> execute_rpc_call(const NfsService& service, NfsPeer& pee
   const RequestId request_id = derive_request_id(*caller, *header, arguments.view());
   // A duplicate could be refused while the original goes on to succeed.
   if (!peer.pending_calls.insert(request_id.number).second) co_return ByteChain{};
-  NfsCall call(service, peer, std::move(*caller), xid, header->procedure, request_id, arguments);
+  if (!peer.first_call_time) peer.first_call_time = get_time();
+  NfsCall call(service, peer, std::move(*caller), xid, request_id, arguments);
   call.exceeds_budget = exceeds_budget;
   Result<ByteChain> reply = co_await run_procedure(procedure, call, xid);
   peer.pending_calls.erase(request_id.number);
   co_return reply;
+}
+
+Task<> wait_until_resendable(const NfsService& service, NfsPeer& peer, VolumeId tree) {
+  // An attached tree also refuses calls, as during a restore, so only a request shows that it serves.
+  for (Duration interval = 1ms;; interval = std::min(2 * interval, kMaxProbeInterval)) {
+    co_await sleep_for(draw_jitter(interval));
+    co_await peer.tree_calls.wait_for_mutations(tree);
+    const FileResult<FileClient> client = co_await open_tree_by_id(service.client, tree);
+    if (!client && client.error() == kRefused) continue;
+    if (!client) break;
+    const FileResult<HistoryPosition> position = co_await client->fetch_position();
+    if (position || position.error() != kRefused) break;
+    if (!co_await client->get_volume().wait_until_attached(kAttachTimeout)) interval = 1ms;
+  }
+  std::ignore = co_await service.memory->reserve_bytes({tree, peer.address}, kMaxNfsTransferSize);
 }
 
 }  // namespace fhv::file

@@ -5,21 +5,19 @@
 #include <map>
 
 #include "base/ids.h"
-#include "io/scheduler.h"
+#include "io/task.h"
 
 namespace fhv::file {
 
 // One connection's calls in progress, by tree. Linux shares a connection between its mounts, so the calls that wait for
 // a detached or limited tree must not keep the connection from being read.
-//
-// A possible resend cannot be refused, and a client can have any number of them. Those for an unresponsive tree are
-// discarded, and the connection is closed after the waiting ones have ended, which makes the client send them again.
 class TreeCalls {
   struct Calls {
     std::list<Instant> start_times;
     Instant last_end_time = Instant::min();
-    std::size_t resend_count = 0;
-    bool has_discarded_call = false;
+    std::size_t mutation_count = 0;
+    Signal mutations_ended;
+    bool has_discarded_mutation = false;
   };
 
  public:
@@ -28,61 +26,63 @@ class TreeCalls {
   // A call in progress, for its lifetime.
   class Entry {
    public:
-    Entry(TreeCalls& calls, VolumeId tree, bool may_be_resend)
+    Entry(TreeCalls& calls, VolumeId tree, bool is_mutation)
         : calls_(calls.trees_[tree]),
           position_(calls_.start_times.insert(calls_.start_times.end(), get_time())),
-          may_be_resend_(may_be_resend) {
-      if (may_be_resend_) ++calls_.resend_count;
+          is_mutation_(is_mutation) {
+      if (is_mutation_) ++calls_.mutation_count;
     }
     Entry(const Entry&) = delete;
     ~Entry() {
       calls_.start_times.erase(position_);
       calls_.last_end_time = get_time();
-      if (may_be_resend_) --calls_.resend_count;
+      if (is_mutation_ && --calls_.mutation_count == 0) calls_.mutations_ended.notify_all();
     }
 
    private:
     Calls& calls_;
     const std::list<Instant>::iterator position_;
-    const bool may_be_resend_;
+    const bool is_mutation_;
   };
 
-  // True if the connection has carried calls for several trees.
-  bool is_shared() const { return trees_.size() > 1; }
+  // True if the connection, or the one that it replaces, has carried calls for several trees.
+  bool is_shared() const { return replaces_shared_connection_ || trees_.size() > 1; }
+  void mark_shared() { replaces_shared_connection_ = true; }
   // True if further calls for `tree` are to be refused. That is never so on a connection that is not shared.
   bool is_stalled(VolumeId tree) const {
     const auto entry = trees_.find(tree);
     return is_shared() && entry != trees_.end() && has_waited(entry->second, kStallTime);
   }
+  // True if many calls wait for `tree`, and none has ended for longer than a failover takes.
+  bool is_unresponsive(VolumeId tree) const {
+    const auto entry = trees_.find(tree);
+    return entry != trees_.end() && has_waited(entry->second, kUnresponsiveTime) &&
+           entry->second.last_end_time + kUnresponsiveTime <= get_time();
+  }
   std::size_t count_stalled_calls() const {
     std::size_t count = 0;
     for (const auto& [tree, calls] : trees_)
-      count += is_stalled(tree) || is_unresponsive(calls) ? calls.start_times.size() : 0;
+      count += is_stalled(tree) || is_unresponsive(tree) ? calls.start_times.size() : 0;
     return count;
   }
 
-  // Returns true if a possible resend for `tree` is to stay unanswered.
-  bool try_discard_resend(VolumeId tree) {
-    Calls& calls = trees_[tree];
-    return calls.has_discarded_call |= calls.resend_count >= kMinStalledCallCount && is_unresponsive(calls);
+  Task<> wait_for_mutations(VolumeId tree) {
+    while (trees_[tree].mutation_count > 0) co_await trees_[tree].mutations_ended.wait();
   }
-  bool needs_reconnection() const {
-    return std::ranges::any_of(
-        trees_, [](const auto& entry) { return entry.second.has_discarded_call && entry.second.resend_count == 0; });
-  }
+  bool has_discarded_mutation(VolumeId tree) { return trees_[tree].has_discarded_mutation; }
+  // Returns true for the first one of `tree`.
+  bool record_discarded_mutation(VolumeId tree) { return !std::exchange(trees_[tree].has_discarded_mutation, true); }
 
  private:
   static constexpr std::size_t kMinStalledCallCount = 16;
-  static constexpr Duration kUnresponsiveTime = 5s;  // Above the duration of a failover.
+  static constexpr Duration kUnresponsiveTime = 5s;
 
   static bool has_waited(const Calls& calls, Duration duration) {
     return calls.start_times.size() >= kMinStalledCallCount && calls.start_times.front() + duration <= get_time();
   }
-  static bool is_unresponsive(const Calls& calls) {
-    return has_waited(calls, kUnresponsiveTime) && calls.last_end_time + kUnresponsiveTime <= get_time();
-  }
 
   std::map<VolumeId, Calls> trees_;
+  bool replaces_shared_connection_ = false;
 };
 
 }  // namespace fhv::file

@@ -202,7 +202,8 @@ def list_scanned_detachments(scans):
 def check_detachments(history):
     """A detachment lasts until its `awaited_clients`, whose gateways do not retry, have no request in progress.
 
-    An NFS gateway holds a change whose outcome a failure has left unknown, because no answer to it would be safe.
+    An NFS gateway refuses a change by discarding it, so only its resend may get an answer. It can hold one whose
+    outcome a failure has left unknown.
     """
     operations = group_by(history.operations, "volume")
     for event in history.list_events("detached") + list_scanned_detachments(history.list_events("scan")):
@@ -211,7 +212,8 @@ def check_detachments(history):
                 yield f"P5: {operation} was served during {event}"
             if operation.start < event["end"] < operation.end and operation.client in event.get("awaited_clients", []):
                 is_nfs_change = operation.client.startswith("nfs") and not operation.is_read()
-                if not (is_nfs_change and has_failure(history, operation.start, event["end"])):
+                may_end_late = operation.was_resent or has_failure(history, operation.start, event["end"])
+                if not (is_nfs_change and may_end_late):
                     yield f"P5: {operation} was queued during {event}"
 
 

@@ -109,6 +109,10 @@ class Client:
         """Returns whether the documentation lets a gateway without --retry-timeout hold the current request."""
         return False
 
+    def should_be_discarded(self):
+        """Returns whether the gateway has refused a later request, and so must not answer the current one."""
+        return False
+
     def connect(self):
         pass
 

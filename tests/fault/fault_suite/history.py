@@ -32,6 +32,7 @@ class Operation:
     outcome: str = OK
     expected: str | None = None
     detail: str = ""
+    was_resent: bool = False  # The answer came on a later connection than the request.
 
     def is_read(self):
         return self.action in ("read", "read_final")

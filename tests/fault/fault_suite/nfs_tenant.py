@@ -9,8 +9,9 @@ from fault_suite.history import FAILED, REFUSED, UNKNOWN
 from harness import nfs_client as nfs
 
 RESEND_TIMEOUT_SECONDS = 240
-# For 5 s after it accepts a connection without a MOUNT call, a gateway takes each change for a possible resend.
+# For 5 s after it accepts a connection without a MOUNT call, a gateway may hold changes.
 RESEND_WINDOW_SECONDS = 6
+PROBE_INTERVAL_SECONDS = 0.2
 READ_DATA_OFFSET = 96  # After the optional attributes, the count and the end-of-file flag.
 
 
@@ -42,6 +43,7 @@ class NfsTenant(Client):
         self.handles = {}
         self.disconnection_probability = 0  # After a call is sent and before its reply is read.
         self.reconnection_time = -math.inf
+        self.overtaken_operation = None  # The latest one that was unanswered when a later read was refused.
         self.name_key = f"name-{name}"
         self.name_value = None
 
@@ -50,6 +52,26 @@ class NfsTenant(Client):
 
     def may_be_held(self):
         return self.connection is None or self.last_operation.start < self.reconnection_time + RESEND_WINDOW_SECONDS
+
+    def should_be_discarded(self):
+        return self.overtaken_operation is self.last_operation and not self.last_operation.is_read()
+
+    def create_xid(self):
+        self.call_number += 1
+        return int.from_bytes(self.call_number.to_bytes(4, "little"), "big")
+
+    def receive_result(self, xid):
+        """Sends a read while a change is unanswered, since a gateway does not report that it has discarded that."""
+        while True:
+            probe_xid = None
+            if not self.last_operation.is_read() and not self.connection.has_input(PROBE_INTERVAL_SECONDS):
+                probe_xid = self.create_xid()
+                self.connection.send_call(nfs.GETATTR, self.root, xid=probe_xid)
+            result = self.connection.receive_result()
+            if self.connection.reply_xid == xid:
+                return result
+            if self.connection.reply_xid == probe_xid and result[0] == nfs.JUKEBOX:
+                self.overtaken_operation = self.last_operation
 
     def exchange(self, xid, *fields):
         deadline = time.monotonic() + RESEND_TIMEOUT_SECONDS
@@ -62,8 +84,9 @@ class NfsTenant(Client):
                 if random.random() < self.disconnection_probability:
                     time.sleep(random.uniform(0, 0.005))
                     raise ConnectionAbortedError()
-                return self.connection.receive_result()
+                return self.receive_result(xid)
             except OSError:
+                self.last_operation.was_resent = True
                 if self.connection:
                     self.connection.close()
                 self.connection = None
@@ -71,8 +94,8 @@ class NfsTenant(Client):
         return None, b""
 
     def call(self, *fields):
-        self.call_number += 1
-        status, result = self.exchange(int.from_bytes(self.call_number.to_bytes(4, "little"), "big"), *fields)
+        status, result = self.exchange(self.create_xid(), *fields)
+        assert status != nfs.JUKEBOX or fields[0] in (nfs.LOOKUP, nfs.READ), f"procedure {fields[0]} got JUKEBOX"
         if status != nfs.OK:
             raise NfsError(status)
         return result

@@ -14,11 +14,11 @@ REFUSAL_TIMEOUT_SECONDS = 20
 
 
 def await_idle_client(client, locks):
-    """Returns False if the client's request need not be refused. Otherwise it is idle, or the timeout has expired."""
+    """Returns False if the client's request need not be refused. Otherwise the gateway has had time to refuse it."""
     while not client.request_lock.acquire(timeout=0.2):
         if client.may_be_held():
             return False
-        if time.monotonic() > client.last_operation.start + REFUSAL_TIMEOUT_SECONDS:
+        if client.should_be_discarded() or time.monotonic() > client.last_operation.start + REFUSAL_TIMEOUT_SECONDS:
             return True
     locks.callback(client.request_lock.release)
     return True
