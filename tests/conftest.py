@@ -16,7 +16,7 @@ pytest.register_assert_rewrite("harness")
 
 from harness import BINARY, REPOSITORY, Cluster  # noqa: E402
 
-PREVIOUS_RELEASE_COMMIT = "8336441"
+PREVIOUS_RELEASE_COMMIT = "170f430"
 TEST_TIMEOUT_SECONDS = 900
 UNCAPTURED_STDERR = pytest.StashKey[int]()
 

@@ -2,7 +2,6 @@
 
 #include "backup/import.h"
 #include "base/try.h"
-#include "fleet/feature_level.h"
 #include "fleet/initial_content.h"
 #include "fleet/scan.h"
 #include "io/task_pool.h"
@@ -76,8 +75,6 @@ class StreamContent final : public InitialContent {
 Task<Status> import_new_disk(Transport& transport, StreamInput& input, const StreamHeader& header, VolumeSpec spec,
                              std::string initiator) {
   FHV_TRY(co_return, snapshot::validate_snapshot_name(header.snapshot.name));
-  const NodeTable nodes = co_await query_nodes(transport, transport.list_nodes());
-  FHV_TRY(co_return, require_feature_level(nodes, FeatureLevel::snapshots, "an import"));
   spec.properties.size_bytes = header.size_bytes;
   if (spec.properties.shard_size == 0 && !spec.properties.is_kept_whole) spec.properties.shard_size = header.shard_size;
   StreamContent content(transport, input, make_snapshot_info(header));

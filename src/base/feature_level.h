@@ -15,6 +15,8 @@ enum class FeatureLevel : std::uint8_t {
   release_0_5,
 };
 inline constexpr FeatureLevel kFeatureLevel = FeatureLevel::release_0_5;
+// Both ends of a connection refuse a program below this level.
+inline constexpr FeatureLevel kMinFeatureLevel = FeatureLevel::strict_fencing;
 
 // A program below kFeatureLevel that has a connection to this process.
 struct OutdatedCaller {

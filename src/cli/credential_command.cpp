@@ -6,7 +6,6 @@
 #include "base/try.h"
 #include "cli/command.h"
 #include "cli/output.h"
-#include "fleet/feature_level.h"
 #include "fleet/file_comparison.h"
 #include "fleet/scan.h"
 #include "ownership/shards.h"
@@ -20,9 +19,6 @@ namespace {
 Task<Result<std::vector<std::string>>> bind_volume_names(Transport& transport, std::vector<std::string> names) {
   if (names.empty()) co_return names;
   const FleetView view = co_await scan_fleet(transport, {.names = names, .waits_for_all = true});
-  FHV_TRY(co_return,
-          require_upgraded_nodes(view.nodes, FeatureLevel::strict_fencing, "--volume, unlike --volume-name,"));
-  co_await record_node_level(transport, view.nodes);
   std::map<std::string_view, VolumeId> ids;
   for (const VolumeView* volume : list_live_volumes(view)) {
     const Configuration& configuration = volume->configuration;

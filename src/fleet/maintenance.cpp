@@ -65,7 +65,7 @@ bool is_pending(const VolumeView& volume, const Topology& topology, const Member
         owner != nullptr && owner->state != LocalState::attached && owner->state != LocalState::detached;
     return is_copy(role) || (role == Role::witness && is_changing);
   }
-  // A node on the owner's host regains no role, and an owner up to version 0.3.0 does not end its displacement.
+  // A node on the owner's host regains no role.
   const bool is_returning =
       is_displaced(configuration, node.id) && !topology.is_same_host(node.name, configuration.owner.name);
   return is_returning || (role != Role::none && !is_redundant(volume));

@@ -19,9 +19,7 @@ Task<bool> request_release(Volume& volume, Member copy) {
   const NodeContext& node = volume.get_node();
   const Configuration& configuration = volume.get_configuration();
   const ReleaseCopyRequest request{{configuration.volume, copy.id, configuration.generation}, node.self};
-  const Result<EmptyReply> reply = co_await node.transport.call(copy.name, request, {.timeout = kReleaseTimeout});
-  // Version 0.2 stores no lost extents.
-  co_return reply || reply.error().code == ErrorCode::unsupported;
+  co_return (co_await node.transport.call(copy.name, request, {.timeout = kReleaseTimeout})).has_value();
 }
 
 bool is_rebuilding(const Volume& volume) {

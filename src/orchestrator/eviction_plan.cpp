@@ -27,8 +27,7 @@ class EvictionPlanner {
  public:
   explicit EvictionPlanner(Planner& planner) : planner_(planner) {
     for (const NodeView& node : planner.get_input().view.nodes) {
-      // The free bytes of version 0.2.0 vary with its garbage, so its fill is no reason to move a copy.
-      if (!node.status || !node.status->provisioned_bytes || planner.is_draining(node.entry.name)) continue;
+      if (!node.status || planner.is_draining(node.entry.name)) continue;
       if (get_fill(*node.status, node.status->allocated_bytes + node.status->reserved_bytes) > kEvictionFill)
         loads_[node.entry.name];
     }

@@ -141,8 +141,6 @@ Task<Result<Comparison>> compare_with_source(RepairSource& source, AddressRange 
   const Instant start_time = get_time();
   Result<CompareIndexReply> remote = co_await source.transport->call(source.node_name, request, options);
   if (request.data_after) source.comparison_time = remote ? get_time() - start_time : options.timeout;
-  // Version 0.2 cannot compare, and a move between versions must still finish.
-  if (!remote && remote.error().code == ErrorCode::unsupported) co_return Comparison{addresses.end, Verdict::equal};
   if (!remote) {
     co_return make_error(ErrorCode::unreachable, "node {} did not compare its copy: {}", source.node_name,
                          remote.error().message);

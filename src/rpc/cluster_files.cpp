@@ -6,8 +6,7 @@ namespace fhv {
 
 namespace {
 
-// An inventory without explicit hosts has the bytes that version 0.2.0 digests, so `cluster check` works during an
-// upgrade.
+// Version 0.4 digests the same bytes, so `cluster check` works during an upgrade.
 std::string serialize_inventory(const Inventory& inventory) {
   struct EntryWithoutHost {
     std::string name;

@@ -17,7 +17,7 @@ enum class FrameKind : std::uint8_t {
   rejection,  // The same, for a request that was refused because the connection's credential is no longer valid.
 };
 
-// A request with this method is a wake-up, and gets no reply. Version 0.2.0 answers `unsupported`, to no pending call.
+// A request with this method is a wake-up, and gets no reply.
 inline constexpr std::uint16_t kWakeupMethod = 0;
 
 // Little endian.

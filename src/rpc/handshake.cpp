@@ -5,6 +5,7 @@
 
 #include <cstring>
 
+#include "base/try.h"
 #include "rpc/frame.h"
 
 namespace fhv {
@@ -80,9 +81,34 @@ Status check_outcome(const ClientHello& client_hello, const ServerHello& server_
   }
 }
 
+std::unexpected<Error> refuse_outdated_program(std::string_view program) {
+  return make_error(ErrorCode::permission_denied,
+                    "{} is older than fhv 0.4, and cannot run beside 0.5: upgrade every program to 0.4 first, or stop "
+                    "them all and start 0.5",
+                    program);
+}
+
+// The hello of a node up to version 0.4 has no level, so this calls a method that 0.4 added. The empty request cannot
+// be decoded, and has no effect.
+Task<Status> check_unstated_level(const Session& session, const Credential& credential, Channel channel) {
+  constexpr std::uint16_t kRelayRecordMethod = 45;
+  constexpr std::size_t kMaxErrorSize = 64 * kKiB;
+  ByteChain frames = make_authentication_frame(session, credential);
+  for (Bytes& part : make_frame({.channel = channel, .method = kRelayRecordMethod}, {}))
+    frames.push_back(std::move(part));
+  FHV_TRY(co_return, co_await session.get_stream().write_all(std::move(frames)));
+  BufferedReader reader(session.get_stream());
+  FHV_TRY_VALUE(co_return, response, co_await read_frame(reader, kMaxErrorSize));
+  FHV_TRY_VALUE(co_return, error, decode<Error>(response.body.view()));
+  if (response.header.kind == FrameKind::rejection) co_return std::unexpected(std::move(error));
+  if (error.code == ErrorCode::unsupported) co_return refuse_outdated_program("the node");
+  co_return Status();
+}
+
 }  // namespace
 
-Task<Result<Session>> start_client_session(Stream& socket, const Credential& credential, bool is_encrypted) {
+Task<Result<Session>> start_client_session(Stream& socket, const Credential& credential, bool is_encrypted,
+                                           Channel channel) {
   const ClientHello hello{.is_encrypted = is_encrypted, .reference = credential.reference, .nonce = draw_secret()};
   Session session{&socket};
   // A failed write shows in the read below, after any refusal that the server sent before it closed the connection.
@@ -104,6 +130,8 @@ Task<Result<Session>> start_client_session(Stream& socket, const Credential& cre
       co_return std::unexpected(status.error());
     }
   }
+  if (answer->feature_level < kMinFeatureLevel)
+    FHV_TRY(co_return, co_await check_unstated_level(session, credential, channel));
   co_return session;
 }
 
@@ -160,6 +188,7 @@ Result<Authentication> verify_authentication(const Session& session, const Crede
 
 Status check_validity(const Authentication& authentication, const Credential& server_credential) {
   const Identity& identity = authentication.identity;
+  if (identity.feature_level < kMinFeatureLevel) return refuse_outdated_program("this program");
   const std::vector<std::string>& revoked = server_credential.revoked_names;
   const bool is_issued = authentication.reference.grant_digest != server_credential.reference.grant_digest;
   if (is_issued && std::ranges::find(revoked, identity.name) != revoked.end()) {

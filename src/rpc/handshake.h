@@ -28,7 +28,7 @@ struct ServerHello {
   std::array<char, 4> magic{'F', 'H', 'V', 'S'};
   std::uint16_t version = kWireVersion;  // The version of the connection, at most the client's.
   Outcome outcome = Outcome::accepted;
-  std::uint8_t reserved = 0;
+  FeatureLevel feature_level = kFeatureLevel;  // `base` up to version 0.4.
   Block256 nonce{};
   Block256 proof{};
 };
@@ -42,8 +42,10 @@ struct Session {
   FeatureLevel client_feature_level = kFeatureLevel;
 };
 
-// Fails with `permission_denied` if the server refuses the credential or cannot prove that it belongs to the cluster.
-Task<Result<Session>> start_client_session(Stream& socket, const Credential& credential, bool is_encrypted);
+// Fails with `permission_denied` if the server refuses the credential or cannot prove that it belongs to the cluster,
+// or if it is below kMinFeatureLevel. `channel` is that of the connection's requests.
+Task<Result<Session>> start_client_session(Stream& socket, const Credential& credential, bool is_encrypted,
+                                           Channel channel = Channel::control);
 // The peer is not authenticated until verify_authentication accepts its first frame.
 Task<Result<Session>> start_server_session(Stream& socket, ClusterFiles& files);
 
@@ -56,7 +58,8 @@ struct Authentication {
 
 ByteChain make_authentication_frame(const Session& session, const Credential& credential);
 Result<Authentication> verify_authentication(const Session& session, const Credential& server_credential, Bytes body);
-// Fails if the root key of `authentication` has been retired or its name revoked.
+// Fails if the root key of `authentication` has been retired or its name revoked, or if the program is below
+// kMinFeatureLevel. Every version shows the message of such a rejection to its user, which a hello cannot carry.
 Status check_validity(const Authentication& authentication, const Credential& server_credential);
 
 // Makes the kernel resend lost packets soon, and end the connection when the peer's machine stops responding.

@@ -77,7 +77,6 @@ Task<InventoryComparison::Entries> InventoryComparison::fetch_differing_entries(
 Task<InventoryComparison::Entries> InventoryComparison::receive_entries(
     std::string informant, Task<Result<ListNodesRequest::Reply>> call) const {
   Result<ListNodesRequest::Reply> reply = co_await call;
-  if (!reply && reply.error().code == ErrorCode::unsupported) co_return Entries();
   if (!reply) co_return std::unexpected(std::move(reply.error()));
   std::vector<NodeEntry> entries;
   for (NodeEntry& entry : reply->nodes) {

@@ -292,8 +292,7 @@ void check_convergence(SimulatedCluster& cluster, const Scenario& scenario, Orac
   const std::vector<std::string> pair = draw_dispensable_pair(cluster, oracle);
   if (!pair.empty()) return check_retirement(cluster, report, workload, pair);
   check_failover(cluster, workload);
-  // Versions before 0.4 lack Method::relay_record, and wait until a partial partition ends.
-  if (!report.violation.empty() || scenario.released_node_probability > 0) return;
+  if (!report.violation.empty()) return;
   restore_redundancy(cluster, oracle, report, disk_loss);
   if (report.violation.empty()) check_partial_partition(cluster, oracle, report, workload);
 }

@@ -1,8 +1,15 @@
 #include "simulation/released_nodes.h"
 
 #include "protocol/admin_messages.h"
+#include "protocol/claim_messages.h"
 #include "protocol/client_messages.h"
+#include "protocol/identity_messages.h"
+#include "protocol/io_sample_messages.h"
+#include "protocol/lease_messages.h"
+#include "protocol/limit_messages.h"
+#include "protocol/name_index_messages.h"
 #include "protocol/peer_messages.h"
+#include "rpc/node_directory.h"
 
 namespace fhv::simulation {
 namespace {
@@ -13,25 +20,35 @@ struct Layout {
   static constexpr std::size_t kFieldCount = FieldCount;
 };
 
-// The messages of version 0.2.0, which never change.
+// The messages of version 0.4.0, which never change.
 // clang-format off
 using ReleasedLayouts = std::tuple<
-    Layout<MoveStatus, 6>, Layout<Interruption, 2>, Layout<VolumeStatus, 15>, Layout<NodeIntent, 7>,
-    Layout<RackShare, 3>, Layout<NodeStatus, 18>, Layout<GetNodeRequest, 0>, Layout<SetIntentRequest, 8>,
-    Layout<ScanReply, 2>, Layout<ScanRequest, 6>, Layout<FindNamesRequest, 2>, Layout<BatchReply, 1>,
-    Layout<ClaimRequest, 2>, Layout<ResolveClaimsRequest, 3>, Layout<SeedRequest, 3>, Layout<VerbRequest, 7>,
-    Layout<VerifyReply, 3>, Layout<VerifyRequest, 2>, Layout<InformRequest, 2>, Layout<ConfirmRecordsRequest, 1>,
-    Layout<MetricsReply, 1>, Layout<GetFileDigestsRequest, 0>, Layout<GetMetricsRequest, 0>, Layout<RequestId, 4>,
-    Layout<IoReply, 4>, Layout<IoRequest, 7>, Layout<LocateRequest, 6>, Layout<ReportUnresponsiveRequest, 1>,
-    Layout<ProbeReply, 7>, Layout<ProbeRequest, 1>, Layout<ExchangeReply, 15>, Layout<ExchangeRequest, 10>,
-    Layout<ReportCommitRequest, 2>, Layout<ReportCommitReply, 0>, Layout<StreamStart, 2>, Layout<ReplicateReply, 3>,
-    Layout<StartGenerationRequest, 3>, Layout<ReplicateRequest, 4>, Layout<ConfirmRequest, 1>,
-    Layout<SubscribeReply, 3>, Layout<SubscribeRequest, 4>, Layout<ForwardRequest, 6>, Layout<SplitChangesReply, 4>,
-    Layout<SplitChangesRequest, 4>, Layout<PullChangesReply, 4>, Layout<PullChangesRequest, 4>,
-    Layout<FetchFragmentReply, 4>, Layout<FetchFragmentRequest, 5>,
-    Layout<DigestReply, 3>, Layout<DigestRequest, 2>, Layout<MovePlan, 13>,
-    Layout<CopyReport, 4>, Layout<Mutation, 2>, Layout<Operation, 6>, Layout<ChangeRange, 4>,
-    Layout<ChangeBatch, 2>, Layout<ChangeChunk, 2>, Layout<Change, 2>>;
+    Layout<GetNodeRequest, 0>, Layout<SetIntentRequest, 17>, Layout<ScanPage, 2>, Layout<ScanReply, 3>,
+    Layout<ScanRequest, 7>, Layout<FindNamesRequest, 3>, Layout<BatchReply, 1>, Layout<ClaimRequest, 3>,
+    Layout<ResolveClaimsRequest, 4>, Layout<SeedRequest, 3>, Layout<VerbRequest, 9>, Layout<VerifyReply, 3>,
+    Layout<VerifyRequest, 2>, Layout<InformRequest, 3>, Layout<ConfirmRecordsRequest, 2>, Layout<MetricsReply, 1>,
+    Layout<GetFileDigestsRequest, 0>, Layout<GetMetricsRequest, 0>, Layout<RenewClaimsRequest, 1>,
+    Layout<ClaimSource, 3>, Layout<PullClaimReply, 3>, Layout<PullClaimRequest, 3>, Layout<WriteClaimRequest, 4>,
+    Layout<RequestId, 7>, Layout<WriteBase, 7>, Layout<IoReply, 6>, Layout<IoRequest, 9>, Layout<LocateRequest, 6>,
+    Layout<RelayIoRequest, 1>, Layout<RelayLocateRequest, 1>, Layout<ReportUnresponsiveRequest, 1>,
+    Layout<ExchangeIdentitiesRequest, 2>, Layout<IoCounts, 2>, Layout<VolumeIo, 5>, Layout<IoSample, 2>,
+    Layout<SampleIoRequest, 1>, Layout<LeaseScope, 2>, Layout<RenewOpenLeaseRequest, 5>, Layout<OpenLeaseReply, 1>,
+    Layout<CheckOpenLeasesRequest, 5>, Layout<ChargeLimitsReply, 3>, Layout<ChargeLimitsRequest, 4>, Layout<Target, 3>,
+    Layout<EmptyReply, 0>, Layout<NameEntry, 6>, Layout<NameRoster, 2>, Layout<NameIndexRecord, 3>,
+    Layout<NameIndexReply, 6>, Layout<QueryNamesRequest, 7>, Layout<RebuildNamesRequest, 6>, Layout<ProbeReply, 9>,
+    Layout<ProbeRequest, 3>, Layout<ExchangeReply, 17>, Layout<ExchangeRequest, 12>, Layout<RelayRecordRequest, 2>,
+    Layout<ReportCommitReply, 1>, Layout<ReportCommitRequest, 2>, Layout<StreamStart, 3>, Layout<ReplicateReply, 6>,
+    Layout<StartGenerationRequest, 3>, Layout<ReplicateRequest, 5>, Layout<ConfirmRequest, 2>,
+    Layout<SubscribeReply, 3>, Layout<SubscribeRequest, 6>, Layout<ForwardRequest, 7>, Layout<SplitChangesReply, 4>,
+    Layout<SplitChangesRequest, 4>, Layout<PullChangesReply, 7>, Layout<PullChangesRequest, 8>, Layout<TransferFlow, 0>,
+    Layout<Delivery, 1>, Layout<FetchFragmentReply, 4>, Layout<FetchFragmentRequest, 5>, Layout<WindowState, 4>,
+    Layout<GetWindowRequest, 0>, Layout<DigestReply, 3>, Layout<DigestRequest, 3>, Layout<AddressRange, 2>,
+    Layout<CompareIndexReply, 6>, Layout<CompareIndexRequest, 3>, Layout<ReleaseCopyRequest, 2>, Layout<MoveStatus, 7>,
+    Layout<Interruption, 2>, Layout<VolumeStatus, 19>, Layout<PeerDrain, 6>, Layout<NodeIntent, 14>,
+    Layout<RackShare, 4>, Layout<NameIndexStatus, 3>, Layout<NodeStatus, 25>, Layout<MovePlan, 15>,
+    Layout<CopyReport, 4>, Layout<Mutation, 3>, Layout<Operation, 6>, Layout<ChangeRange, 5>, Layout<ChangeBatch, 3>,
+    Layout<ChangeChunk, 2>, Layout<Change, 2>, Layout<HistoryPosition, 2>, Layout<FindNodeRequest, 1>,
+    Layout<ListNodesRequest, 1>>;
 // clang-format on
 
 template <typename T, typename... Layouts>
@@ -68,6 +85,7 @@ void remove_later_fields(T& value) {
     const Bytes fields = std::move(encoder).finish_contiguous();
     const auto length = static_cast<std::uint32_t>(fields.size());
     value = decode<T>(std::string(reinterpret_cast<const char*>(&length), sizeof length).append(fields.view())).value();
+    if constexpr (std::is_same_v<T, NodeStatus>) value.feature_level = kMinFeatureLevel;
   }
 }
 
@@ -107,7 +125,7 @@ ReleasedNodes::ReleasedNodes(SimulatedCluster& cluster, const Scenario& scenario
   if (scenario.released_node_probability == 0) return;
   for (const SimulatedHost& host : cluster.hosts) {
     if (!cluster.simulator.draw_chance(scenario.released_node_probability)) continue;
-    log_message(LogLevel::info, "{} has the wire format of version 0.2.0", host.get_name());
+    log_message(LogLevel::info, "{} has the wire format of version 0.4.0", host.get_name());
     upgrade_times_[host.get_name()] =
         cluster.simulator.get_time() + cluster.simulator.draw_duration(1s, scenario.fault_phase_duration);
   }

@@ -117,7 +117,7 @@ Task<> store_status(Task<Status> task, std::optional<Status>& status) { status =
 }  // namespace
 
 void add_sharded_buckets(Scenario& scenario, std::uint64_t seed) {
-  if (seed % 10 != 7 || scenario.released_node_probability > 0) return;
+  if (seed % 10 != 7) return;
   scenario.cell_count = std::min<std::size_t>(4 * scenario.cell_count, 8);
   scenario.volumes.resize(std::min<std::size_t>(scenario.volumes.size(), 2));
   for (VolumeProperties* properties : {&scenario.volumes.front(), &scenario.temporary_volumes.front()})

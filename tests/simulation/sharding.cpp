@@ -11,7 +11,7 @@ constexpr std::uint64_t kMaxSimulatedShardCount = 6;
 }  // namespace
 
 void add_sharded_disks(Scenario& scenario, std::uint64_t seed) {
-  if (seed % 5 != 0 || scenario.released_node_probability > 0) return;
+  if (seed % 5 != 0) return;
   Simulator random(seed);
   scenario.cell_size = kShardSizeUnit;
   scenario.volumes.resize(std::min<std::size_t>(scenario.volumes.size(), 2));

@@ -23,7 +23,7 @@ std::uint64_t find_write_start(const std::vector<RegisterOperation>& history, st
 }  // namespace
 
 void enable_snapshots(Scenario& scenario, std::uint64_t seed) {
-  if (seed % 3 != 2 || scenario.released_node_probability > 0) return;
+  if (seed % 3 != 2) return;
   VolumeProperties& first = scenario.volumes.front();
   if (first.kind == VolumeKind::bucket && first.shard_size != 0) return;
   if (first.kind == VolumeKind::bucket) first = {first.name, VolumeKind::block, kMiB};

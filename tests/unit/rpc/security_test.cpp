@@ -207,5 +207,15 @@ TEST_F(SecurityTest, RevocationReachesOpenConnections) {
   EXPECT_TRUE(call_echo(*other));
 }
 
+TEST_F(SecurityTest, ProgramBeforeTheMinimumLevelIsToldTheUpgradePath) {
+  const Credential credential = load_credential(directory_).value();
+  Authentication authentication{credential.reference, {.feature_level = kMinFeatureLevel}};
+  EXPECT_TRUE(check_validity(authentication, credential));
+  authentication.identity.feature_level = FeatureLevel::snapshots;
+  const Status status = check_validity(authentication, credential);
+  ASSERT_FALSE(status);
+  EXPECT_TRUE(status.error().message.contains("upgrade every program to 0.4 first")) << status.error().message;
+}
+
 }  // namespace
 }  // namespace fhv
