@@ -4,6 +4,7 @@ import concurrent.futures
 import contextlib
 import json
 import os
+import resource
 import shutil
 import signal
 import socket
@@ -19,6 +20,7 @@ from drain_benchmark.options import ClusterOptions, Options
 
 Document = dict[str, Any]
 OptionsType = TypeVar("OptionsType", bound=ClusterOptions)
+CovariantOptions = TypeVar("CovariantOptions", bound=ClusterOptions, covariant=True)
 
 PARALLEL_COMMAND_COUNT = 8
 START_TIME = time.monotonic()
@@ -41,6 +43,16 @@ def wait_until(predicate: Callable[[], bool], timeout: float, interval: float) -
     return True
 
 
+def raise_descriptor_limit() -> None:
+    limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+    resource.setrlimit(resource.RLIMIT_NOFILE, (limit, limit))
+
+
+def record_exit_time(process: subprocess.Popen[bytes]) -> int:
+    process.wait()
+    return time.monotonic_ns()
+
+
 def read_process_fields(pid: int) -> list[str]:
     """Returns the fields of /proc/PID/stat from the state on, or none if the process does not exist."""
     try:
@@ -53,8 +65,8 @@ def is_running(pid: int) -> bool:
     return read_process_fields(pid)[:1] not in ([], ["Z"])
 
 
-class LocalCluster(Generic[OptionsType]):
-    def __init__(self, options: OptionsType, root: Path) -> None:
+class LocalCluster(Generic[CovariantOptions]):
+    def __init__(self, options: CovariantOptions, root: Path) -> None:
         self.options = options
         self.root = root
         self.log_directory = root / "cluster" / "logs"
@@ -105,6 +117,11 @@ class LocalCluster(Generic[OptionsType]):
     def list_nodes(self) -> dict[str, Document]:
         return {node["name"]: node for node in self.run_command("node", "list")["nodes"]}
 
+    def create_volumes(self, specs: list[Document]) -> None:
+        path = self.root / "volumes.jsonl"
+        path.write_text("".join(json.dumps(spec) + "\n" for spec in specs))
+        self.run_command("volume", "create", "--from", path)
+
     def scan_volumes(self) -> dict[str, Document]:
         return {volume["name"]: volume for volume in self.run_command("scan")["volumes"]}
 
@@ -119,7 +136,10 @@ class LocalCluster(Generic[OptionsType]):
         if len(node_names) == self.options.nodes:
             self.run_command("cluster", "up", "--link-rate", rate, *self.options.cluster_arguments)
         else:
-            self.run_commands([["cluster", "throttle", name, rate] for name in node_names])
+            self.throttle_links(node_names, bits_per_second)
+
+    def throttle_links(self, node_names: list[str], bits_per_second: int) -> None:
+        self.run_commands([["cluster", "throttle", name, f"{bits_per_second // 1000}kbit"] for name in node_names])
 
     def kill_processes(self, names: list[str]) -> None:
         processes = self.list_processes()

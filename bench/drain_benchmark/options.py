@@ -37,10 +37,17 @@ class ClusterOptions:
 
 
 @dataclasses.dataclass(frozen=True)
-class Options(ClusterOptions):
-    """Sizes are in bytes, durations in seconds and `link_rate` in bits per second. parse_options describes each."""
+class LoadOptions(ClusterOptions):
+    """What Tenants needs."""
 
     load_generator: Path | None
+    generators: int
+
+
+@dataclasses.dataclass(frozen=True)
+class Options(LoadOptions):
+    """Sizes are in bytes, durations in seconds and `link_rate` in bits per second. parse_options describes each."""
+
     seed: int
     link_rate: int | None
     nodes_per_link: int
@@ -58,7 +65,6 @@ class Options(ClusterOptions):
     tenant_iops: float | None
     probe_count: int | None
     probe_interval: float
-    generators: int
     cluster_directory: Path | None
     hook: list[str]
 

@@ -1,13 +1,12 @@
 """The volumes: their placement by the product, their sizes and their tenants' rates."""
 
 import dataclasses
-import json
 import math
 import random
 import statistics
 
-from drain_benchmark.cluster import Cluster, Document
-from drain_benchmark.options import Options
+from drain_benchmark.cluster import Cluster, Document, LocalCluster
+from drain_benchmark.options import ClusterOptions, Options
 
 KIND_WEIGHTS = {"block": 6, "file": 1, "bucket": 1}
 DISK_SIZE = 40 << 30  # The median disk of the published traces.
@@ -61,7 +60,7 @@ def index_shards(volumes: dict[str, Document]) -> dict[str, Document]:
     return shards
 
 
-def create_access_keys(cluster: Cluster, volumes: list[Volume]) -> None:
+def create_access_keys(cluster: LocalCluster[ClusterOptions], volumes: list[Volume]) -> None:
     buckets = [volume for volume in volumes if volume.kind == "bucket"]
     keys = cluster.run_commands([["key", "create", "--volume", bucket.name] for bucket in buckets])
     for bucket, key in zip(buckets, keys):
@@ -81,9 +80,7 @@ def create_volumes(cluster: Cluster, rack_nodes: list[str], node_count: int, gen
         generator.shuffle(batch_kinds)
         lines = [{"name": f"volume-{index:06}", "kind": kind, "size": sizes.get(kind, 0)}
                  for index, kind in enumerate(batch_kinds, len(entries))]
-        list_file = cluster.root / "volumes.jsonl"
-        list_file.write_text("".join(json.dumps(line) + "\n" for line in lines))
-        cluster.run_command("volume", "create", "--from", list_file)
+        cluster.create_volumes(lines)
         entries = cluster.scan_volumes()
 
     volumes = [Volume(name, entry["kind"], count_copies(entry, rack_nodes) > 0, is_aged=options.aged,

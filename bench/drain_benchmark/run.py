@@ -7,11 +7,11 @@ import dataclasses
 import json
 import os
 import random
-import resource
 import subprocess
 import time
 
-from drain_benchmark.cluster import BenchmarkError, Cluster, Document, log_progress, open_cluster, wait_until
+from drain_benchmark.cluster import (BenchmarkError, Cluster, Document, log_progress, open_cluster,
+                                     raise_descriptor_limit, record_exit_time, wait_until)
 from drain_benchmark.cpu_meter import CpuMeter
 from drain_benchmark.existing_cluster import open_existing_cluster
 from drain_benchmark.footprint import measure_footprint
@@ -37,11 +37,6 @@ RESERVATION_FACTOR = 1.3  # The new copies, the tenants' writes and the nodes' b
 DISK_SAMPLE_BYTES = 2 << 30
 MAX_VIOLATION_COUNT = 20
 BALANCE_QUIET_SECONDS = 8.0  # It notices growth within 6 s.
-
-
-def record_exit_time(process: subprocess.Popen[bytes]) -> int:
-    process.wait()
-    return time.monotonic_ns()
 
 
 class DrainRun:
@@ -73,7 +68,7 @@ class DrainRun:
         self.tenant_iops = assign_rates(self.volumes, options, link_count, self.random)
         assign_sizes(self.volumes, options, self.count_links(self.other_nodes), self.random, self.huge_volume)
         self.tenants = Tenants(cluster, load_generator, self.volumes)
-        self.probes = ProbeRotation(self.tenants, self.volumes, link_count, self.random)
+        self.probes = ProbeRotation(options, self.tenants, self.volumes, link_count, self.random)
 
     def count_links(self, node_names: list[str]) -> int:
         return len({self.links[name] for name in node_names})
@@ -270,19 +265,14 @@ class DrainRun:
         return None
 
     def erase_and_verify(self) -> None:
-        """Reads everything back through new gateways, which have no cached routes, and compares the two copies."""
+        """Reads everything back, and compares the two copies."""
         if self.options.link_rate is not None:
             self.set_link_rates(BULK_LINK_RATE)
         self.cluster.erase_nodes(self.rack_nodes)
         if unhealthy := self.list_unhealthy():
             self.add_violation(f"{len(unhealthy)} volumes, such as {unhealthy[0]}, are not healthy without the rack")
-        self.tenants.restart_gateways()
-        self.tenants.broadcast_command("verify")
-        for message in self.tenants.list_messages():
-            self.add_violation(message)
-        expected_bytes = sum(volume.data_bytes >> 12 << 12 for volume in self.volumes)
-        if (verified_bytes := self.tenants.get_total("verified_bytes")) != expected_bytes:
-            self.add_violation(f"{verified_bytes} of {expected_bytes} bytes were read back as written")
+        for problem in self.tenants.verify_volumes():
+            self.add_violation(problem)
         try:
             self.cluster.run_command("verify")
         except BenchmarkError as error:
@@ -304,7 +294,7 @@ class DrainRun:
                      f"{len(self.volumes)} volumes ({', '.join(self.options.kinds)})")
         # A move undoes the ageing of a disk, but the shards of a bucket exist only once it is filled.
         pin_shards(self.cluster, self.huge_volume, self.rack_nodes)
-        self.tenants.fill_volumes()
+        self.tenants.fill_volumes(self.options.snapshots)
         pin_shards(self.cluster, self.huge_volume, self.rack_nodes)
         balance = self.wait_for_balance()
         entries = list(self.scan_shards().values())
@@ -384,8 +374,7 @@ def open_benchmark_cluster(options: Options) -> contextlib.AbstractContextManage
 
 
 def run_benchmark(options: Options) -> Document:
-    descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
-    resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
+    raise_descriptor_limit()
     with (mount_huge_pages(options.directory) as directory,
           open_benchmark_cluster(dataclasses.replace(options, directory=directory)) as cluster):
         log_progress("Creating the volumes")

@@ -10,8 +10,8 @@ import sys
 from collections.abc import Callable
 from pathlib import Path
 
-from drain_benchmark.cluster import BenchmarkError, Cluster, Document
-from drain_benchmark.options import REPOSITORY, Options
+from drain_benchmark.cluster import BenchmarkError, Document, LocalCluster
+from drain_benchmark.options import REPOSITORY, LoadOptions, Options
 from drain_benchmark.population import LOAD_FRACTION, MEAN_REQUEST_BYTES, SNAPSHOT_CHANGE_FRACTION, Volume
 
 PROTOCOLS = {"block": "nbd", "file": "nfs", "bucket": "s3"}
@@ -19,7 +19,7 @@ MAX_VOLUMES_PER_GENERATOR = 2000
 MIN_PROBE_COUNT = 4
 
 
-def build_load_generator(options: Options) -> Path:
+def build_load_generator(options: LoadOptions) -> Path:
     if options.load_generator:
         return options.load_generator
     command = ["cmake", "--build", str(REPOSITORY / "build"), "--target", "fhv-load"]
@@ -40,7 +40,7 @@ def reserve_port() -> socket.socket:
 class Generator:
     """One fhv-load process, with one gateway for each kind of its volumes."""
 
-    def __init__(self, cluster: Cluster, binary: Path, volumes: list[Volume]) -> None:
+    def __init__(self, cluster: LocalCluster[LoadOptions], binary: Path, volumes: list[Volume]) -> None:
         self.cluster = cluster
         self.volumes = {volume.name: volume for volume in volumes}
         self.reservations = {kind: reserve_port() for kind in sorted({volume.kind for volume in volumes})}
@@ -74,7 +74,7 @@ class Generator:
 
 
 class Tenants:
-    def __init__(self, cluster: Cluster, binary: Path, volumes: list[Volume]) -> None:
+    def __init__(self, cluster: LocalCluster[LoadOptions], binary: Path, volumes: list[Volume]) -> None:
         self.options = cluster.options
         count = max(self.options.generators, len(volumes) // MAX_VOLUMES_PER_GENERATOR + 1)
         by_size = sorted(volumes, key=lambda volume: volume.data_bytes)
@@ -94,13 +94,13 @@ class Tenants:
         for generator in self.generators:
             generator.restart_gateways()
 
-    def fill_volumes(self) -> None:
+    def fill_volumes(self, snapshot_count: int = 0) -> None:
         self.restart_gateways()
         self.broadcast_command("fill", lambda generator: {"volumes": [
             {**dataclasses.asdict(volume), "address": f"127.0.0.1:{generator.get_port(volume.kind)}"}
             for volume in generator.volumes.values()]})
         self.broadcast_command("age")
-        for index in range(self.options.snapshots):
+        for index in range(snapshot_count):
             for generator in self.generators:
                 generator.cluster.run_commands([["snapshot", "create", f"{name}@s{index}"]
                                                 for name, volume in generator.volumes.items()
@@ -109,16 +109,27 @@ class Tenants:
         if self.get_total("error_count") > 0:
             raise BenchmarkError(f"writing the initial data failed: {self.list_messages()}")
 
-    def update_probes(self, measure: list[str], stop: list[str], start: list[str]) -> dict[str, float]:
+    def update_probes(self, measure: list[str], stop: list[str], start: list[str], interval: float) -> dict[str, float]:
         """Returns, for each volume in `measure`, the longest gap in milliseconds since it was last measured."""
         replies = self.broadcast_command("probe", lambda generator: {
             "measure": generator.select_names(measure), "stop": generator.select_names(stop),
-            "start": generator.select_names(start), "interval": int(self.options.probe_interval * 1e9)})
+            "start": generator.select_names(start), "interval": int(interval * 1e9)})
         return {name: gap / 1e6 for reply in replies for name, gap in reply["longest_gaps"].items()}
 
     def stop_load(self) -> dict[str, list[list[int]]]:
         """Returns each volume's requests as [intended time, send delay, latency], in nanoseconds."""
         return {name: samples for reply in self.broadcast_command("stop") for name, samples in reply["samples"].items()}
+
+    def verify_volumes(self) -> list[str]:
+        """Reads everything back through new gateways, which have no cached routes. Returns every problem so far."""
+        self.restart_gateways()
+        self.broadcast_command("verify")
+        problems = self.list_messages()
+        expected_bytes = sum(volume.data_bytes >> 12 << 12
+                             for generator in self.generators for volume in generator.volumes.values())
+        if (verified_bytes := self.get_total("verified_bytes")) != expected_bytes:
+            problems.append(f"{verified_bytes} of {expected_bytes} bytes were read back as written")
+        return problems
 
     def list_pids(self) -> dict[str, list[int]]:
         return {"gateways": [gateway.pid for generator in self.generators for gateway in generator.gateways],
@@ -138,8 +149,9 @@ class ProbeRotation:
     volume in the rack, so that it spans the handoff. It ends once a scan shows that the volume has left.
     """
 
-    def __init__(self, tenants: Tenants, volumes: list[Volume], link_count: int, generator: random.Random) -> None:
-        options = tenants.options
+    def __init__(self, options: Options, tenants: Tenants, volumes: list[Volume], link_count: int,
+                 generator: random.Random) -> None:
+        self.interval = options.probe_interval
         self.tenants = tenants
         self.candidates = [volume.name for volume in volumes if volume.is_moved]
         generator.shuffle(self.candidates)
@@ -150,7 +162,7 @@ class ProbeRotation:
         self.gaps_ms: dict[str, float] = {}
 
     def measure_running(self) -> list[float]:
-        return list(self.tenants.update_probes(list(self.spans_handoff), [], []).values())
+        return list(self.tenants.update_probes(list(self.spans_handoff), [], [], self.interval).values())
 
     def rotate_probes(self, remaining_names: set[str]) -> None:
         """`remaining_names` are the volumes with a copy in the rack, in a scan that began after the previous call."""
@@ -161,4 +173,4 @@ class ProbeRotation:
         free_count = self.probe_count - len(self.spans_handoff)
         started, self.candidates = self.candidates[:free_count], self.candidates[free_count:]
         self.spans_handoff |= dict.fromkeys(started, False)
-        self.gaps_ms |= self.tenants.update_probes(measured, finished, started)
+        self.gaps_ms |= self.tenants.update_probes(measured, finished, started, self.interval)

@@ -1,5 +1,5 @@
-// The tenants of bench/drain. Reads one JSON command per line from standard input, answers each with one line, and
-// exits at the end of the input. Times are nanoseconds of CLOCK_MONOTONIC.
+// The tenants of bench/drain and bench/outage. Reads one JSON command per line from standard input, answers each with
+// one line, and exits at the end of the input. Times are nanoseconds of CLOCK_MONOTONIC.
 
 #include <iostream>
 #include <nlohmann/json.hpp>
@@ -11,7 +11,8 @@ namespace fhv::load {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(VolumeSpecification, name, kind, address, access_key, secret_key, data_bytes,
                                    is_aged, has_large_objects, seed, mean_iops, burst_iops)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Totals, error_count, wrong_block_count, verified_bytes, messages)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Totals, arrived_count, ended_count, error_count, wrong_block_count, verified_bytes,
+                                   messages)
 
 namespace {
 
@@ -50,7 +51,9 @@ class LoadGenerator {
       const double fraction = command.at("fraction");
       co_await overwrite_ranges([fraction](Tenant& tenant) { return tenant.draw_changed_ranges(fraction); });
     } else if (name == "start") {
-      for (auto& [volume_name, tenant] : tenants_) tenant.start_load();
+      for (auto& [volume_name, tenant] : tenants_) tenant.start_load(command.value("rate_factor", 1.0));
+    } else if (name == "request") {
+      for (auto& [volume_name, tenant] : tenants_) tenant.start_request();
     } else if (name == "probe") {
       reply["longest_gaps"] = update_probes(command);
     } else if (name == "stop") {

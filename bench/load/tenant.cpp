@@ -98,16 +98,24 @@ Tenant::Range Tenant::draw_range() {
   return {segment.segment, segment.first_block + random_() % (segment.block_count - count + 1), count};
 }
 
-Task<> Tenant::generate_arrivals() {
+void Tenant::start_load(double rate_factor) {
+  arrivals_.cancel();
+  arrivals_.spawn(generate_arrivals(rate_factor));
+}
+
+void Tenant::start_request() { transfers_.spawn(run_request(read_clock())); }
+
+Task<> Tenant::generate_arrivals(double rate_factor) {
   using Seconds = std::chrono::duration<double>;
-  std::mt19937_64 random(mix_bits(volume_.seed));  // Keeps the arrival times independent of the latencies.
+  // Keeps the arrival times independent of the latencies.
+  std::mt19937_64 random(mix_bits(volume_.seed + start_count_++));
   const bool has_bursts = volume_.burst_iops > volume_.mean_iops;
   const double steady_iops = volume_.mean_iops * (has_bursts ? 1 - kBurstTrafficFraction : 1);
   std::bernoulli_distribution is_burst(has_bursts ? (volume_.mean_iops - steady_iops) / volume_.burst_iops : 0);
   for (Instant interval_start = get_time();; interval_start += kRateInterval) {
     if (interval_start > get_time() + kMaxLookahead) co_await sleep_until(interval_start - kRateInterval);
     const double iops = steady_iops + (is_burst(random) ? volume_.burst_iops : 0);
-    std::exponential_distribution<double> delay(iops);
+    std::exponential_distribution<double> delay(rate_factor * iops);
     for (Seconds elapsed(delay(random)); elapsed < kRateInterval; elapsed += Seconds(delay(random))) {
       const Instant intended_time = interval_start + std::chrono::duration_cast<Duration>(elapsed);
       co_await sleep_until(intended_time);
@@ -118,6 +126,7 @@ Task<> Tenant::generate_arrivals() {
 
 Task<> Tenant::run_request(Instant intended_time) {
   const Duration send_delay = read_clock() - intended_time;
+  ++totals_.arrived_count;
   Range range = draw_range();
   for (int draw_count = 1; std::ranges::any_of(get_blocks(range), &Block::is_busy); ++draw_count) {
     if (draw_count % kRangeDrawCount == 0) co_await range_released_.wait();
@@ -125,6 +134,7 @@ Task<> Tenant::run_request(Instant intended_time) {
   }
   for (Block& block : get_blocks(range)) block.is_busy = true;
   co_await (std::bernoulli_distribution(kWriteFraction)(random_) ? write_range(range) : verify_range(range));
+  ++totals_.ended_count;
   samples_.push_back({intended_time, send_delay, read_clock() - intended_time});
   for (Block& block : get_blocks(range)) block.is_busy = false;
   range_released_.notify_all();

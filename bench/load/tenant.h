@@ -14,6 +14,8 @@ struct Sample {
 
 // What the tenants of one process have seen.
 struct Totals {
+  std::uint64_t arrived_count = 0;  // Of the open-loop requests.
+  std::uint64_t ended_count = 0;
   std::uint64_t error_count = 0;
   std::uint64_t wrong_block_count = 0;
   std::uint64_t verified_bytes = 0;
@@ -46,8 +48,10 @@ class Tenant {
   Task<> write_range(Range range);
   Task<> verify_range(Range range);
 
-  // Starts open-loop Poisson arrivals.
-  void start_load() { arrivals_.spawn(generate_arrivals()); }
+  // Starts open-loop Poisson arrivals at `rate_factor` times the volume's rate, in place of any earlier ones.
+  void start_load(double rate_factor);
+  // Adds one arrival now.
+  void start_request();
   // Starts a 4 KiB writer of depth 1 that sends at most once per `interval`.
   void start_probe(Duration interval);
   // Returns the longest time between two of the probe's acknowledgements since the previous call.
@@ -72,7 +76,7 @@ class Tenant {
   // Divides the segments into ranges of the lengths that `draw_blocks` returns, and keeps about `fraction` of them.
   std::vector<Range> draw_disjoint_ranges(double fraction, std::size_t (Tenant::*draw_blocks)());
   Range draw_range();
-  Task<> generate_arrivals();
+  Task<> generate_arrivals(double rate_factor);
   Task<> run_request(Instant intended_time);
   Task<> run_probe(Duration interval);
   Bytes generate_content(const Range& range) const;
@@ -86,6 +90,7 @@ class Tenant {
   std::vector<Block> blocks_;
   std::vector<Sample> samples_;
   std::unique_ptr<Endpoint> endpoint_;
+  std::uint64_t start_count_ = 0;
   bool is_probing_ = false;
   Instant last_probe_time_;
   Duration longest_gap_{};

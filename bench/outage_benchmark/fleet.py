@@ -1,0 +1,103 @@
+"""A cluster whose volumes are all filled and open, and the checks that end every scenario."""
+
+import random
+import time
+from collections.abc import Collection
+
+from drain_benchmark.cluster import Document, LocalCluster, log_progress
+from drain_benchmark.population import (DISK_SIZE, KIND_WEIGHTS, MAX_TENANT_LINK_FRACTION, MEAN_REQUEST_BYTES,
+                                        MIN_DATA_BYTES, MIN_DATA_BYTES_PER_IOPS, RATE_SIGMA, SIZE_SIGMA, Volume,
+                                        create_access_keys, draw_shares)
+from drain_benchmark.report import Interval, summarize_values
+from drain_benchmark.tenants import Tenants, build_load_generator
+from outage_benchmark.options import Options
+
+DRAINED_RACK, FAILED_RACK = "r0", "r1"
+COPY_ROLES = ("owner", "mirror")
+ROLES = (*COPY_ROLES, "witness")
+BULK_LINK_RATE = 100_000_000_000  # While the data is written and read back.
+# With thousands of volumes, several of the busiest share a host, and would otherwise saturate its link.
+BUSY_TENANTS_PER_LINK = 4
+
+
+def measure_interval(seconds: float) -> Interval:
+    start_time = time.monotonic_ns()
+    time.sleep(seconds)
+    return start_time, time.monotonic_ns()
+
+
+def select_names(entries: dict[str, Document], roles: Collection[str], node_names: Collection[str]) -> set[str]:
+    """Returns the volumes that have one of `roles` on one of the nodes."""
+    return {name for name, entry in entries.items() if any(entry[role] in node_names for role in roles)}
+
+
+class LoadedFleet:
+    def __init__(self, cluster: LocalCluster[Options]) -> None:
+        self.cluster = cluster
+        self.options = cluster.options
+        self.violations: list[str] = []
+        self.samples: dict[str, list[list[int]]] = {}
+        self.nodes = {name: node for name, node in cluster.list_processes().items() if "rack" in node}
+        self.set_link_rates(BULK_LINK_RATE)
+        log_progress(f"Creating {self.options.volumes} volumes")
+        self.volumes = self.create_volumes()
+        self.names = {volume.name for volume in self.volumes}
+        log_progress("Opening and filling them")
+        self.tenants = Tenants(cluster, build_load_generator(self.options), self.volumes)
+        self.tenants.fill_volumes()
+        self.set_link_rates(self.options.link_rate or 0)
+
+    def list_rack_nodes(self, rack: str) -> list[str]:
+        return [name for name, node in self.nodes.items() if node["rack"] == rack]
+
+    def set_link_rates(self, bits_per_second: int) -> None:
+        if self.options.link_rate is not None:
+            link_nodes = {self.cluster.get_link_name(node): name for name, node in self.nodes.items()}
+            self.cluster.throttle_links(list(link_nodes.values()), bits_per_second)
+
+    def create_volumes(self) -> list[Volume]:
+        options, generator = self.options, random.Random(self.options.seed)
+        kinds = generator.choices(options.kinds, [KIND_WEIGHTS[kind] for kind in options.kinds], k=options.volumes)
+        self.cluster.create_volumes([
+            {"name": f"volume-{index:06}", "kind": kind, "size": DISK_SIZE if kind == "block" else 0}
+            for index, kind in enumerate(kinds)])
+        entries = self.cluster.scan_volumes()
+        moved_names = select_names(entries, COPY_ROLES, self.list_rack_nodes(DRAINED_RACK))
+        link_iops = (options.link_rate or BULK_LINK_RATE) / 8 / MEAN_REQUEST_BYTES
+        rates = draw_shares(len(entries), RATE_SIGMA, options.tenant_iops,
+                            MAX_TENANT_LINK_FRACTION * link_iops / BUSY_TENANTS_PER_LINK, generator)
+        sizes = draw_shares(len(moved_names), SIZE_SIGMA, options.data_size, options.data_size / options.nodes,
+                            generator)
+        extra_bytes = dict(zip(sorted(moved_names), sizes))
+        volumes = [Volume(name, entry["kind"], name in moved_names, seed=generator.getrandbits(63), mean_iops=rate,
+                          data_bytes=int(MIN_DATA_BYTES + MIN_DATA_BYTES_PER_IOPS * rate + extra_bytes.get(name, 0)))
+                   for (name, entry), rate in zip(sorted(entries.items()), rates)]
+        create_access_keys(self.cluster, volumes)
+        return volumes
+
+    def set_load(self, rate_factor: float) -> None:
+        """Starts or changes the arrivals, at `rate_factor` times --tenant-iops."""
+        self.tenants.broadcast_command("start", lambda _: {"rate_factor": rate_factor})
+
+    def stop_load(self) -> None:
+        """Waits for the requests in progress."""
+        self.samples = self.tenants.stop_load()
+
+    def list_requests(self, names: Collection[str]) -> list[Interval]:
+        """Returns the intended start and the end of each request. Precondition: stop_load has returned."""
+        return [(start, start + latency) for name in names for start, _, latency in self.samples.get(name, [])]
+
+    def summarize_latencies(self, names: Collection[str], interval: Interval) -> Document:
+        """Returns milliseconds, of the requests that were due within `interval`."""
+        return summarize_values([(end - start) / 1e6 for start, end in self.list_requests(names)
+                                 if interval[0] <= start < interval[1]])
+
+    def count_generation_changes(self, entries_before: dict[str, Document], names: Collection[str]) -> int:
+        """A volume that the scan misses counts as changed."""
+        entries = self.cluster.scan_volumes()
+        return sum(entries.get(name, {}).get("generation") != entries_before[name]["generation"] for name in names)
+
+    def read_back(self) -> None:
+        log_progress("Reading every byte back")
+        self.set_link_rates(BULK_LINK_RATE)
+        self.violations += self.tenants.verify_volumes()

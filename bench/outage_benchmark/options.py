@@ -1,0 +1,72 @@
+"""The command line."""
+
+import argparse
+import dataclasses
+import os
+from pathlib import Path
+
+from drain_benchmark.options import (KINDS, REPOSITORY, LoadOptions, parse_count, parse_duration, parse_kinds,
+                                     parse_link_rate, parse_size)
+
+SCENARIOS = ("rack-loss", "restart", "overload", "idle")
+MIN_RACK_COUNT = 5  # Three racks must remain besides the drained and the failed one.
+
+
+@dataclasses.dataclass(frozen=True)
+class Options(LoadOptions):
+    """Sizes are in bytes, durations in seconds and `link_rate` in bits per second. parse_options describes each."""
+
+    scenario: str
+    seed: int
+    link_rate: int | None
+    volumes: int
+    kinds: list[str]
+    data_size: int
+    tenant_iops: int
+    window: float
+    duration: float
+    rack_returns: bool
+    missing_hosts: int
+
+
+def create_parser() -> argparse.ArgumentParser:
+    parser = argparse.ArgumentParser(description="Runs a fleet-wide fault on a local cluster with every volume open.",
+                                     formatter_class=argparse.ArgumentDefaultsHelpFormatter)
+    add = parser.add_argument
+    add("scenario", choices=SCENARIOS)
+    add("--fhv", type=Path, default=REPOSITORY / "build" / "fhv", help="the binary to measure")
+    add("--load-generator", type=Path, help="a built fhv-load; without it, this checkout's is built")
+    add("--directory", type=Path, default="/dev/shm", help="where to create the temporary cluster")
+    add("--log-directory", type=Path, help="where to keep the logs")
+    add("--seed", type=int, default=1, help="selects the rates, the sizes and the data")
+    add("--nodes", type=parse_count, default=120, help="the number of nodes")
+    add("--racks", type=parse_count, default=10, help=f"the number of racks, at least {MIN_RACK_COUNT}")
+    add("--link-rate", type=parse_link_rate, default="100mbit", help="per host and direction, or 'none'")
+    add("--nodes-per-link", type=parse_count, default=6, help="how many nodes a host has, with a --link-rate")
+    add("--volumes", type=parse_count, default=8000, help="the number of volumes")
+    add("--kinds", type=parse_kinds, default=",".join(KINDS), help="the kinds of volume")
+    add("--data-size", type=parse_size, default="1G", help="the data in the drained rack, beyond each volume's minimum")
+    add("--tenant-iops", type=parse_count, default=1000, help="of all tenants; the mean request has 32 KiB")
+    add("--generators", type=parse_count, default=8, help="load generator processes, each with its own gateways")
+    add("--window", type=parse_duration, default="15s", help="how long to measure before and after the fault")
+    add("--duration", type=parse_duration, default="30s", help="of the outage, the overload or the idle period")
+    add("--rack-returns", action=argparse.BooleanOptionalAction, default=True, help="for rack-loss")
+    add("--missing-hosts", type=int, choices=(0, 1), default=1, help="for restart, the hosts that stay down")
+    add("--timeout", type=parse_duration, default="10m", help="for each phase")
+    return parser
+
+
+def parse_options(arguments: list[str]) -> Options:
+    parser = create_parser()
+    values = vars(parser.parse_args(arguments))
+    link_arguments = ["--nodes-per-link", str(values.pop("nodes_per_link"))]
+    options = Options(**values, cluster_arguments=link_arguments if values["link_rate"] else [])
+    if not options.directory.is_dir():
+        parser.error(f"--directory {options.directory} is not a directory")
+    if not MIN_RACK_COUNT <= options.racks <= options.nodes:
+        parser.error(f"--racks {options.racks} is not between {MIN_RACK_COUNT} and --nodes {options.nodes}")
+    if options.link_rate is not None and os.geteuid() != 0:
+        parser.error("throttled links need root; pass --link-rate none to run without them")
+    if not os.access(options.fhv, os.X_OK):
+        parser.error(f"--fhv {options.fhv} is not an executable; run 'make build'")
+    return options

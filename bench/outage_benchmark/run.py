@@ -1,0 +1,24 @@
+"""One run of one scenario."""
+
+from drain_benchmark.cluster import Document, open_cluster, raise_descriptor_limit
+from outage_benchmark.fleet import LoadedFleet
+from outage_benchmark.idle import run_idle
+from outage_benchmark.options import Options
+from outage_benchmark.overload import run_overload
+from outage_benchmark.rack_loss import run_rack_loss
+from outage_benchmark.restart import run_restart
+
+SCENARIO_FUNCTIONS = {"rack-loss": run_rack_loss, "restart": run_restart, "overload": run_overload, "idle": run_idle}
+MAX_VIOLATION_COUNT = 5
+
+
+def run_benchmark(options: Options) -> Document:
+    raise_descriptor_limit()
+    # The rate at creation fixes the links' segmentation offload size, so it must be the one that is measured.
+    with open_cluster(options, options.link_rate) as cluster:
+        fleet = LoadedFleet(cluster)
+        report = SCENARIO_FUNCTIONS[options.scenario](fleet)
+        fleet.read_back()
+        return {"violations": fleet.violations[:MAX_VIOLATION_COUNT], **report,
+                **{name: fleet.tenants.get_total(name)
+                   for name in ("error_count", "wrong_block_count", "verified_bytes")}}
