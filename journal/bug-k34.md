@@ -1,27 +1,20 @@
-# With an owner or a gateway of 0.2.0, an abandoned write can overwrite a later one
+# With an owner or a gateway of 0.2.0, an abandoned write could overwrite a later one
 
-**Status:** open. It is fixed between NBD gateways of this release without `--exclusive`.
+**Status:** fixed.
 
 **Found by:** a review of the simulation's exemptions.
 
-**Symptom:** While a volume's owner still runs 0.2.0, a write that is delayed after it left its gateway can take effect
-after its client has closed the connection and written again.
+**Symptom:** While a volume's owner still ran 0.2.0, a write that was delayed after it left its gateway could take effect
+after its client had closed the connection and written again.
 
 **Cause:** That release ignores `IoRequest::base`, and its gateways send none.
 
-**Fix:** At such an owner, a shared NBD writer raises the attachment epoch before each batch of writes. The owner then
-rejects the delayed write, and its gateway resends it only if the connection is open. The bug remains for NFS and S3,
-which have no such epoch; for gateways of 0.2.0; for a holder, whose `Attach` would claim a released disk again; and for
-a connection's first writes after a failover or a move back to 0.2.0. It ends with the upgrade of the owner and the
-gateway.
+**Fix:** The handshake between programs refuses every release before 0.4.
 
-**Failed attempts:** Writing only with an epoch that the connection itself has raised costs a single writer nothing, but
-four connections fenced each other for up to 5 s. Refusing writes to such an owner was rejected unbuilt: it would stop
-every volume behind a restarted gateway until its owner's upgrade.
+**Failed attempts:** In 0.4.0, a shared NBD writer raised the attachment epoch before each batch of writes to such an owner. That
+covered neither holders, NFS, S3 nor gateways of 0.2.0, and four connections wrote at 28% of their former rate. It is deleted. Writing
+only with an epoch that the connection itself had raised made four connections fence each other for up to 5 s.
 
-**Cost:** Only while an upgraded gateway uses an owner of 0.2.0: one more durable write for each batch, and concurrent
-writers make each other resend. In one run of 5 s, four connections wrote at 28% of their former rate, and a 32 MiB
-write waited until a continuous 4 KiB writer on another gateway had stopped. Upgrading the nodes first avoids this.
+**Cost:** An older fleet upgrades through 0.4, or while it is stopped.
 
-**Test:** `WriterRecordTest.SharedWriterFencesDelayedWritesAtAnOwnerThatIgnoresBases`. `k34.py` in `tests/known_bugs`
-shows the case of a holder. `Workload::check_abandoned_writes` in the simulation covers the upgraded owners.
+**Test:** `tests/unit/rpc/security_test.cpp` has the refusal.

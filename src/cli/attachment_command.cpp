@@ -7,13 +7,11 @@
 #include "cli/output.h"
 #include "client/block_client.h"
 #include "orchestrator/volume_requests.h"
-#include "protocol/lease_messages.h"
 
 namespace fhv {
 namespace {
 
 constexpr Duration kRetryTimeout = 5s;
-constexpr Duration kProbeTimeout = 2s;
 
 using AttachmentChange = Task<Status> (block::DiskClient::*)();
 
@@ -77,26 +75,6 @@ Task<Status> reset_attachment(const Arguments& arguments, Transport& transport) 
   co_return Status{};
 }
 
-// Any node can become the owner, and one of version 0.2 drops the second holder. A tenant may not ask for a node's
-// version, but that version also lacks leases.
-Task<Status> check_second_holder_support(Transport& transport, std::string node_name) {
-  const Result<VolumeStatus> reply =
-      co_await transport.call(node_name, RenewOpenLeaseRequest{.is_open = false}, {.timeout = kProbeTimeout});
-  if (reply || reply.error().code != ErrorCode::unsupported) co_return Status();
-  co_return make_error(ErrorCode::unsupported, "a second holder needs every node to be upgraded, but node '{}' is not",
-                       node_name);
-}
-
-Task<Status> share_attachment(const Arguments& arguments, Transport& transport) {
-  std::vector<Task<Status>> checks;
-  for (const NodeEntry& node : transport.list_nodes())
-    checks.push_back(check_second_holder_support(transport, node.name));
-  for (const Status& status : co_await await_all(std::move(checks))) {
-    if (!status) co_return status;
-  }
-  co_return co_await admit_holder<&block::DiskClient::share_volume>(arguments, transport);
-}
-
 Parameter create_holder_parameter() {
   return {.name = "--holder", .help = "The name given to 'gateway nbd --exclusive'", .is_required = true};
 }
@@ -119,7 +97,7 @@ const CommandRegistration kShare({
     .name = "attachment share",
     .summary = "Admit a second holder of a block volume, for a live migration",
     .parameters = {create_name_parameter(), create_holder_parameter()},
-    .run = run_with_transport<share_attachment, Identity::Role::tenant>,
+    .run = run_with_transport<admit_holder<&block::DiskClient::share_volume>, Identity::Role::tenant>,
 });
 
 const CommandRegistration kRelease({.name = "attachment release",

@@ -10,7 +10,6 @@ namespace {
 // Bounds the index changes that one command makes between two checkpoints.
 constexpr std::uint64_t kMaxZeroLength = 256 * kMiB;
 constexpr Duration kBusyRetryInterval = 20ms;
-constexpr Duration kGenerationPollInterval = 500ms;
 constexpr Duration kReaderRecordTimeout = 1s;
 constexpr Duration kReaderRecordInterval = 5s;
 
@@ -26,9 +25,6 @@ Status check_kind(const VolumeProperties& properties) {
   return make_error(ErrorCode::invalid_argument, "volume '{}' has kind {}, not block", properties.name,
                     get_kind_name(properties.kind));
 }
-
-// An owner before version 0.4 cannot decode RecordWriter.
-bool is_unknown_command(const Error& error) { return error.code == ErrorCode::invalid_argument; }
 
 // True if the request that failed with `error` is to be repeated until its timeout.
 bool is_worth_retrying(const Error& error, bool waits_if_detached) {
@@ -142,7 +138,7 @@ Task<Result<std::unique_ptr<DiskClient>>> DiskClient::open_snapshot(std::shared_
                                                                     std::string name) {
   FHV_TRY_VALUE(co_return, snapshot, co_await snapshot::find_snapshot(*root, std::move(name)));
   FHV_TRY(co_return, check_kind(root->get_configuration().properties));
-  const DiskDescription description{.size_bytes = snapshot.size_bytes, .tracks_admission = true};
+  const DiskDescription description{.size_bytes = snapshot.size_bytes};
   co_return std::unique_ptr<DiskClient>(new DiskClient(std::move(root), {}, description, snapshot));
 }
 
@@ -211,13 +207,8 @@ void DiskClient::unbind_connection() {
 Task<Result<bool>> DiskClient::record_writer(Duration timeout, bool waits_if_detached) {
   if (!identity_.writer) co_return true;
   for (const Instant deadline = get_time() + timeout;; co_await sleep_for(kBusyRetryInterval)) {
-    const Generation generation = volume_->get_configuration().generation;
     const Status status = co_await send_writer_record();
     if (status) co_return true;
-    if (is_unknown_command(status.error())) {
-      deferred_record_.spawn(record_writer_after_upgrade(generation));
-      co_return true;
-    }
     if (!is_retryable(status.error())) co_return co_await has_writer_record();
     if (get_time() >= deadline || !is_worth_retrying(status.error(), waits_if_detached))
       co_return std::unexpected(status.error());
@@ -230,18 +221,6 @@ Task<Status> DiskClient::send_writer_record() {
   // A later owner would take a mutation beyond the base for another connection's write.
   volume_->record_base(*connection_);
   co_return Status();
-}
-
-// An upgrade of the owner starts a generation, which the renewals of the lease report.
-Task<> DiskClient::record_writer_after_upgrade(Generation refused_generation) {
-  while (true) {
-    co_await sleep_for(kGenerationPollInterval);
-    const Generation generation = volume_->get_configuration().generation;
-    if (generation == refused_generation) continue;
-    const Status status = co_await send_writer_record();
-    if (status || status.error().code == ErrorCode::fenced || status.error().code == ErrorCode::not_found) co_return;
-    if (is_unknown_command(status.error())) refused_generation = generation;
-  }
 }
 
 Task<Status> DiskClient::record_reader() {
@@ -283,7 +262,6 @@ Task<Status> DiskClient::remove_writer(std::function<bool()> is_closed) {
 
 Task<Status> DiskClient::attach_writer() {
   is_attaching_ = true;
-  ++attach_count_;
   const auto finish_attach = [](DiskClient* disk) {
     disk->is_attaching_ = false;
     disk->attach_finished_.notify_all();
@@ -292,16 +270,12 @@ Task<Status> DiskClient::attach_writer() {
 
   const Attach command{holder_, false, open_epoch_, identity_.process, make_writer_record()};
   FHV_TRY(co_return, co_await change_attachment(command));
-  // Such an owner does not record which connections precede a claim, so exclusive ones attach when they open.
-  if (!description_.tracks_admission && !holder_.empty()) open_epoch_ = description_.attachment.epoch;
   if (!is_writable()) co_return make_fenced_error();
-  // The connection then stays admitted if a later owner, of version 0.2, drops Attachment::admission_epoch.
   open_epoch_ = description_.attachment.epoch;
   if (description_.attachment.unspread_epoch != 0) {
     FHV_TRY(co_return, co_await spread_attachment());
   }
   is_attached_ = true;
-  completed_attach_number_ = attach_count_;
   co_return Status{};
 }
 
@@ -332,17 +306,10 @@ Task<Status> DiskClient::spread_attachment() {
   co_return co_await change_attachment(ConfirmFence{attachment.epoch});
 }
 
-Task<Status> DiskClient::share_volume() {
-  if (!description_.tracks_admission) {
-    co_return make_error(ErrorCode::unsupported, "a second holder needs release 0.3 on the owner of volume '{}'",
-                         volume_->get_configuration().properties.name);
-  }
-  co_return co_await change_attachment(Share{holder_});
-}
+Task<Status> DiskClient::share_volume() { return change_attachment(Share{holder_}); }
 
 Task<Status> DiskClient::change_attachment(Command command) {
   FHV_TRY_VALUE(co_return, reply, co_await execute_command<DiskDescription>(*volume_, command, /*is_mutation=*/true));
-  description_.tracks_admission = reply.tracks_admission;
   adopt_attachment(std::move(reply.attachment));
   co_return Status{};
 }
@@ -386,14 +353,10 @@ template <typename Modification>
 Task<Status> DiskClient::execute_modification(std::uint32_t index, Modification command, Bytes data) {
   FHV_TRY(co_return, co_await open_shard(index));
   Shard& shard = shards_[index];
-  // An owner of version 0.2 rejects the delayed write of a closed connection only for its epoch, so this modification
-  // needs an epoch that is raised after its arrival (R11). A holder's Attach there would undo a release.
-  const bool needs_new_epoch = !does_owner_check_bases_ && holder_.empty();
-  const std::uint64_t min_attach_number = needs_new_epoch ? attach_count_ + 1 : 0;
   while (true) {
     while (is_attaching_) co_await attach_finished_.wait();
     if (!is_writable()) co_return make_fenced_error();
-    if (!is_attached_ || completed_attach_number_ < min_attach_number) {
+    if (!is_attached_) {
       if (Status status = co_await attach_writer(); !status) co_return status;
     }
 
@@ -404,7 +367,6 @@ Task<Status> DiskClient::execute_modification(std::uint32_t index, Modification 
     Result<IoReply> reply = co_await shard.volume->execute(
         {.command = encode(Command{command}), .data = data, .is_mutation = true, .connection = connection_});
     if (!reply) co_return std::unexpected(std::move(reply.error()));
-    does_owner_check_bases_ = reply->checks_bases;
     shard.epoch = command.epoch;
     if (reply->result.empty()) co_return Status{};
     FHV_TRY_VALUE(co_return, attachment, decode<Attachment>(reply->result));

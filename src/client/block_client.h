@@ -55,8 +55,7 @@ class DiskClient {
     if (open_hold_) open_hold_ = volume_->hold_open(HoldMode::closing);
   }
   // Records the bound writer before it can cache any data. Fails if the disk is unavailable for `timeout`. Yields false
-  // if the writer stays without a record, as on a full node: it may then only read. An owner before version 0.4 gets
-  // the record once it is upgraded.
+  // if the writer stays without a record, as on a full node: it may then only read.
   Task<Result<bool>> record_writer(Duration timeout, bool waits_if_detached);
   // Records the bound identity, which has `is_reader`. A snapshot must stay readable while its disk takes no writes, so
   // this fails only with `not_found`, and otherwise continues in the background until unbind_connection.
@@ -102,7 +101,6 @@ class DiskClient {
   Task<Status> execute_modification(std::uint32_t index, Modification command, Bytes data);
   Writer make_writer_record() const;
   Task<Status> send_writer_record();
-  Task<> record_writer_after_upgrade(Generation refused_generation);
   Task<> repeat_reader_record(Future<Status> first_status);
   Task<Result<bool>> has_writer_record();
   Task<Status> fence_writers(Command command);
@@ -124,9 +122,6 @@ class DiskClient {
   std::uint64_t open_epoch_;   // For writing. Each successful attach renews it.
   const std::uint64_t reader_epoch_;
   WriterIdentity identity_;
-  bool does_owner_check_bases_ = description_.tracks_admission;  // As of the latest modification.
-  std::uint64_t attach_count_ = 0;                               // Of the calls of attach_writer.
-  std::uint64_t completed_attach_number_ = 0;                    // That count at the latest call that succeeded.
   bool is_attached_ = false;
   bool is_attaching_ = false;
   Signal attach_finished_;

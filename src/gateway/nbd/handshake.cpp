@@ -203,12 +203,6 @@ class Handshake {
     const ExportOptions& options = context_.options;
     auto disk = co_await open_disk(name);
     if (!disk) co_return std::unexpected(std::move(disk.error()));
-    // Only a write claims a volume, unless its owner could then not admit the claimant's other connections.
-    if (is_selected && !(*disk)->get_description().tracks_admission && !options.holder.empty() &&
-        !options.is_read_only && (*disk)->is_writable()) {
-      Status status = co_await (*disk)->attach_writer();
-      if (!status && status.error().code != ErrorCode::fenced) co_return std::unexpected(std::move(status.error()));
-    }
     const block::DiskDescription description = (*disk)->get_description();
     // A fenced writer's export stays writable: QEMU would reject a read-only one and reconnect, and never see EPERM.
     negotiation_.is_read_only = options.is_read_only || (*disk)->get_snapshot().has_value();

@@ -86,9 +86,9 @@ struct Attachment {
   std::uint64_t unspread_epoch = 0;
   // Only in a further shard's rejection: the generation of an accepted loss. The writer must ask the root again.
   Generation unconfirmed_loss = 0;
-  // False if a writer may have attached without a record, until ResetWriters. An owner before version 0.4 drops it.
+  // False if a writer may have attached without a record, as under a release before 0.4, until ResetWriters.
   bool are_writers_recorded = false;
-  bool was_reset = false;  // By ResetWriters with `are_nodes_upgraded`. An owner before version 0.4 drops it too.
+  bool was_reset = false;  // By ResetWriters with `are_nodes_upgraded`.
 };
 
 // True if a connection that was opened at `open_epoch` may write, or claim the volume by writing.
@@ -101,7 +101,7 @@ Status validate_holder(std::string_view holder);
 struct DiskDescription {
   std::uint64_t size_bytes = 0;
   Attachment attachment;
-  bool tracks_admission = false;  // False from an owner of release 0.2 or earlier, which sets no admission_epoch.
+  bool tracks_admission = true;  // Only gateways of version 0.4 read it.
   // Only Describe sets the following.
   std::vector<Writer> writers;
   // No earlier restore has a higher epoch, even if an accepted loss has removed it from the root. Every later one has.
@@ -117,7 +117,7 @@ struct Attach {
   bool takes_over = false;                  // Fences every other holder, or with an empty `holder` all of them.
   std::optional<std::uint64_t> open_epoch;  // A connection that has been fenced since then claims nothing.
   ProcessId process;
-  // It is recorded if it has an id, and the command fails with `fenced` if it is. Gateways before version 0.4 omit it.
+  // It is recorded if it has an id, and the command fails with `fenced` if it is.
   std::optional<Writer> writer;
 };
 
@@ -131,7 +131,7 @@ struct Read {
   std::uint64_t offset = 0;
   std::uint64_t length = 0;
   // The epoch at which the reader opened the disk. It fails with `fenced` if a snapshot has been restored since.
-  // Readers of a snapshot omit it. So do gateways of version 0.2, which therefore cannot read a restored disk.
+  // Readers of a snapshot omit it.
   std::optional<std::uint64_t> open_epoch;
 };
 

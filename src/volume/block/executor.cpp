@@ -356,14 +356,14 @@ class Executor {
   }
 
   // A further shard's accepted loss can include a Fence. Returns its generation until a writer brings an attachment
-  // that it has read from the root since, and then 0. A gateway of version 0.3 cannot tell, and is trusted.
+  // that it has read from the root since, and then 0.
   Result<Generation> find_unconfirmed_loss(bool has_attachment, std::optional<Generation> known_loss) {
     const Generation loss = transaction_.get_loss_generation();
     if (loss == 0 || !has_parent(transaction_.get_properties())) return 0;
     const std::optional<Bytes> value = transaction_.get_value(kConfirmedLossKey);
     FHV_TRY_VALUE(return, confirmed_loss, value ? decode<Generation>(*value) : 0);
     if (confirmed_loss == loss) return 0;
-    if (!has_attachment || known_loss.value_or(loss) != loss) return loss;
+    if (!has_attachment || known_loss != loss) return loss;
     transaction_.put_value(std::string(kConfirmedLossKey), encode(loss));
     return 0;
   }

@@ -1,7 +1,6 @@
 #pragma once
 
-// The Writer records of a disk's root. They are apart from the attachment, so an owner of an earlier version keeps
-// them.
+// The Writer records of a disk's root.
 //
 // Invariant: a client that has opened the disk for writing, and has not closed it, has an unfenced record, or cannot
 // write before an operator declares that it has stopped (ResetWriters, or the readmission of its fenced holder), or the

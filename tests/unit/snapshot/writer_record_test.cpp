@@ -202,23 +202,6 @@ TEST_F(WriterRecordTest, ClientOfAnEarlierGatewayCountsAfterARestoreUnlessItOpen
   EXPECT_TRUE(is_refused_for_writer(restore("s")));
 }
 
-TEST_F(WriterRecordTest, SharedWriterFencesDelayedWritesAtAnOwnerThatIgnoresBases) {
-  filter.rewrite_reply = [](const ReceivedCall& call, const Bytes& body) {
-    if (call.method != std::to_underlying(Method::io)) return body;
-    IoReply reply = decode<IoReply>(body).value();
-    reply.checks_bases = false;
-    return encode(reply);
-  };
-  cluster->network.set_call_filter(&filter);
-  block::DiskClient& disk = open_disk();
-  ASSERT_TRUE(write_text(disk, 0, "..."));
-  const block::Command delayed_write = block::Write{.epoch = disk.get_description().attachment.epoch};
-  ASSERT_TRUE(write_text(disk, 0, "new"));
-  ASSERT_TRUE(caller->run_task(disk.get_root().execute(
-      {.command = encode(delayed_write), .data = Bytes::copy_from("old"), .is_mutation = true})));
-  EXPECT_EQ(read_text(disk, 0, 3), "new");
-}
-
 TEST_F(WriterRecordTest, HandshakeSucceedsThroughoutALiveMove) {
   const std::unique_ptr<SimulatedCaller> command = cluster->create_caller("command");
   const Future<Status> drained;
