@@ -1,6 +1,6 @@
 # A guest gets EIO from a new disk with the name of one that it lost while disconnected
 
-**Status:** open. The error is visible, and unplugging the new disk once ends it.
+**Status:** fixed for [export names with an id](export-ids.md). With a plain name, unplugging the new disk once ends the error.
 
 **Found by:** a model-run review of the fixes in 0.4.0.
 
@@ -10,7 +10,7 @@ disk is deleted. A new disk of that name is plugged into the same QEMU, and each
 **Cause:** QEMU reconnects in order to close only a writable disk, which it flushes. Otherwise the gateway receives
 nothing, and the link in `SOCKET.clients` stays.
 
-**Fix:** None is possible without bug-client_of_deleted_disk_writes_next_one.md: the same process sends the same
+**Fix:** The new disk's name with an id has no link yet. For a plain name, none is possible without bug-client_of_deleted_disk_writes_next_one.md: the same process sends the same
 handshake as for a reconnection of the old disk, which must fail. In both cases it has closed the old socket before.
 
 **Failed attempts:** A handshake replaced a link that named another disk. The new disk was then readable, but a process that had not
@@ -19,4 +19,4 @@ reads would return the other disk's data.
 
 **Cost:** None.
 
-**Test:** tests/known_bugs/scripts/unplugged_disk_keeps_binding.py, an expected failure.
+**Test:** `test_process_that_has_not_closed_a_deleted_disk_opens_the_next_one_by_its_id` in `tests/integration/test_export_ids.py`.

@@ -6,6 +6,7 @@
 #include "cli/command.h"
 #include "cli/output.h"
 #include "client/block_client.h"
+#include "gateway/nbd/export_name.h"
 #include "orchestrator/volume_requests.h"
 
 namespace fhv {
@@ -25,15 +26,18 @@ std::string describe_attachment(const std::string& name, const block::Attachment
   return text;
 }
 
-void print_attachment(const Arguments& arguments, const std::string& name, const block::Attachment& attachment) {
-  const auto format_holder = [](const std::string& text) { return text.empty() ? Json() : Json(text); };
-  print_result(arguments.is_json,
-               {{"name", name},
-                {"holder", format_holder(attachment.holder)},
-                {"second_holder", format_holder(attachment.second_holder)},
-                {"fenced_holders", attachment.fenced_holders},
-                {"epoch", attachment.epoch}},
-               describe_attachment(name, attachment));
+void print_attachment(const Arguments& arguments, const std::string& name, const block::Attachment& attachment,
+                      const std::string& export_name = {}) {
+  const auto format_nullable = [](const std::string& text) { return text.empty() ? Json() : Json(text); };
+  print_result(
+      arguments.is_json,
+      {{"name", name},
+       {"holder", format_nullable(attachment.holder)},
+       {"second_holder", format_nullable(attachment.second_holder)},
+       {"fenced_holders", attachment.fenced_holders},
+       {"epoch", attachment.epoch},
+       {"export", format_nullable(export_name)}},
+      describe_attachment(name, attachment) + (export_name.empty() ? "" : "; export name with id: " + export_name));
 }
 
 // First applies `change` for `holder`, unless it is null.
@@ -45,7 +49,9 @@ Task<Status> report_attachment(const Arguments& arguments, Transport& transport,
   if (change != nullptr) {
     FHV_TRY(co_return, co_await (disk.get()->*change)());
   }
-  print_attachment(arguments, name, disk->get_description().attachment);
+  const Result<nbd::ExportName> export_name = nbd::get_export_name(*disk);
+  print_attachment(arguments, name, disk->get_description().attachment,
+                   export_name ? format_export_name(*export_name) : "");
   co_return Status{};
 }
 

@@ -46,7 +46,7 @@ Status run_nbd_gateway(const Arguments& arguments) {
 
 const CommandRegistration kNbdGateway({
     .name = "gateway nbd",
-    .summary = "Serve block volumes over NBD; the export name is NAME or NAME@SNAPSHOT",
+    .summary = "Serve block volumes over NBD; the export name is NAME[@SNAPSHOT][/ID]",
     .parameters =
         {{.name = "--listen", .help = "HOST:PORT or unix:PATH", .type = ValueType::address, .is_required = true},
          make_retry_parameter("closing the connection"),

@@ -196,7 +196,8 @@ Writer DiskClient::make_writer_record() const {
           .is_process = static_cast<bool>(identity_.process),
           .peer = identity_.peer,
           .group = identity_.group,
-          .is_reader = identity_.is_reader};
+          .is_reader = identity_.is_reader,
+          .states_export_id = identity_.states_export_id};
 }
 
 void DiskClient::unbind_connection() {
@@ -206,17 +207,21 @@ void DiskClient::unbind_connection() {
 
 Task<Result<bool>> DiskClient::record_writer(Duration timeout, bool waits_if_detached) {
   if (!identity_.writer) co_return true;
+  const Status status = co_await store_client_record(timeout, waits_if_detached);
+  if (status) co_return true;
+  if (is_retryable(status.error())) co_return std::unexpected(status.error());
+  co_return co_await has_writer_record();
+}
+
+Task<Status> DiskClient::store_client_record(Duration timeout, bool waits_if_detached) {
   for (const Instant deadline = get_time() + timeout;; co_await sleep_for(kBusyRetryInterval)) {
     const Status status = co_await send_writer_record();
-    if (status) co_return true;
-    if (!is_retryable(status.error())) co_return co_await has_writer_record();
-    if (get_time() >= deadline || !is_worth_retrying(status.error(), waits_if_detached))
-      co_return std::unexpected(status.error());
+    if (status || get_time() >= deadline || !is_worth_retrying(status.error(), waits_if_detached)) co_return status;
   }
 }
 
 Task<Status> DiskClient::send_writer_record() {
-  const Command command = RecordWriter{make_writer_record()};
+  const Command command = RecordWriter{make_writer_record(), snapshot_ ? snapshot_->name : ""};
   FHV_TRY(co_return, co_await head_->execute({.command = encode(command), .is_mutation = true}));
   // A later owner would take a mutation beyond the base for another connection's write.
   volume_->record_base(*connection_);
@@ -251,7 +256,8 @@ Task<Result<bool>> DiskClient::has_writer_record() {
 }
 
 Task<Status> DiskClient::remove_writer(std::function<bool()> is_closed) {
-  FHV_TRY_VALUE(co_return, description, co_await execute_command<DiskDescription>(*head_, Describe{}));
+  FHV_TRY_VALUE(co_return, description,
+                co_await execute_command<DiskDescription>(*head_, Describe{.is_for_close = true}));
   for (const Writer& writer : description.writers) {
     if (writer.id != identity_.writer || writer.group != identity_.group || writer.is_fenced || !is_closed()) continue;
     const Command command = RemoveWriter{writer};
@@ -281,7 +287,7 @@ Task<Status> DiskClient::attach_writer() {
 
 Task<Status> DiskClient::take_volume() { return fence_writers(Attach{holder_, true}); }
 
-Task<Status> DiskClient::reset_writers(ResetWriters command) { return fence_writers(command); }
+Task<Status> DiskClient::reset_writers() { return fence_writers(ResetWriters{}); }
 
 // It also spreads a change that fences nobody on the root, since after an accepted loss a shard can have other holders.
 Task<Status> DiskClient::fence_writers(Command command) {

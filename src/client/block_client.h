@@ -12,7 +12,9 @@ struct WriterIdentity {
   PeerId peer;
   ProcessId process;  // Only on a Unix socket, for a process in the gateway's PID namespace.
   ConnectionGroupId group;
-  bool is_reader = false;  // As in Writer.
+  // As in Writer.
+  bool is_reader = false;
+  bool states_export_id = false;
 };
 
 // One writer's access to a block volume, such as one NBD connection. Any number of calls may be in progress. Errors are
@@ -57,7 +59,9 @@ class DiskClient {
   // Records the bound writer before it can cache any data. Fails if the disk is unavailable for `timeout`. Yields false
   // if the writer stays without a record, as on a full node: it may then only read.
   Task<Result<bool>> record_writer(Duration timeout, bool waits_if_detached);
-  // Records the bound identity, which has `is_reader`. A snapshot must stay readable while its disk takes no writes, so
+  // Records the bound identity, and fails unless that succeeds within `timeout`.
+  Task<Status> store_client_record(Duration timeout, bool waits_if_detached);
+  // Records the bound identity, which has `is_reader`. A disk must stay readable while it takes no writes, so
   // this fails only with `not_found`, and otherwise continues in the background until unbind_connection.
   Task<Status> record_reader();
   // Removes the record of the bound writer, if `is_closed` holds after the record has been read.
@@ -69,7 +73,7 @@ class DiskClient {
   // has. Any failure after the root's change is `unknown`.
   Task<Status> take_volume();
   // Runs ResetWriters, with the results of take_volume.
-  Task<Status> reset_writers(ResetWriters command = {});
+  Task<Status> reset_writers();
   // Makes this client's holder the second one.
   Task<Status> share_volume();
 

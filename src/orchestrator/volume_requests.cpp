@@ -6,7 +6,6 @@
 #include "base/try.h"
 #include "base/visible_text.h"
 #include "client/block_client.h"
-#include "fleet/feature_level.h"
 #include "fleet/names.h"
 #include "fleet/reserved_names.h"
 #include "fleet/scan.h"
@@ -150,13 +149,7 @@ Task<Result<std::optional<block::Attachment>>> reset_disk_clients(Transport& tra
   const std::unique_ptr<Client> client = create_client(transport, {.retry_timeout = kRetryTimeout});
   const auto disk = co_await block::DiskClient::open_disk(*client, name, {}, kRetryTimeout);
   if (disk) {
-    block::ResetWriters command;
-    if (may_predate_client_records((*disk)->get_volume_id())) {
-      const NodeTable nodes = co_await query_nodes(transport, transport.list_nodes());
-      command.are_nodes_upgraded =
-          require_upgraded_nodes(nodes, FeatureLevel::strict_fencing, "a client record").has_value();
-    }
-    FHV_TRY(co_return, co_await (*disk)->reset_writers(command));
+    FHV_TRY(co_return, co_await (*disk)->reset_writers());
     co_return (*disk)->get_description().attachment;
   }
   // `invalid_argument`: a volume of another kind can have a reserved name.

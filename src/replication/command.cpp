@@ -61,7 +61,7 @@ Result<Bytes> execute_request(Transaction& transaction, const Configuration& con
   if (!request.snapshot_command.empty())
     return snapshot::execute_snapshot_command(transaction, configuration, request.snapshot_command, request.data,
                                               execute);
-  FHV_TRY(return, snapshot::check_not_restoring(transaction));
+  FHV_TRY(return, snapshot::check_not_restoring(transaction, request.command));
   return execute(transaction, request.command, request.data);
 }
 

@@ -11,6 +11,7 @@ import stat
 import tarfile
 from pathlib import Path
 
+import nbd
 import pytest
 
 import sample_contents as contents
@@ -178,6 +179,26 @@ def test_deletion_of_an_unwritten_disk_reserves_its_name_until_a_reset(cluster, 
         assert "fhv attachment reset clone" in refusal.stderr
         cluster.run("attachment", "reset", "clone")
     cluster.create_volume("clone")
+
+
+@pytest.mark.parametrize("cluster", SNAPSHOT_SAMPLES[:1], ids=lambda path: path.name, indirect=True)
+def test_idle_client_of_release_03_cannot_reconnect_to_a_restored_disk(cluster, manifest):
+    """That release stored nothing for a client of the unwritten disk "clone"."""
+    cluster.run("node", "uncordon", manifest["cordoned_node"])
+    cluster.wait_until_healthy("clone")
+    gateway = cluster.start_gateway("nbd", "--retry-timeout", "30s")
+    connect_export(gateway, "clone").shutdown()
+    cluster.run("snapshot", "create", "clone@s")
+    cluster.run("snapshot", "restore", "clone@s")
+    with pytest.raises(nbd.Error, match="policy"):
+        connect_export(gateway, "clone")
+    connect_export(gateway, "clone@s").shutdown()
+    connect_export(gateway, cluster.run_json("attachment", "show", "clone")["export"]).shutdown()
+    cluster.run("snapshot", "restore", "clone@s")  # So a chain of imports continues.
+
+    cluster.run("attachment", "reset", "clone")
+    cluster.run("snapshot", "restore", "clone@s")
+    connect_export(gateway, "clone").pwrite(b"new", 0)
 
 
 @use_snapshot_samples

@@ -119,10 +119,10 @@ def test_deletion_refuses_an_open_snapshot_and_frees_its_space(cluster, shard_si
     cluster.run("snapshot", "delete", "--force", "disk@a", "disk@c")
     wait_until(lambda: cluster.get_volume("disk")["allocated_bytes"] < 5 * MIB, "the release of the space")
 
-    cluster.run("snapshot", "create", "disk@a")
+    snapshot_id = cluster.run_json("snapshot", "create", "disk@a")["id"]
     with pytest.raises(nbd.Error):
         view.pread(4096, 3 * MIB)
-    assert head.pread(4 * MIB, 0) == read_export(gateway, "disk@a") == contents["c"]
+    assert head.pread(4 * MIB, 0) == read_export(gateway, f"disk@a/{snapshot_id}") == contents["c"]
 
 
 def test_volume_with_snapshots_is_deleted_only_by_force(cluster):

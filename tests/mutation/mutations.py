@@ -201,7 +201,7 @@ MUTATIONS = [
     force_false("R26-abandoned-cut-made", "volume/snapshot/cut_commands.cpp", "command.cut <= state.horizon",
                 "snapshot_test"),
     Mutation("R27-served-during-restore", "replication/command.cpp",
-             "FHV_TRY(return, snapshot::check_not_restoring(transaction));", "", "snapshot_test"),
+             "FHV_TRY(return, snapshot::check_not_restoring(transaction, request.command));", "", "snapshot_test"),
     Mutation("R27-shard-writer-not-fenced", "volume/snapshot/restore_commands.cpp",
              "FHV_TRY(return, block::adopt_restore_fence(transaction, command.attachment));", "", "snapshot_test"),
     force_false("R27-restore-begun-again", "volume/snapshot/restore_commands.cpp",

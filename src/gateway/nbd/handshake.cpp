@@ -2,6 +2,7 @@
 
 #include "base/metrics.h"
 #include "client/snapshot_client.h"
+#include "gateway/nbd/export_name.h"
 #include "gateway/nbd/peer_process.h"
 #include "gateway/nbd/proxied_connection.h"
 #include "gateway/nbd/session.h"
@@ -13,13 +14,39 @@ namespace {
 // A shard that is down must not keep a client from the others.
 constexpr Duration kShardPreparationTimeout = 1s;
 constexpr std::uint32_t kMaxOptionSize = 64 * kKiB;
-constexpr Duration kOptionTimeout = 30s;    // For the client to take the previous reply and send its next option.
-constexpr std::uint64_t kReaderIdMask = 2;  // Keeps the lowest bit, which makes an id nonzero.
+constexpr Duration kOptionTimeout = 30s;  // For the client to take the previous reply and send its next option.
+// These give a client a separate record for each kind of export. They keep the lowest bit, which makes an id nonzero.
+constexpr std::uint64_t kReaderIdMask = 2, kExportIdMask = 4;
 constexpr std::uint32_t kMinBlockSize = 1, kPreferredBlockSize = 4 * kKiB;
 
 OptionReply get_error_reply(const Error& error) {
   if (is_retryable(error)) return OptionReply::error_shutdown;  // QEMU retries this one.
-  return error.code == ErrorCode::permission_denied ? OptionReply::error_policy : OptionReply::error_unknown;
+  const bool is_denied = error.code == ErrorCode::permission_denied || error.code == ErrorCode::fenced;
+  return is_denied ? OptionReply::error_policy : OptionReply::error_unknown;
+}
+
+// For a refusal that concerns only the plain name of `disk`.
+std::unexpected<Error> suggest_export_id(const block::DiskClient& disk, Error error) {
+  if (const Result<ExportName> name = get_export_name(disk); name && error.code != ErrorCode::not_found)
+    error.message += fmt::format("; a new client can open the export '{}'", format_export_name(*name));
+  return std::unexpected(std::move(error));
+}
+
+// Fails if a client that states `name` may expect other content than that of `disk`.
+Status check_export_id(const block::DiskClient& disk, const ExportName& name) {
+  if (name.id) {
+    FHV_TRY_VALUE(return, current_name, get_export_name(disk));
+    if (current_name.id == name.id) return {};
+    return make_error(ErrorCode::not_found, "export '{}' was deleted or restored; that name now has the id {:016x}",
+                      format_export_name(name), *current_name.id);
+  }
+  if (!disk.get_description().may_have_outdated_client) return {};
+  return suggest_export_id(disk, make_error(ErrorCode::fenced,
+                                            "volume '{0}' was restored, and a client that opened it under a release "
+                                            "before 0.4 could reconnect; once every "
+                                            "such client has stopped, run `fhv attachment reset {0}`",
+                                            name.path)
+                                     .error());
 }
 
 class Handshake {
@@ -176,7 +203,8 @@ class Handshake {
   Task<Result<std::vector<MetaContext>>> list_contexts(std::string export_name) {
     std::vector<MetaContext> contexts{{std::string(kAllocationContext)}};
     if (!snapshot::is_snapshot_path(export_name)) co_return contexts;
-    FHV_TRY_VALUE(co_return, disk, co_await open_disk(export_name));
+    FHV_TRY_VALUE(co_return, name, parse_export_name(export_name));
+    FHV_TRY_VALUE(co_return, disk, co_await open_disk(name));
     FHV_TRY_VALUE(co_return, catalog, co_await snapshot::fetch_catalog(disk->get_root()));
     for (const snapshot::SnapshotInfo& earlier : catalog.snapshots) {
       if (is_complete(earlier) && earlier.cut < disk->get_snapshot()->cut)
@@ -185,8 +213,9 @@ class Handshake {
     co_return contexts;
   }
 
-  Task<Result<std::unique_ptr<block::DiskClient>>> open_disk(std::string name) {
+  Task<Result<std::unique_ptr<block::DiskClient>>> open_disk(ExportName export_name) {
     const ExportOptions& options = context_.options;
+    const std::string& name = export_name.path;
     if (name.empty()) co_return make_error(ErrorCode::not_found, "the export name is empty; it must be a volume name");
     const std::string volume_name = name.substr(0, name.find('@'));
     const auto is_listed = [&](const std::string& listed) { return listed == name || listed == volume_name; };
@@ -194,14 +223,18 @@ class Handshake {
       co_return make_error(ErrorCode::not_found, "volume '{}' is not exported by this gateway", name);
     }
     FHV_TRY(co_return, validate_properties({.name = volume_name, .size_bytes = kSectorSize}));
-    co_return co_await block::DiskClient::open_disk(context_.client, name, options.holder, options.attach_timeout,
-                                                    options.waits_if_detached);
+    FHV_TRY_VALUE(co_return, disk,
+                  co_await block::DiskClient::open_disk(context_.client, name, options.holder, options.attach_timeout,
+                                                        options.waits_if_detached));
+    FHV_TRY(co_return, check_export_id(*disk, export_name));
+    co_return std::move(disk);
   }
 
   // Yields the export's size and transmission flags in wire format. With `is_selected`, it ends the handshake.
   Task<Result<std::string>> open_export(std::string name, bool is_selected) {
     const ExportOptions& options = context_.options;
-    auto disk = co_await open_disk(name);
+    FHV_TRY_VALUE(co_return, export_name, parse_export_name(name));
+    auto disk = co_await open_disk(export_name);
     if (!disk) co_return std::unexpected(std::move(disk.error()));
     const block::DiskDescription description = (*disk)->get_description();
     // A fenced writer's export stays writable: QEMU would reject a read-only one and reconnect, and never see EPERM.
@@ -212,8 +245,10 @@ class Handshake {
       negotiation_.reply_writer = std::make_unique<ReplyWriter>(stream_, negotiation_.uses_structured_replies);
       negotiation_.connection = create_connection(*negotiation_.reply_writer);
       const std::optional<snapshot::SnapshotInfo>& snapshot = (*disk)->get_snapshot();
-      // An address has one record for all read-only exports of a disk, apart from its record as a writer.
-      const bool is_reader = negotiation_.is_read_only && peer.ids.writer && !peer.process;
+      peer.ids.states_export_id = export_name.id && peer.ids.writer;
+      if (peer.ids.states_export_id) peer.ids.writer.value ^= kExportIdMask;
+      // An address has one record for all read-only exports of a disk that it opens by a plain name.
+      const bool is_reader = negotiation_.is_read_only && peer.ids.writer && !peer.process && !export_name.id;
       if (is_reader)
         peer.ids = {.writer = {peer.ids.writer.value ^ kReaderIdMask}, .peer = peer.ids.peer, .is_reader = true};
       const ExportId id{snapshot && !is_reader ? snapshot->id.value : (*disk)->get_volume_id().value};
@@ -224,9 +259,10 @@ class Handshake {
       if (!negotiation_.is_for_deleted_volume) {
         (*disk)->bind_connection(*negotiation_.connection, peer.ids);
         Result<bool> is_writable = co_await record_client(**disk, is_reader);
-        if (!is_writable) {  // The record can exist nevertheless.
+        if (!is_writable) {
+          // The record can exist nevertheless. A refused reader must not keep that of its address from ending.
           std::ignore = start_writer_close(context_, {.disk = std::move(*disk), .writer_connection = std::move(writer)},
-                                           /*is_closed=*/false);
+                                           /*is_closed=*/is_reader);
           co_return std::unexpected(std::move(is_writable.error()));
         }
         negotiation_.is_read_only = !*is_writable;
@@ -249,9 +285,15 @@ class Handshake {
 
   // Yields true if the export is writable.
   Task<Result<bool>> record_client(block::DiskClient& disk, bool is_reader) {
+    const ExportOptions& options = context_.options;
     if (!negotiation_.is_read_only)
-      co_return co_await disk.record_writer(context_.options.attach_timeout, context_.options.waits_if_detached);
-    if (is_reader) FHV_TRY(co_return, co_await disk.record_reader());
+      co_return co_await disk.record_writer(options.attach_timeout, options.waits_if_detached);
+    if (is_reader && disk.get_snapshot()) {
+      const Status status = co_await disk.store_client_record(options.attach_timeout, options.waits_if_detached);
+      if (!status) co_return suggest_export_id(disk, status.error());
+    } else if (is_reader) {
+      FHV_TRY(co_return, co_await disk.record_reader());
+    }
     co_return false;
   }
 

@@ -52,8 +52,8 @@ WriterConnection::WriterConnection(const PeerIdentity& peer, const std::string& 
     group_->interrupted_count = group_->binding.get_inherited_count();
   }
   ++group_->connection_count;
-  // A connection from an address replaces none, since it can be that of another client.
-  if (process_ && group_->interrupted_count > 0) --group_->interrupted_count;
+  // A connection from an address can be that of another client. With a plain name, it must therefore replace none.
+  if ((process_ || peer.ids.states_export_id) && group_->interrupted_count > 0) --group_->interrupted_count;
   group_->store_count();
 }
 

@@ -44,16 +44,21 @@ struct Writer {
   Sequence sequence = 0;   // Of the latest command that recorded it.
   PeerId peer;
   // The group whose close removes the record. An address has none once a second group has recorded it, since that
-  // can be another client, while the first has yet to reconnect.
+  // can be another client, while the first has yet to reconnect. With is_bound, it is the latest group.
   ConnectionGroupId group;
   bool has_attached = false;  // False while it has only read.
   // For an address whose holder has lost the disk since. It cannot write this disk, but could write the next one of its
   // name.
   bool is_holder_fenced = false;
   // For the clients at an address that have opened a snapshot of the disk, or the disk at a read-only gateway. The
-  // record only makes a deletion reserve the name, since they could read the next disk that has it.
+  // record only makes a deletion reserve the name, since they could read the next disk or snapshot that has it.
   bool is_reader = false;
+  bool states_export_id = false;  // Its reconnections therefore never reach another disk, nor restored content.
+  Sequence first_sequence = 0;    // Of the command that created the record. An owner of version 0.4 resets it to 0.
 };
+
+// True if a gateway keeps the client's reconnections from the next disk of that name.
+inline bool is_bound(const Writer& record) { return record.is_process || record.states_export_id; }
 
 inline bool prevents_restore(const Writer& record) {
   return !record.is_fenced && !record.is_holder_fenced && !record.is_reader;
@@ -88,7 +93,7 @@ struct Attachment {
   Generation unconfirmed_loss = 0;
   // False if a writer may have attached without a record, as under a release before 0.4, until ResetWriters.
   bool are_writers_recorded = false;
-  bool was_reset = false;  // By ResetWriters with `are_nodes_upgraded`.
+  bool was_reset = false;  // By ResetWriters, once no node ran a release before 0.4.
 };
 
 // True if a connection that was opened at `open_epoch` may write, or claim the volume by writing.
@@ -106,10 +111,17 @@ struct DiskDescription {
   std::vector<Writer> writers;
   // No earlier restore has a higher epoch, even if an accepted loss has removed it from the root. Every later one has.
   std::uint64_t reader_epoch = 0;
+  std::optional<std::uint64_t>
+      restore_epoch;  // Of the latest restore or import, or 0. An owner of version 0.4 omits it.
+  // The content was replaced although a release before 0.4 may have left a client unrecorded. It lasts until
+  // ResetWriters.
+  bool may_have_outdated_client = false;
 };
 
 // Read-only. The result is a DiskDescription.
-struct Describe {};
+struct Describe {
+  bool is_for_close = false;  // The caller uses only `writers`.
+};
 
 // The result is a DiskDescription, which does not admit `holder` if the command was rejected.
 struct Attach {
@@ -180,6 +192,8 @@ struct MapExtents {
 // A `writer` without an id is a client of a gateway before version 0.4, and clears `are_writers_recorded`.
 struct RecordWriter {
   Writer writer;
+  std::string
+      snapshot_name;  // Of a reader's export. The command fails with `fenced` if it is reserved (snapshot_names.h).
 };
 
 // Removes a record from Describe, unless it has been renewed or fenced since. The result is empty.
@@ -190,10 +204,13 @@ struct RemoveWriter {
 // Fences every connection and every recorded process, and removes the other records. The holders stay. The result is a
 // DiskDescription.
 struct ResetWriters {
-  bool are_nodes_upgraded = false;  // Every later owner records handshakes.
+  bool are_nodes_upgraded = true;  // Only an owner of version 0.4 reads it.
 };
 
 using Command = std::variant<Describe, Attach, Read, Write, Zero, MapExtents, Share, Fence, ConfirmFence, RecordWriter,
                              RemoveWriter, ResetWriters>;
+
+// True for the encoded commands that open and close a snapshot, which stays readable while its disk is restored.
+bool is_allowed_during_restore(const Bytes& command);
 
 }  // namespace fhv::block

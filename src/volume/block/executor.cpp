@@ -5,6 +5,7 @@
 #include "base/visible_text.h"
 #include "ownership/shards.h"
 #include "protocol/client_messages.h"
+#include "volume/block/snapshot_names.h"
 #include "volume/block/snapshot_support.h"
 #include "volume/block/writers.h"
 #include "volume/block/zero_runs.h"
@@ -17,6 +18,8 @@ constexpr std::string_view kAttachmentKey = "attachment";
 // The epoch of the latest restore. It is apart from the attachment, so that a read decodes nothing without one.
 constexpr std::string_view kRestoreEpochKey = "attachment_restore";
 constexpr std::string_view kConfirmedLossKey = "attachment_loss";
+// The epoch of a restore that has set DiskDescription::may_have_outdated_client.
+constexpr std::string_view kOutdatedClientKey = "attachment_outdated";
 constexpr std::uint64_t kMapWindowSize = 16 * kMiB;
 constexpr std::uint64_t kMaxMapLength = kGiB;
 
@@ -47,6 +50,11 @@ void append_entry(std::vector<T>& entries, const T& entry) {
   std::erase(entries, entry);
   if (entries.size() >= kMaxListLength) entries.erase(entries.begin());
   entries.push_back(entry);
+}
+
+// An owner before version 0.4 stored nothing for a client that had not written.
+bool may_have_unrecorded_client(VolumeId volume, const Attachment& attachment) {
+  return may_predate_client_records(volume) && !attachment.was_reset;
 }
 
 // Precondition: the epoch has just been raised.
@@ -81,7 +89,14 @@ class Executor {
   Result<Bytes> operator()(const Describe&) {
     FHV_TRY_VALUE(return, attachment, load_attachment(transaction_));
     FHV_TRY_VALUE(return, writers, load_writers(transaction_));
-    return encode_description(attachment, std::move(writers), get_next_epoch(attachment) - 1);
+    FHV_TRY_VALUE(return, restore_epoch, load_restore_epoch());
+    return encode(DiskDescription{
+        .size_bytes = transaction_.get_properties().size_bytes,
+        .attachment = attachment,
+        .writers = std::move(writers),
+        .reader_epoch = get_next_epoch(attachment) - 1,
+        .restore_epoch = restore_epoch,
+        .may_have_outdated_client = !attachment.was_reset && transaction_.get_value(kOutdatedClientKey)});
   }
 
   Result<Bytes> operator()(const Attach& command) {
@@ -116,6 +131,8 @@ class Executor {
   Result<Bytes> operator()(const RecordWriter& command) {
     FHV_TRY(return, check_attachment_change(/*is_for_root=*/true));
     FHV_TRY(return, command.writer.holder.empty() ? Status() : validate_holder(command.writer.holder));
+    if (!command.snapshot_name.empty())
+      FHV_TRY(return, check_snapshot_name_unreserved(transaction_, command.snapshot_name));
     FHV_TRY(return, command.writer.id ? record_writer(transaction_, command.writer) : mark_records_incomplete());
     return Bytes{};
   }
@@ -126,12 +143,12 @@ class Executor {
     return Bytes{};
   }
 
-  Result<Bytes> operator()(const ResetWriters& command) {
+  Result<Bytes> operator()(const ResetWriters&) {
     FHV_TRY(return, check_attachment_change(/*is_for_root=*/true));
     FHV_TRY(return, reset_writers(transaction_));
     FHV_TRY_VALUE(return, attachment, load_attachment(transaction_));
     attachment.are_writers_recorded = true;
-    if (command.are_nodes_upgraded) attachment.was_reset = true;
+    attachment.was_reset = true;
     fence_connections(attachment);
     require_spreading(attachment);
     return store_attachment(attachment);
@@ -233,6 +250,8 @@ class Executor {
     fence_connections(attachment);
     store_attachment(attachment);
     transaction_.put_value(std::string(kRestoreEpochKey), encode(attachment.epoch));
+    if (may_have_unrecorded_client(transaction_.get_volume_id(), attachment))
+      transaction_.put_value(std::string(kOutdatedClientKey), encode(attachment.epoch));
     return {};
   }
 
@@ -308,12 +327,15 @@ class Executor {
     if (is_sharded(transaction_.get_properties())) attachment.unspread_epoch = attachment.epoch;
   }
 
+  Result<std::uint64_t> load_restore_epoch() {
+    const std::optional<Bytes> value = transaction_.get_value(kRestoreEpochKey);
+    return value ? decode<std::uint64_t>(*value) : 0;
+  }
+
   // A reader from before a restore could otherwise combine the old content of one shard with the new one of another.
   Status check_reader(std::optional<std::uint64_t> open_epoch) {
     if (transaction_.is_snapshot_selected()) return {};
-    const std::optional<Bytes> value = transaction_.get_value(kRestoreEpochKey);
-    if (!value) return {};
-    FHV_TRY_VALUE(return, restore_epoch, decode<std::uint64_t>(*value));
+    FHV_TRY_VALUE(return, restore_epoch, load_restore_epoch());
     if (open_epoch.value_or(0) >= restore_epoch) return {};
     return make_error(ErrorCode::fenced, "volume '{}' was restored after this client opened it",
                       transaction_.get_properties().name);
@@ -331,10 +353,8 @@ class Executor {
     return encode_description(attachment);
   }
 
-  Bytes encode_description(const Attachment& attachment, std::vector<Writer> writers = {},
-                           std::uint64_t reader_epoch = 0) const {
-    return encode(DiskDescription{transaction_.get_properties().size_bytes, attachment, /*tracks_admission=*/true,
-                                  std::move(writers), reader_epoch});
+  Bytes encode_description(const Attachment& attachment) const {
+    return encode(DiskDescription{transaction_.get_properties().size_bytes, attachment});
   }
 
   Status check_request_type(bool is_mutation) const {
@@ -423,9 +443,8 @@ Status check_no_writers(Store& store, VolumeId volume, const std::string& volume
 Result<bool> may_have_unbound_client(Store& store, VolumeId volume) {
   FHV_TRY_VALUE(return, attachment, load_attachment(store, volume));
   FHV_TRY_VALUE(return, writers, load_writers(store, volume));
-  // An owner before version 0.4 stored nothing for a client that had not written.
-  if (may_predate_client_records(volume) && !attachment.was_reset) return true;
-  return !attachment.are_writers_recorded || !std::ranges::all_of(writers, &Writer::is_process);
+  if (may_have_unrecorded_client(volume, attachment)) return true;
+  return !attachment.are_writers_recorded || !std::ranges::all_of(writers, is_bound);
 }
 
 Status check_no_writers(Transaction& transaction) {
@@ -446,6 +465,14 @@ Status fence_open_clients(Transaction& transaction) { return Executor(transactio
 
 Result<std::vector<Extent>> map_changed_extents(Transaction& transaction, const MapExtents& command, Sequence after) {
   return Executor(transaction, {}).map_changed_extents(command, after);
+}
+
+bool is_allowed_during_restore(const Bytes& command) {
+  const Result<Command> decoded = decode<Command>(command);
+  if (!decoded) return false;
+  if (const auto* description = std::get_if<Describe>(&*decoded)) return description->is_for_close;
+  if (const auto* record = std::get_if<RecordWriter>(&*decoded)) return record->writer.id && record->writer.is_reader;
+  return std::holds_alternative<RemoveWriter>(*decoded);
 }
 
 bool admits_writer(const Attachment& attachment, const std::string& holder, ProcessId process,

@@ -57,9 +57,11 @@ Status record_writer(Transaction& transaction, Writer writer) {
   if (record == writers.end() && writer.is_reader && reader_count >= kMaxReaderCount)
     record = std::ranges::find_if(writers, &Writer::is_reader);
   if (record == writers.end()) {
+    writer.first_sequence = transaction.get_sequence();
     record = writers.insert(record, std::move(writer));
   } else {
-    if (record->group != writer.group) record->group = record->is_process ? writer.group : ConnectionGroupId{};
+    record->states_export_id = writer.states_export_id;
+    if (record->group != writer.group) record->group = is_bound(*record) ? writer.group : ConnectionGroupId{};
     record->has_attached |= writer.has_attached;
     record->is_holder_fenced = false;
   }

@@ -5,6 +5,7 @@
 // Invariant: a client that has opened the disk for writing, and has not closed it, has an unfenced record, or cannot
 // write before an operator declares that it has stopped (ResetWriters, or the readmission of its fenced holder), or the
 // attachment lacks `are_writers_recorded`. The content is replaced only if the second case applies to every client.
+// A client that states an export id can lose its record to another at its address, but never reaches replaced content.
 
 #include "volume/block/commands.h"
 #include "volume/transaction.h"
@@ -30,7 +31,7 @@ Status check_writers_closed(const Attachment& attachment, const std::vector<Writ
                             const std::string& volume_name);
 // The same for the applied state of a copy. It is implemented in executor.cpp.
 Status check_no_writers(Store& store, VolumeId volume, const std::string& volume_name);
-// True if a client that its gateway cannot bind to the volume, since it is no local process, may not have closed the
+// True if a client that its gateway cannot bind to the volume, as in is_bound, may not have closed the
 // disk. It is implemented in executor.cpp.
 Result<bool> may_have_unbound_client(Store& store, VolumeId volume);
 

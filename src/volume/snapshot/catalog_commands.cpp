@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "ownership/shards.h"
+#include "volume/block/snapshot_names.h"
 #include "volume/block/snapshot_support.h"
 #include "volume/file/snapshot_support.h"
 #include "volume/snapshot/executor.h"
@@ -95,6 +96,8 @@ Result<EmptyReply> run_command(Transaction& transaction, const Delete& command) 
     return make_restoring_error(transaction, *state.restore);
   transaction.delete_key(make_key(KeyType::name, command.name));
   FHV_TRY(return, drop_cut(transaction, snapshot.cut));
+  if (transaction.get_properties().kind == VolumeKind::block)
+    FHV_TRY(return, block::reserve_snapshot_name(transaction, command.name));
   if (!is_complete(snapshot)) issue_number(transaction, state);  // Abandons the cut in progress.
   ++state.version;
   return store_catalog_state(transaction, state);

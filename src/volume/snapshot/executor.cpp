@@ -55,8 +55,9 @@ Result<Bytes> execute_snapshot_command(Transaction& transaction, const Configura
       decoded);
 }
 
-Status check_not_restoring(Transaction& transaction) {
+Status check_not_restoring(Transaction& transaction, const Bytes& command) {
   if (!transaction.get_value(make_key(KeyType::restore))) return {};
+  if (transaction.get_properties().kind == VolumeKind::block && block::is_allowed_during_restore(command)) return {};
   return make_error(ErrorCode::busy, "volume '{}' is being restored from a snapshot or a backup",
                     transaction.get_properties().name);
 }

@@ -10,8 +10,8 @@ Result<Bytes> execute_snapshot_command(Transaction& transaction, const Configura
                                        CommandExecutor execute_content_command);
 
 // Fails with `busy` while the shard is being restored. Every command of the volume's kind must pass it, unless it reads
-// a snapshot.
-Status check_not_restoring(Transaction& transaction);
+// a snapshot. Such a `command` passes if it only opens or closes one.
+Status check_not_restoring(Transaction& transaction, const Bytes& command = {});
 
 // In loss_recovery.cpp. After an accepted loss, a mutating transaction drops the cuts that lack a write. Until one has
 // committed, a read-only one fails with `busy`.

@@ -118,8 +118,7 @@ TEST_F(WriterRecordTest, ReaderBeyondTheLimitReservesTheNameAfterTheOthersHaveCl
 }
 
 TEST_F(WriterRecordTest, ReaderOfAFullNodeIsServedAndRecordedLater) {
-  ASSERT_TRUE(create("s"));
-  const auto read_snapshot = [](block::DiskClient& disk, MemoryStore& store) -> Task<Status> {
+  const auto read_disk = [](block::DiskClient& disk, MemoryStore& store) -> Task<Status> {
     SocketConnection connection(nullptr, /*is_pipelined=*/true);
     disk.bind_connection(connection, {.writer = {1}, .is_reader = true});
     store.set_reserve_exhausted(true);
@@ -130,7 +129,7 @@ TEST_F(WriterRecordTest, ReaderOfAFullNodeIsServedAndRecordedLater) {
     co_return status;
   };
   MemoryStore& store = cluster->get_host(members.owner.name).get_store();
-  EXPECT_TRUE(caller->run_task(read_snapshot(*try_open_disk({}, "disk@s").value(), store)));
+  EXPECT_TRUE(caller->run_task(read_disk(open_disk(), store)));
   EXPECT_EQ(open_disk().get_description().writers.size(), 1);
 }
 
