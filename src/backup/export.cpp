@@ -149,11 +149,15 @@ Task<Status> export_snapshot(Client& client, snapshot::SnapshotPath path, std::s
                 co_await block::DiskClient::open_disk(client, format_snapshot_path(path), {}, kAttachTimeout));
   FHV_TRY_VALUE(co_return, root, co_await client.open_volume(path.volume_name));
   const snapshot::SnapshotInfo& exported = *disk->get_snapshot();
+  const VolumeProperties& properties = root->get_configuration().properties;
   StreamHeader header{.volume_name = path.volume_name,
                       .snapshot = {exported.name, exported.id.value},
                       .size_bytes = exported.size_bytes,
-                      .shard_size = root->get_configuration().properties.shard_size,
-                      .created_unix_ms = exported.created_unix_ms};
+                      .shard_size = properties.shard_size,
+                      .created_unix_ms = exported.created_unix_ms,
+                      .tenant = properties.tenant,
+                      .iops_limit = properties.iops_limit,
+                      .bandwidth_limit = properties.bandwidth_limit};
   std::optional<snapshot::SnapshotInfo> base;
   if (!base_name.empty()) {
     FHV_TRY_VALUE(co_return, found, co_await snapshot::find_snapshot(*root, base_name));

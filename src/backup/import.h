@@ -8,7 +8,8 @@
 
 namespace fhv::backup {
 
-// Creates the disk `spec` from a full stream, together with the stream's snapshot. The size comes from `header`.
+// Creates the disk `spec` from a full stream, together with the stream's snapshot. The size and the limits come from
+// `header`, as do the tenant and the shard size unless `spec` has them.
 Task<Status> import_new_disk(Transport& transport, StreamInput& input, const StreamHeader& header, VolumeSpec spec,
                              std::string initiator);
 

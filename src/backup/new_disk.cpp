@@ -2,6 +2,7 @@
 
 #include "backup/import.h"
 #include "base/try.h"
+#include "base/visible_text.h"
 #include "fleet/initial_content.h"
 #include "fleet/scan.h"
 #include "io/task_pool.h"
@@ -76,6 +77,10 @@ Task<Status> import_new_disk(Transport& transport, StreamInput& input, const Str
                              std::string initiator) {
   FHV_TRY(co_return, snapshot::validate_snapshot_name(header.snapshot.name));
   spec.properties.size_bytes = header.size_bytes;
+  spec.properties.iops_limit = header.iops_limit;
+  spec.properties.bandwidth_limit = header.bandwidth_limit;
+  if (spec.properties.tenant.empty()) spec.properties.tenant = header.tenant;
+  FHV_TRY(co_return, validate_visible_text("tenant", spec.properties.tenant));
   if (spec.properties.shard_size == 0 && !spec.properties.is_kept_whole) spec.properties.shard_size = header.shard_size;
   StreamContent content(transport, input, make_snapshot_info(header));
   std::vector<VolumeSpec> specs = {std::move(spec)};

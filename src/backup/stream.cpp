@@ -80,8 +80,11 @@ Result<StreamHeader> parse_header(std::string_view text) {
   // A parser callback discards what is nested deeper than any header, since copies of a value are recursive.
   const auto is_shallow = [](int depth, nlohmann::json::parse_event_t, const nlohmann::json&) { return depth <= 2; };
   nlohmann::json object = nlohmann::json::parse(text, is_shallow, /*allow_exceptions=*/false);
-  if (!object.is_object() || !object["volume"].is_string()) return error;
-  for (const char* key : {"size", "shard_size", "created_unix_ms"}) {
+  if (!object.is_object()) return error;
+  object.emplace("tenant", "");
+  for (const char* key : {"iops_limit", "bandwidth_limit"}) object.emplace(key, 0U);
+  if (!object["volume"].is_string() || !object["tenant"].is_string()) return error;
+  for (const char* key : {"size", "shard_size", "created_unix_ms", "iops_limit", "bandwidth_limit"}) {
     if (!object[key].is_number_unsigned()) return error;
   }
   const std::optional<SnapshotLabel> snapshot = parse_label(object["snapshot"]), base = parse_label(object["base"]);
@@ -91,7 +94,10 @@ Result<StreamHeader> parse_header(std::string_view text) {
                       .base = base,
                       .size_bytes = object["size"].get<std::uint64_t>(),
                       .shard_size = object["shard_size"].get<std::uint64_t>(),
-                      .created_unix_ms = object["created_unix_ms"].get<std::uint64_t>()};
+                      .created_unix_ms = object["created_unix_ms"].get<std::uint64_t>(),
+                      .tenant = object["tenant"].get<std::string>(),
+                      .iops_limit = object["iops_limit"].get<std::uint64_t>(),
+                      .bandwidth_limit = object["bandwidth_limit"].get<std::uint64_t>()};
   if (!validate_properties({.name = header.volume_name, .size_bytes = header.size_bytes})) return error;
   return header;
 }
@@ -104,9 +110,14 @@ void StreamEncoder::append_header(ByteChain& output, const StreamHeader& header)
                                  {"base", header.base ? format_label(*header.base) : nlohmann::json()},
                                  {"size", header.size_bytes},
                                  {"shard_size", header.shard_size},
-                                 {"created_unix_ms", header.created_unix_ms}};
+                                 {"created_unix_ms", header.created_unix_ms},
+                                 {"tenant", header.tenant},
+                                 {"iops_limit", header.iops_limit},
+                                 {"bandwidth_limit", header.bandwidth_limit}};
+  // Version 0.4 accepted a tenant that is not UTF-8.
+  const std::string text = object.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
   output.insert(output.end(), {Bytes::copy_from(kMagic), copy_object(kVersion)});
-  checksum_ = append_record(output, {RecordType::header}, Bytes::copy_from(object.dump()), kVersion);
+  checksum_ = append_record(output, {RecordType::header}, Bytes::copy_from(text), kVersion);
 }
 
 void StreamEncoder::append_extent(ByteChain& output, StreamExtent extent) {

@@ -26,6 +26,10 @@ struct StreamHeader {
   std::uint64_t size_bytes = 0;
   std::uint64_t shard_size = 0;  // As in VolumeProperties.
   std::uint64_t created_unix_ms = 0;
+  // As in VolumeProperties, at the time of the export. A stream of version 0.3 or 0.4 has none.
+  std::string tenant;
+  std::uint64_t iops_limit = 0;
+  std::uint64_t bandwidth_limit = 0;
   bool operator==(const StreamHeader&) const = default;
 };
 

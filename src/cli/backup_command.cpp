@@ -39,7 +39,10 @@ Task<Status> run_export(const Arguments& arguments, Transport& transport) {
 
 Task<Status> run_import(const Arguments& arguments, Transport& transport) {
   const std::string name = arguments.get_text("NAME");
-  VolumeSpec spec{{.name = name, .size_bytes = kSectorSize, .shard_size = arguments.get_number("--shard-size")},
+  VolumeSpec spec{{.name = name,
+                   .size_bytes = kSectorSize,
+                   .tenant = arguments.get_text("--tenant"),
+                   .shard_size = arguments.get_number("--shard-size")},
                   arguments.get_text("--owner"),
                   arguments.get_text("--mirror")};
   spec.properties.is_kept_whole = arguments.find_number("--shard-size") == 0U;
@@ -75,6 +78,7 @@ const CommandRegistration kImport({
     .name = "snapshot import",
     .summary = "Create a disk from a full backup on standard input, or apply an incremental one",
     .parameters = {{.name = "NAME", .help = "The disk", .is_required = true},
+                   {.name = "--tenant", .help = "For a new disk: its tenant, instead of the exported disk's"},
                    {.name = "--shard-size",
                     .help = "For a new disk: the size of a shard, instead of the exported disk's; 0 keeps it whole",
                     .type = ValueType::size},

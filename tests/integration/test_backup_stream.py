@@ -63,6 +63,21 @@ def test_chain_is_reproduced_in_any_layout(shared_cluster, gateway, source_shard
         assert_content(gateway, f"{name}@{snapshot_name}", content)
 
 
+@LAYOUTS
+@pytest.mark.parametrize("arguments, expected_tenant", [([], "acme"), (["--tenant", "other"], "other")])
+def test_new_disk_gets_the_tenant_and_the_limits_of_its_source(shared_cluster, shard_size, arguments, expected_tenant):
+    source_name, name = make_name("source"), make_name("copy")
+    shared_cluster.run("volume", "create", source_name, "--kind", "block", "--size", "8M", "--tenant", "acme",
+                       "--shard-size", shard_size)
+    shared_cluster.run("volume", "limit", source_name, "--iops", 500, "--bandwidth", "8M")
+    shared_cluster.run("snapshot", "create", f"{source_name}@a")
+    with open(shared_cluster.root / source_name, "wb") as stream:
+        shared_cluster.run("snapshot", "export", f"{source_name}@a", stdout=stream)
+    import_stream(shared_cluster, name, shared_cluster.root / source_name, *arguments)
+    volume = shared_cluster.get_volume(name)
+    assert (volume["tenant"], volume["iops_limit"], volume["bandwidth_limit"]) == (expected_tenant, 500, 8 * MIB)
+
+
 def test_copy_exports_increments_for_its_origin(shared_cluster, gateway):
     disk = ModelDisk(shared_cluster, gateway, 4 * MIB)
     disk.modify([(0, MIB)])
