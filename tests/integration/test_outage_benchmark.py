@@ -1,0 +1,42 @@
+"""Small runs of bench/outage, which exits with status 1 after a tenant error, a wrong block or a failed drain."""
+
+import json
+import subprocess
+
+import pytest
+
+from harness import BINARY, BUILD_DIRECTORY, REPOSITORY
+
+SMALL_FLEET = "--nodes 12 --racks 6 --volumes 120 --data-size 16M --tenant-iops 40 --generators 2 --window 3s"
+
+
+def run_scenario(tmp_path, arguments):
+    result = subprocess.run(
+        [REPOSITORY / "bench/outage", *SMALL_FLEET.split(), *arguments.split(), "--fhv", BINARY, "--load-generator",
+         BUILD_DIRECTORY / "fhv-load", "--directory", tmp_path], stdout=subprocess.PIPE, text=True)
+    assert result.returncode == 0, result.stdout
+    return json.loads(result.stdout)
+
+
+@pytest.mark.parametrize("option", ["--rack-returns", "--no-rack-returns"])
+def test_rack_loss_during_a_drain_leaves_other_volumes_alone(tmp_path, option):
+    report = run_scenario(tmp_path, f"rack-loss --link-rate none --duration 6s {option}")
+    assert report["failed_rack_latency_ms"]["count"] > 0 and report["unrelated_volume_count"] > 0
+    assert report["unrelated_generation_changes"] == 0
+
+
+def test_no_request_fails_through_a_restart_of_every_node(tmp_path):
+    report = run_scenario(tmp_path, "restart --link-rate none --duration 3s")
+    assert report["recovery_seconds"]["count"] > 0 and report["error_count"] == 0
+
+
+@pytest.mark.root
+def test_twice_the_capacity_causes_no_failover(tmp_path):
+    report = run_scenario(tmp_path, "overload --link-rate 20mbit --nodes-per-link 2 --tenant-iops 100 --duration 6s")
+    assert report["requests_per_second"]["offered"] > report["requests_per_second"]["completed"]
+    assert report["generation_changes"] == 0
+
+
+def test_idle_fleet_is_measured_and_read_back(tmp_path):
+    report = run_scenario(tmp_path, "idle --link-rate none --window 0 --duration 2s")
+    assert report["busy_cores"].keys() == {"orchestrator", "nodes", "gateways"} and report["verified_bytes"] > 16 << 20
