@@ -106,7 +106,7 @@ std::map<std::uint16_t, Converters> list_converters(const std::tuple<Layouts...>
   std::map<std::uint16_t, Converters> converters;
   const auto add_method = [&]<typename T>(std::type_identity<T>) {
     if constexpr (requires { T::kMethod; })
-      converters[std::to_underlying(T::kMethod)] = {convert_message<T>, convert_message<typename T::Reply>};
+      converters[static_cast<std::uint16_t>(T::kMethod)] = {convert_message<T>, convert_message<typename T::Reply>};
   };
   (add_method(std::type_identity<typename Layouts::Type>{}), ...);
   return converters;
