@@ -177,7 +177,9 @@ void Protocol::expand_acceptor(const Message& message) {
     }
     State& next = add_transition("vote at ballot", node, message.number, message.value);
     record_vote(next.nodes[node], message.number, message.value);
-    send_message(next, {MessageType::accepted, message.generation, message.number, 0, message.value});
+    const MessageType type =
+        options_.keepers && role == kWitness ? MessageType::witness_accepted : MessageType::accepted;
+    send_message(next, {type, message.generation, message.number, 0, message.value});
     if (options_.acceptor_learns && message.number == kHandoffBallot && role == kMirror)
       learn_successor(next, node, message.value);
   }
@@ -187,9 +189,11 @@ void Protocol::expand_reply(const Message& message) {
   const int node = get_proposer(state_, message);
   const Node& self = state_.nodes[node];
   if (self.disk.generation != message.generation || self.active_ballot != message.number) return;
-  if (message.type == MessageType::accepted) {
-    learn_successor(add_transition("learn from the reply to ballot", node, message.number, message.value), node,
-                    message.value);
+  if (message.type == MessageType::accepted || message.type == MessageType::witness_accepted) {
+    State& next = add_transition("learn from the reply to ballot", node, message.number, message.value);
+    if (message.type == MessageType::witness_accepted && !options_.declares_before_publication)
+      publish_position(next, node);
+    learn_successor(next, node, message.value);
     return;
   }
   const Value reported = message.vote_ballot > self.disk.vote_ballot ? message.value : self.disk.vote_value;
@@ -200,6 +204,8 @@ void Protocol::expand_reply(const Message& message) {
     // The code acknowledges nothing once it is sealed. Only this discard depends on that.
     if ((values_[value].discarded_writes & self.pending_write) != 0 && !options_.acknowledges_after_discard)
       next.nodes[node].pending_write = next.nodes[node].pending_sequence = 0;
+    if (message.type == MessageType::witness_promise && !options_.proposes_before_publication)
+      publish_position(next, node);
     send_message(next, start_phase_two(next.nodes[node], message.number, value));
   }
 }

@@ -15,6 +15,8 @@ TEST(Model, SmallBoundsHaveNoViolation) {
                              "generations=2 restarts=0 ballots=1",
                              "discards restarts=0 old_disk=0 data_losses=1 ballots=1",
                              "discards generations=2 restarts=0 old_disk=0 data_losses=2 ballots=1",
+                             "keepers nodes=3 generations=2 restarts=0",
+                             "keepers nodes=3 generations=2 restarts=0 writes=0 handoffs=0 ballots=3",
                              "names nodes=5 restarts=0",
                              "racks=2",
                              "racks=3",
@@ -111,6 +113,10 @@ const SwitchCase kSwitchCases[] = {
     {"no_last_member_query", "retired=2 unresponsive unlisted generations=2", Violation::two_authoritative},
     {"survivor_ignores_assertion", "retired=2 no_recorder plain", Violation::two_authoritative},
     {"only_operator_checks", "retired=2 unresponsive", Violation::two_authoritative},
+    {"declares_before_publication", "keepers nodes=3 generations=2 restarts=0", Violation::two_successors},
+    {"one_confirmed_copy_suffices", "keepers nodes=3 generations=2 restarts=0", Violation::two_successors},
+    {"proposes_before_publication", "keepers nodes=3 generations=2 restarts=0 writes=0 handoffs=0 ballots=3",
+     Violation::two_successors},
 };
 
 INSTANTIATE_TEST_SUITE_P(, ModelSwitch, testing::ValuesIn(kSwitchCases),

@@ -16,6 +16,7 @@ struct Options {
   int old_disk_limit = 1;
   int discards = 0;         // Adds backfill sources, committed writes and the discard of a lost tail (R18).
   int data_loss_limit = 0;  // Restarts that lose a node's writes but not its votes. Two losses exceed the fault budget.
+  int keepers = 0;          // Adds the catch-up without the witness, between copies whose keepers confirm them (R28).
   int names = 0;            // Searches NameProtocol instead.
   int rack_count = 0;       // Unless 0, searches RackProtocol instead.
   int revival = 0;          // Searches RevivalProtocol instead.
@@ -83,6 +84,9 @@ struct Options {
   int ignores_proposals = 0;
   int only_operator_checks = 0;
   int survivor_ignores_assertion = 0;
+  int declares_before_publication = 0;
+  int proposes_before_publication = 0;
+  int one_confirmed_copy_suffices = 0;
 };
 
 // `text` holds words of the form name=value, or name for name=1.

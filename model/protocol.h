@@ -59,6 +59,8 @@ class Protocol {
   // restarts.cpp
   void expand_restarts(int node);
   void expand_catch_up(int node);
+  void publish_position(State& state, int node) const;
+  void expand_catch_up_without_witness(int node);
 
   // data_path.cpp
   void expand_owner_io(int node);

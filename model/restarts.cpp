@@ -1,6 +1,7 @@
-// Restarts, old disks and the catch-up (R13).
+// Restarts, old disks and the catch-up (R13, R28).
 
 #include <algorithm>
+#include <utility>
 
 #include "protocol.h"
 
@@ -32,10 +33,31 @@ void Protocol::expand_restarts(int node) {
     next.nodes[node] = {state_.snapshot, next_boot};
     next.snapshot_node = kNoNode;
     next.snapshot = {};
+    if (std::exchange(next.is_snapshot_refuted, 0) != 0) {
+      next.rolled_back_node = node;
+      next.first_intact_boot = next_boot;
+    }
   }
 }
 
+void Protocol::publish_position(State& state, int node) const {
+  if (options_.keepers && state.snapshot_node == node) state.is_snapshot_refuted = 1;
+}
+
+void Protocol::expand_catch_up_without_witness(int node) {
+  const int role = get_role(state_, node);
+  if (role > kMirror || state_.nodes[node].heard_roles != (1 << kOwner | 1 << kMirror)) return;
+  const Configuration current = get_own_configuration(node);
+  const auto is_confirmed = [&](int copy_role) {
+    return current.member[copy_role] != state_.rolled_back_node || current.boot[copy_role] >= state_.first_intact_boot;
+  };
+  const int confirmed_count = (is_confirmed(kOwner) ? 1 : 0) + (is_confirmed(kMirror) ? 1 : 0);
+  if (confirmed_count >= (options_.one_confirmed_copy_suffices ? 1 : 2))
+    add_transition("skip the witness", node).nodes[node].heard_roles = kAllRoles;
+}
+
 void Protocol::expand_catch_up(int node) {
+  if (options_.keepers) expand_catch_up_without_witness(node);
   const Node& self = state_.nodes[node];
   const int role = get_role(state_, node);
   for (int peer_role = kOwner; peer_role <= kWitness; ++peer_role) {

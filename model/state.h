@@ -59,6 +59,7 @@ enum class MessageType : std::uint8_t {
   witness_promise,
   accept,
   accepted,
+  witness_accepted,  // With Options::keepers only.
   replicate,
   replicated
 };
@@ -96,7 +97,9 @@ struct State {
   std::uint8_t data_loss_count;
   WriteSet reported_writes;  // Acknowledged, and known to a witness.
   WriteSet discarded_writes;
-  std::uint8_t padding;
+  // With Options::keepers only (R28). The keepers hold a position beyond the snapshot only if a ballot has needed that.
+  std::uint8_t is_snapshot_refuted;
+  std::uint8_t rolled_back_node, first_intact_boot;  // That node knows that its earlier boots have lost state.
   Violation violation;
   std::uint8_t message_count;
   std::array<Message, kMaxMessages> messages;  // Sorted.

@@ -46,11 +46,26 @@ Task<bool> wait_for_name_server(std::string address) {
   co_return false;
 }
 
+// A service's cluster directory can be read-only, so only a directory that the operator has named is required.
+Result<std::shared_ptr<PositionFile>> open_node_position_file(const Arguments& arguments, NodeId id) {
+  const bool is_default = !arguments.has_value("--position-directory");
+  const std::filesystem::path directory = is_default ? arguments.cluster_directory / "positions"
+                                                     : std::filesystem::path(arguments.get_text("--position-directory"));
+  auto file = open_position_file(directory / fmt::format("{}.{:016x}", arguments.get_text("--name"), id.value));
+  if (file) return file;
+  if (!is_default) return make_error(file.error().code, "--position-directory: {}", file.error().message);
+  log_message(LogLevel::warning,
+              "{}; until --position-directory names a directory on another disk, only the keepers notice an old data disk",
+              file.error().message);
+  return nullptr;
+}
+
 NodeOptions get_node_options(const Arguments& arguments) {
   NodeOptions options{.name = arguments.get_text("--name"), .version = FHV_VERSION};
   if (arguments.has_value("--backfill-grace")) options.backfill_grace = arguments.get_duration("--backfill-grace");
   if (arguments.has_value("--scrub-period")) options.scrub_period = arguments.get_duration("--scrub-period");
   options.accepts_new_keys = arguments.has_value("--accept-new-keys");
+  options.open_position_file = [&arguments](NodeId id) { return open_node_position_file(arguments, id); };
   options.step_observer = create_step_observer(options.name);
   return options;
 }
@@ -136,6 +151,9 @@ std::vector<Parameter> list_run_parameters() {
        .help = "Where the node stores its data; an empty or absent directory becomes a new node",
        .type = ValueType::path,
        .is_required = true},
+      {.name = "--position-directory",
+       .help = "Where the node keeps its log position, on another disk (default: positions in the cluster directory)",
+       .type = ValueType::path},
       {.name = "--listen",
        .help = "HOST:PORT to listen on (default: the node's address in cluster.toml)",
        .type = ValueType::address},

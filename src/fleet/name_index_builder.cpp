@@ -160,6 +160,7 @@ class IndexBuilder {
       FHV_TRY_VALUE(co_return, replies, co_await send_step(std::exchange(names, {}), {}));
       for (NameIndexReply& reply : replies) {
         participants_.push_back(reply.node);
+        if (reply.is_rolled_back) rolled_back_ids_.insert(reply.node.id);
         if (reply.record.chosen.epoch > chosen_.epoch) chosen_ = reply.record.chosen;
         for (NameRoster& proposal : reply.record.proposals) proposals_.emplace(proposal.epoch, std::move(proposal));
       }
@@ -181,9 +182,19 @@ class IndexBuilder {
     return rosters;
   }
 
+  // A quorum and a scan each tolerate one old disk, so further ones prove nothing (R28).
+  std::vector<Member> list_credible_participants() const {
+    std::vector<Member> credible = participants_;
+    std::erase_if(credible, [&](const Member& participant) {
+      return rolled_back_ids_.contains(participant.id) && participant.id != *rolled_back_ids_.begin();
+    });
+    return credible;
+  }
+
   bool has_quorums() const {
+    const std::vector<Member> credible = list_credible_participants();
     return std::ranges::all_of(list_predecessors(),
-                               [&](const NameRoster& roster) { return has_quorum(roster, participants_); });
+                               [&](const NameRoster& roster) { return has_quorum(roster, credible); });
   }
 
   Status check_participants() const {
@@ -194,7 +205,8 @@ class IndexBuilder {
     if (!uses_fleet_ && !has_quorums())
       return make_error(ErrorCode::busy, "the name index lost the majority of its registrars during a rebuild");
     if (!uses_fleet_) return {};
-    const std::set<std::string> blocking_names = list_blocking_nodes(nodes_, list_predecessors(), participants_);
+    std::set<std::string> blocking_names = list_blocking_nodes(nodes_, list_predecessors(), list_credible_participants());
+    for (const Member& participant : participants_) blocking_names.erase(participant.name);
     return blocking_names.empty() ? Status() : make_unreachable_error(blocking_names);
   }
 
@@ -255,6 +267,7 @@ class IndexBuilder {
   std::map<NameEpoch, NameRoster> proposals_;
   NameRoster next_;
   std::vector<Member> participants_;  // They have granted every step that they were sent, in one boot.
+  std::set<NodeId> rolled_back_ids_;
   bool uses_fleet_ = false;
 };
 

@@ -116,6 +116,7 @@ Task<Result<NameEntries>> query_names(Transport& transport, QueryNamesRequest re
   ReplyQueue replies(transport, missing_names, request, {.timeout = timeout});
   std::vector<Member> granting_nodes;
   NameEntries entries;
+  bool has_rolled_back_registrar = false;  // A quorum tolerates one (R28).
   while (!has_quorum(request.roster, granting_nodes)) {
     std::optional<Result<NameIndexReply>> reply = co_await replies.take_reply();
     if (!reply) {
@@ -132,6 +133,10 @@ Task<Result<NameEntries>> query_names(Transport& transport, QueryNamesRequest re
     if (answer.record.promise > request.roster.epoch)
       co_return make_error(ErrorCode::busy, "the name index is being rebuilt");
     if (!answer.is_granted) continue;
+    if (answer.is_rolled_back && std::exchange(has_rolled_back_registrar, true)) {
+      std::ranges::replace(missing_names, answer.node.name, answer.node.name + " (old disk)");
+      continue;
+    }
     std::erase(missing_names, answer.node.name);
     granting_nodes.push_back(std::move(answer.node));
     merge_entries(entries, answer.entries);

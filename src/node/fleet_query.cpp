@@ -9,8 +9,6 @@ namespace fhv {
 namespace {
 
 constexpr CallOptions kQueryCall{.timeout = 2s};
-// A later generation has records on three hosts, and the disk that revived this one may have lost one of them.
-constexpr std::size_t kMaxUnresponsiveHostCount = 1;
 // Each volume has a query of its own, so in a large fleet it reads only a random sample of the inventories.
 constexpr std::size_t kInventorySampleSize = 16;
 
@@ -120,11 +118,13 @@ class FleetQuery {
 }  // namespace
 
 Task<> query_fleet_for_successor(Volume& volume, std::set<std::string> answered_names,
-                                 std::size_t initial_retired_count) {
+                                 std::size_t initial_retired_count, std::size_t rolled_back_count) {
+  // A later generation has records on three hosts, and each disk that revived this one may have lost one of them.
+  const std::size_t max_unresponsive_host_count = rolled_back_count < 2 ? 1 : 0;
   FleetQuery query(volume, std::move(answered_names));
   // A retirement scans the fleet and informs this node first.
   co_await query.query_until([&](const Names& unresponsive_names) {
-    return query.count_hosts(unresponsive_names) <= kMaxUnresponsiveHostCount ||
+    return query.count_hosts(unresponsive_names) <= max_unresponsive_host_count ||
            volume.get_node().intent.retired_nodes.size() > initial_retired_count;
   });
 }

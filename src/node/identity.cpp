@@ -21,7 +21,10 @@ void remember_peer(NodeContext& node, Member peer) {
 }
 
 Task<Result<Reply>> handle_exchange(NodeContext& node, ExchangeIdentitiesRequest request) {
-  if (request.sender) remember_peer(node, std::move(*request.sender));
+  if (request.sender) {
+    remember_peer(node, std::move(*request.sender));
+    node.disk_check.schedule_review();
+  }
   Reply reply{node.self};
   std::ranges::copy_if(node.known_peers, std::back_inserter(reply.known_peers),
                        [&](const Member& peer) { return std::ranges::count(request.names, peer.name) > 0; });

@@ -10,6 +10,8 @@ namespace {
 constexpr const char* kNodeKey = "node";
 constexpr const char* kScrubKey = "scrub";
 constexpr const char* kNameIndexKey = "name_index";
+constexpr const char* kDiskKey = "disk";
+constexpr std::string_view kKeptPositionPrefix = "kept/";
 constexpr std::string_view kNamePagePrefix = "names/";
 
 std::string make_record_key(VolumeId volume) { return fmt::format("volume/{:016x}", volume.value); }
@@ -43,6 +45,12 @@ Result<LoadedMetadata> load_node_metadata(Store& store) {
     } else if (key.starts_with(kNamePagePrefix)) {
       FHV_TRY_VALUE(return, entries, decode_value<std::vector<NameEntry>>(key, value));
       std::ranges::move(entries, std::back_inserter(loaded.name_entries));
+    } else if (key == kDiskKey) {
+      FHV_TRY_VALUE(return, record, decode_value<DiskRecord>(key, value));
+      loaded.disk = std::move(record);
+    } else if (key.starts_with(kKeptPositionPrefix)) {
+      FHV_TRY_VALUE(return, kept, decode_value<KeptPosition>(key, value));
+      loaded.kept_positions.push_back(std::move(kept));
     } else {
       FHV_TRY_VALUE(return, record, decode_value<Record>(key, value));
       loaded.records.push_back(std::move(record));
@@ -71,6 +79,12 @@ void save_name_index_record(Store& store, const NameIndexRecord& record) {
 
 void save_name_page(Store& store, std::uint32_t page, const std::vector<NameEntry>& entries) {
   store.put_metadata(fmt::format("{}{:03x}", kNamePagePrefix, page), encode(entries));
+}
+
+void save_disk_record(Store& store, const DiskRecord& record) { store.put_metadata(kDiskKey, encode(record)); }
+
+void save_kept_position(Store& store, const KeptPosition& kept) {
+  store.put_metadata(fmt::format("{}{:016x}", kKeptPositionPrefix, kept.node.value), encode(kept));
 }
 
 ScrubState load_scrub_state(Store& store) {

@@ -2,6 +2,8 @@
 
 // The node's values in the store's metadata.
 
+#include "node/disk_check.h"
+#include "node/keeper.h"
 #include "protocol/name_index_messages.h"
 #include "protocol/peer_messages.h"
 
@@ -45,6 +47,8 @@ struct LoadedMetadata {
   std::vector<Record> records;          // Each stored under "volume/" and its id in hexadecimal.
   NameIndexRecord name_index;           // Stored under "name_index".
   std::vector<NameEntry> name_entries;  // Each page is stored under "names/" and its number.
+  DiskRecord disk;  // Stored under "disk".
+  std::vector<KeptPosition> kept_positions;  // Each stored under "kept/" and the node's id in hexadecimal.
 };
 
 // An unreadable value is an error, never an absent record.
@@ -55,6 +59,8 @@ std::optional<Record> load_record(Store& store, VolumeId volume);
 void save_record(Store& store, const Record& record);
 void save_name_index_record(Store& store, const NameIndexRecord& record);
 void save_name_page(Store& store, std::uint32_t page, const std::vector<NameEntry>& entries);
+void save_disk_record(Store& store, const DiskRecord& record);
+void save_kept_position(Store& store, const KeptPosition& kept);
 ScrubState load_scrub_state(Store& store);
 void save_scrub_state(Store& store, const ScrubState& state);
 

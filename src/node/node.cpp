@@ -21,7 +21,7 @@ constexpr Duration kNewDiskPeriod = 2s;
 class StorageNode final : public Node {
  public:
   StorageNode(NodeOptions options, Store& store, Transport& transport, LoadedMetadata metadata,
-              std::optional<Instant> creation_time)
+              std::optional<Instant> creation_time, std::shared_ptr<PositionFile> position_file)
       : creation_time_(creation_time),
         context_{.options = std::move(options),
                  .store = store,
@@ -35,7 +35,9 @@ class StorageNode final : public Node {
                  .registrar = {store, metadata.name_index, metadata.name_entries}} {
     context_.known_peers = std::move(metadata.node->known_peers);
     context_.root_key_ids = std::move(metadata.node->root_key_ids);
-    context_.registrar.add_handlers(dispatcher_, context_.self, [this] { return context_.is_self_banned(); });
+    context_.disk_check.start(dispatcher_, std::move(metadata.disk), std::move(position_file));
+    context_.keeper.start(dispatcher_, metadata.kept_positions);
+    context_.registrar.add_handlers(dispatcher_, context_.self, context_.disk_check, [this] { return context_.is_self_banned(); });
     add_peer_handlers(dispatcher_, handlers_);
     context_.transfers.add_handlers(dispatcher_);
     add_admin_handlers(dispatcher_, handlers_);
@@ -106,9 +108,12 @@ Task<Result<std::unique_ptr<Node>>> start_node(NodeOptions options, Store& store
   if (!options.accepts_new_keys) {
     FHV_TRY(co_return, co_await check_cluster_membership(*metadata->node, transport));
   }
+  Result<std::shared_ptr<PositionFile>> position_file;
+  if (options.open_position_file) position_file = options.open_position_file(metadata->node->id);
+  if (!position_file) co_return std::unexpected(std::move(position_file.error()));
   log_message(LogLevel::info, "node {} ({:016x}) starts with {} records", options.name, metadata->node->id.value,
               metadata->records.size());
-  co_return std::make_unique<StorageNode>(std::move(options), store, transport, std::move(*metadata), creation_time);
+  co_return std::make_unique<StorageNode>(std::move(options), store, transport, std::move(*metadata), creation_time, std::move(*position_file));
 }
 
 }  // namespace fhv

@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "rpc/transport.h"
+#include "store/position_file.h"
 #include "store/store.h"
 
 namespace fhv {
@@ -18,12 +19,16 @@ struct NodeOptions {
   Duration tombstone_retention = 10min;
   // A record without a role, data or a move leaves memory and ordinary scans after one to two times this.
   Duration archive_delay = 10min;
+  // Only tests lower it. With 0 the node has no keepers, as among nodes of version 0.4, and relies on R13 alone.
+  std::size_t max_keeper_count = 5;
   // Called with the step's name after each durable step of a move, and before its result is sent. For fault tests.
   std::function<void(std::string_view step)> step_observer;
   std::string version;  // Reported in NodeStatus.
   // Returns the stall of a disk probe, if there is one. Otherwise only the log's syncs reveal a hung disk.
   std::function<Duration()> get_probe_stall;
   bool accepts_new_keys = false;  // Starts on a store without evidence that it belongs to this cluster.
+  // Without it, or if its result is null, only the keepers can show that the disk is old.
+  std::function<Result<std::shared_ptr<PositionFile>>(NodeId)> open_position_file;
 };
 
 // A storage node on the current scheduler. It does all its I/O through `store` and `transport`, which must outlive it.

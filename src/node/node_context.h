@@ -4,6 +4,8 @@
 #include <set>
 
 #include "node/ban_fetcher.h"
+#include "node/disk_check.h"
+#include "node/keeper.h"
 #include "node/metadata.h"
 #include "node/node.h"
 #include "node/peer_monitor.h"
@@ -39,6 +41,8 @@ struct NodeContext {
   std::set<VolumeId> seeded_volumes;  // Includes every volume that has an incoming move.
   std::vector<Member> known_peers;    // As in NodeMetadata, like the next.
   std::vector<std::string> root_key_ids;
+  Keeper keeper{*this};
+  DiskCheck disk_check{*this};
 
   // Logs `intent` and the rest of NodeMetadata. It is durable after the next sync of the store.
   void save_intent() {

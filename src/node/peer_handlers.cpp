@@ -70,6 +70,7 @@ Task<Result<ProbeReply>> handle_probe(HandlerContext& context, ProbeRequest requ
 }
 
 Task<Result<ExchangeReply>> handle_exchange(HandlerContext& context, ExchangeRequest request) {
+  if (request.action == Action::catch_up) co_await context.node.disk_check.get_initial_check();
   if (must_await_bans(context, request.configuration.volume)) co_await context.node.ban_fetcher.get_initial_fetch();
   if (Status checked = check_peers(context, request.receiver, request.sender); !checked) {
     co_return std::unexpected(std::move(checked.error()));

@@ -2,6 +2,8 @@
 
 #include "node/proposer.h"
 
+#include <ranges>
+
 #include "base/log.h"
 #include "node/fleet_query.h"
 #include "node/owner_role.h"
@@ -66,7 +68,36 @@ std::vector<Member> Proposer::list_other_members() const {
   return members;
 }
 
-Task<> Proposer::run_catch_up() {
+DiskState Proposer::get_disk_state() const {
+  return node_.disk_check.get_state(get_member(volume_.get_configuration(), volume_.get_role()).boot);
+}
+
+std::optional<Proposer::MemberReport> Proposer::find_report(const Member& member) const {
+  if (member.id == node_.self.id)
+    return MemberReport{volume_.is_in_listed_boot(), volume_.get_record().is_relearned, get_disk_state()};
+  const auto report = peer_reports_.find(member.id);
+  return report == peer_reports_.end() ? std::nullopt : std::optional(report->second);
+}
+
+bool Proposer::is_confirmed(const Member& member) const {
+  const std::optional<MemberReport> report = find_report(member);
+  return report && !report->is_relearned && report->disk_state == DiskState::confirmed;
+}
+
+// A claim and a stopped generation commit nothing.
+bool Proposer::may_both_copies_lack_commits() const {
+  const auto may_lack_commits = [&](const Member& copy) {
+    const std::optional<MemberReport> report = find_report(copy);
+    return !report || report->disk_state == DiskState::rolled_back;
+  };
+  const Configuration& current = volume_.get_configuration();
+  return current.generation > 0 && current.stopped_since == 0 && may_lack_commits(current.owner) &&
+         may_lack_commits(current.mirror);
+}
+
+// R13
+Task<> Proposer::catch_up_from_all_members(Future<Done> finished) {
+  const Configuration& current = volume_.get_configuration();
   const std::size_t initial_retired_count = node_.intent.retired_nodes.size();
   const auto count_excluded_peers = [&] {
     return std::ranges::count_if(list_other_members(), [&](const Member& peer) { return node_.is_excluded(peer.id); });
@@ -75,19 +106,67 @@ Task<> Proposer::run_catch_up() {
   TaskScope queries;
   for (const Member& peer : list_other_members()) queries.spawn(catch_up_from(peer));
   co_await queries.join();
-  if (!volume_.get_record().is_relearned) ++original_record_count_;
+  const auto listed_count =
+      std::ranges::count_if(std::views::values(peer_reports_), &MemberReport::is_in_listed_boot);
+  if (listed_count == 2) co_return finished.set_value({});
+  co_await node_.disk_check.get_initial_check();
+  if (is_confirmed(current.owner) && is_confirmed(current.mirror)) co_return finished.set_value({});
+
+  std::vector<MemberReport> reports;
+  std::set<std::string> answered_names;
+  for (const Member& member : {current.owner, current.mirror, current.witness}) {
+    const std::optional<MemberReport> report = find_report(member);
+    if (!report) continue;
+    reports.push_back(*report);
+    answered_names.insert(member.name);
+  }
+  const auto original_count = std::ranges::count(reports, false, &MemberReport::is_relearned);
+  const auto rolled_back_count = std::ranges::count(reports, DiskState::rolled_back, &MemberReport::disk_state);
+  const auto unchecked_count = std::ranges::count(reports, DiskState::unchecked, &MemberReport::disk_state);
   // Otherwise two disks, or one, could have revived this generation after the rest lost their later records. A peer in
   // its listed boot may have missed the whole generation, so one suffices only after a retirement, which scans the
   // fleet.
   const bool has_retired_peer =
       std::ranges::any_of(list_other_members(), [&](const Member& peer) { return node_.is_retired(peer.id); });
-  const bool is_generation_confirmed = original_record_count_ == 3 || listed_peer_count_ == 2 ||
-                                       (has_retired_peer && original_record_count_ == 2 && listed_peer_count_ == 1);
+  const bool is_generation_confirmed =
+      rolled_back_count < 2 && (original_count == 3 || (has_retired_peer && original_count == 2 && listed_count == 1));
   // The retirement that excluded a peer has just scanned the nodes that answer, and warned the operator of the rest.
   if (!is_generation_confirmed && count_excluded_peers() == initial_excluded_count)
-    co_await query_fleet_for_successor(volume_, answered_names_, initial_retired_count);
+    co_await query_fleet_for_successor(volume_, answered_names, initial_retired_count, rolled_back_count);
   // Two restarted members may both have old disks, and the third may have missed the end of the generation.
-  if (is_generation_confirmed && listed_peer_count_ < 2) co_await search_for_successor(volume_);
+  if (is_generation_confirmed && rolled_back_count + unchecked_count > 0) co_await search_for_successor(volume_);
+  finished.set_value({});
+}
+
+// R28: if the generation has a successor, one of two confirmed copies has a vote for it.
+Task<> Proposer::catch_up_from_confirmed_copies(Future<Done> finished) {
+  const Configuration& current = volume_.get_configuration();
+  // A witness that does answer may know of later commits (R18), and any node of a ban (R21).
+  while (!find_report(current.owner) || !find_report(current.mirror) ||
+         !(find_report(current.witness) || silent_peers_.contains(current.witness.id))) {
+    co_await catch_up_progress_.wait();
+  }
+  co_await node_.disk_check.get_initial_check();
+  co_await node_.ban_fetcher.get_initial_fetch();
+  // This node's own state is first, since waiting for it sends nothing.
+  std::array copies{current.owner, current.mirror};
+  if (volume_.get_role() == Role::mirror) std::swap(copies[0], copies[1]);
+  for (const Member& copy : copies) {
+    for (Backoff backoff(100ms, 3s); find_report(copy)->disk_state == DiskState::unrefuted;) {
+      co_await sleep_for(backoff.draw_delay());
+      if (copy.id != node_.self.id) co_await catch_up_from(copy);
+    }
+  }
+  if (is_confirmed(current.owner) && is_confirmed(current.mirror)) finished.set_value({});
+}
+
+Task<> Proposer::run_catch_up() {
+  const Future<Done> finished;
+  TaskScope alternatives;
+  alternatives.spawn(catch_up_from_all_members(finished));
+  alternatives.spawn(catch_up_from_confirmed_copies(finished));
+  co_await finished;
+  alternatives.cancel();
   has_caught_up_ = true;
   volume_.get_change_signal().notify_all();
   if (volume_.get_role() == Role::witness) {
@@ -105,19 +184,26 @@ Task<> Proposer::catch_up_from(Member peer) {
     if (reply) {
       volume_.update_record([&](Record& record) { adopt_votes(record, reply->promise, reply->vote); });
       adopt_reply(*reply);
-      answered_names_.insert(peer.name);
-      if (!reply->is_relearned) ++original_record_count_;
-      if (reply->node == peer) ++listed_peer_count_;
-      if (is_copy(find_role(volume_.get_configuration(), peer.id))) {
-        adopted_sequence_ = reply->copy.last_sequence;
-        has_listed_copy_ |= reply->node == peer;
-      }
+      const bool is_listed = reply->node == peer;
+      peer_reports_[peer.id] = {is_listed, reply->is_relearned, is_listed ? DiskState::confirmed : reply->disk_state};
+      if (is_copy(find_role(volume_.get_configuration(), peer.id)))
+        adopted_sequence_ = std::max(adopted_sequence_, reply->copy.last_sequence);
+      catch_up_progress_.notify_all();
       co_return;
     }
+    // A peer that has banned this node may have continued alone.
+    if (reply.error().code == ErrorCode::permission_denied) {
+      silent_peers_.erase(peer.id);
+    } else if (silent_peers_.insert(peer.id).second) {
+      catch_up_progress_.notify_all();
+    }
+    const bool has_listed_copy = std::ranges::any_of(peer_reports_, [&](const auto& report) {
+      return report.second.is_in_listed_boot && is_copy(find_role(volume_.get_configuration(), report.first));
+    });
     // The listed copy holds every acknowledged write, and a successor that served without its vote has a third record,
     // which the fleet query finds (R21).
     // A claim holds no acknowledged write, so it needs no such copy.
-    const bool may_skip_peer = has_listed_copy_ || volume_.get_configuration().generation == 0;
+    const bool may_skip_peer = has_listed_copy || volume_.get_configuration().generation == 0;
     if (may_skip_peer && reply.error().code == ErrorCode::wrong_node && co_await has_lost_disk(peer)) co_return;
     co_await contacts_[peer.id].wait_for(backoff.draw_delay());
   }

@@ -15,6 +15,9 @@ class Proposer {
   void start();
   bool can_vote() const { return (has_caught_up_ || volume_.is_in_listed_boot()) && !node_.is_self_banned(); }
 
+  // The state of this node's disk since the boot that the configuration lists.
+  DiskState get_disk_state() const;
+
   // Seals the copy, and runs ballots until a successor is known.
   void start_recovery();
   // As start_recovery, but does not wait for the other copy to answer.
@@ -43,6 +46,12 @@ class Proposer {
 
  private:
   struct Round;
+  // What the catch-up has heard from a member.
+  struct MemberReport {
+    bool is_in_listed_boot = false;
+    bool is_relearned = false;
+    DiskState disk_state = DiskState::unchecked;
+  };
   struct ForcedFailover {
     std::string initiator;
     bool is_planned = false;
@@ -51,6 +60,11 @@ class Proposer {
 
   std::vector<Member> list_other_members() const;
   Task<> run_catch_up();
+  Task<> catch_up_from_all_members(Future<Done> finished);
+  Task<> catch_up_from_confirmed_copies(Future<Done> finished);
+  std::optional<MemberReport> find_report(const Member& member) const;
+  bool is_confirmed(const Member& member) const;
+  bool may_both_copies_lack_commits() const;
   Task<> catch_up_from(Member peer);
   Task<bool> has_lost_disk(const Member& peer);
   Task<> run_claim_expiry();
@@ -64,7 +78,9 @@ class Proposer {
   Task<> wait_for_power_off_assertion();
   Task<std::optional<Configuration>> choose_successor(const Round& round);
   Task<std::optional<RecoveryCandidate>> find_base_holder();
-  Task<> run_accept_phase(Vote vote);
+  // `is_ballot_known` if it is the handoff ballot, or the other copy has promised it.
+  Task<> run_accept_phase(Vote vote, bool is_ballot_known);
+  Task<> wait_for_copy_or_keepers(const Round& round);
   void adopt_reply(const ExchangeReply& reply);
 
   Volume& volume_;
@@ -75,10 +91,9 @@ class Proposer {
   bool is_other_copy_unresponsive_ = false;
   std::optional<ForcedFailover> forced_failover_;
   Sequence adopted_sequence_ = 0;
-  int original_record_count_ = 0;  // The members that the catch-up found with a record that is not relearned.
-  int listed_peer_count_ = 0;      // The other members that it found in their listed boots.
-  bool has_listed_copy_ = false;   // One of those is a copy.
-  std::set<std::string> answered_names_{node_.self.name};  // The members that the catch-up has heard from.
+  std::map<NodeId, MemberReport> peer_reports_;
+  std::set<NodeId> silent_peers_;  // Those whose last request of the catch-up got no report.
+  Signal catch_up_progress_;
   Ballot highest_ballot_;
   Instant claim_renewal_time_ = Instant::min();
   std::map<NodeId, Signal> contacts_;

@@ -14,6 +14,8 @@ namespace {
 
 constexpr Duration kBallotTimeout = 2s;
 constexpr Duration kSlowReplyTime = 250ms;
+// The vote of a healthy copy follows that of the witness sooner, so a handoff seldom waits for the keepers.
+constexpr Duration kCopyVoteDelay = 2ms;
 
 // An earlier version, or an edit of the inventory, can have left the witness on the survivor's host.
 bool can_witness_become_mirror(const NodeContext& node, const Configuration& current,
@@ -36,11 +38,13 @@ struct Proposer::Round {
   bool is_copy_pending = true;
   bool is_witness_pending = true;
   TaskScope scope;
+
+  bool has_copy_granted() const { return copy_reply && copy_reply->is_granted; }
 };
 
 Task<> Proposer::propose_handoff(Configuration successor) {
   FHV_CHECK(volume_.is_active_copy() && volume_.get_role() == Role::owner);
-  co_await run_accept_phase({kHandoffBallot, std::move(successor)});
+  co_await run_accept_phase({kHandoffBallot, std::move(successor)}, /*is_ballot_known=*/true);
   start_recovery();
 }
 
@@ -78,7 +82,7 @@ Task<> Proposer::collect_reply(Round& round, Member peer, ExchangeRequest reques
 bool Proposer::has_majority(const Round& round) const {
   const bool is_last_member =
       std::ranges::all_of(list_other_members(), [&](const Member& peer) { return node_.is_retired(peer.id); });
-  return (round.copy_reply && round.copy_reply->is_granted) ||
+  return round.has_copy_granted() ||
          (round.witness_reply && round.witness_reply->is_granted) || is_last_member;
 }
 
@@ -117,7 +121,7 @@ Task<> Proposer::run_recovery_ballot() {
   }
   // This follows the choice of a spare, so that it covers the inventory in which that was found.
   if (successor && is_alone) co_await confirm_last_member(volume_);
-  if (successor) co_await run_accept_phase({ballot, std::move(*successor)});
+  if (successor) co_await run_accept_phase({ballot, std::move(*successor)}, round.has_copy_granted());
 }
 
 // A ballot that ends after a retirement's scan can make this copy the last member, unknown to that command (R21).
@@ -159,6 +163,13 @@ Task<std::optional<Configuration>> Proposer::choose_successor(const Round& round
                       .committed_sequence = volume_.get_committed_sequence(),
                       .holds_every_commit = volume_.holds_every_commit(),
                       .was_mirror_complete = is_mirror_complete(volume_)};
+  if (may_both_copies_lack_commits()) {
+    // No member need know how many mutations those disks have lost, so at least one counts as lost (R18, R28).
+    const Sequence held_sequence =
+        std::max({current.start_sequence, input.proposer.copy.last_sequence, adopted_sequence_,
+                  round.copy_reply ? round.copy_reply->copy.last_sequence : 0});
+    input.committed_sequence = std::max(input.committed_sequence, held_sequence + 1);
+  }
   if (round.witness_reply) input.witness = round.witness_reply->node;
   // A forced failover without the witness would leave no second copy.
   const bool is_forced = forced_failover_ && input.witness;
@@ -225,13 +236,34 @@ Task<std::optional<RecoveryCandidate>> Proposer::find_base_holder() {
   co_return best;
 }
 
-Task<> Proposer::run_accept_phase(Vote vote) {
+Task<> Proposer::wait_for_copy_or_keepers(const Round& round) {
+  const Instant deadline = get_time() + kCopyVoteDelay;
+  while (round.is_copy_pending && co_await retry_.wait_until(deadline)) {
+  }
+  if (round.has_copy_granted()) co_return;
+  TaskScope publication;
+  bool is_published = false;
+  publication.spawn([](Task<> task, bool& is_finished, Signal& finished) -> Task<> {
+    co_await task;
+    is_finished = true;
+    finished.notify_all();
+  }(node_.disk_check.publish_position(volume_.get_configuration().witness.name), is_published, retry_));
+  while (!round.has_copy_granted() && !is_published) co_await retry_.wait();
+}
+
+// Two confirmed copies resume without the witness. So the other copy or the keepers must know of a recovery ballot
+// before the witness votes in it, and of any vote before its result is declared (R28).
+Task<> Proposer::run_accept_phase(Vote vote, bool is_ballot_known) {
   const Configuration& current = volume_.get_configuration();
   FHV_CHECK(is_successor(vote.successor, current));
   bool has_voted = false;
   volume_.update_record([&](Record& record) { has_voted = accept_vote(record, vote); });
   if (!has_voted) co_return;
-  co_await node_.store.sync();
+  if (is_ballot_known) {
+    co_await node_.store.sync();
+  } else {
+    co_await node_.disk_check.publish_position(current.witness.name);
+  }
   const HistoryEntry& entry = vote.successor.history.back();
   const bool is_move = vote.ballot == kHandoffBallot && entry.move;
   if (is_move) node_.observe_step("release");
@@ -240,6 +272,8 @@ Task<> Proposer::run_accept_phase(Vote vote) {
   start_round(round, Action::accept, vote.ballot, vote.successor);
   while (!has_majority(round) && (round.is_copy_pending || round.is_witness_pending)) co_await retry_.wait();
   if (!has_majority(round)) co_return;
+  if (is_ballot_known) co_await wait_for_copy_or_keepers(round);
+  node_.disk_check.start_publication();  // Two reverted machines could otherwise revive this generation for a second.
   if (is_move) node_.observe_step("commit");
   if (entry.cause == Cause::failover && entry.initiator == node_.self.name) ++node_.failover_count;
 

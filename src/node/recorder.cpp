@@ -3,6 +3,7 @@
 #include "base/log.h"
 #include "ownership/recorder.h"
 #include "placement/topology.h"
+#include "protocol/peer_drain.h"
 
 namespace fhv {
 namespace {
@@ -17,8 +18,14 @@ constexpr std::size_t kMaxBatchSize = 16;
 struct Candidates {
   std::vector<std::string> names;  // Other than the witness, on neither copy's host, and best first.
   bool is_witness_eligible = true;
-  bool survives_witness_failure = false;  // Some candidate is neither retired nor in the witness's failure domain.
+  bool survives_witness_failure = false;  // Some candidate is not retired, drained or in the witness's failure domain.
 };
+
+// An operator may switch a drained node off.
+bool is_drained(const NodeContext& node, const std::string& name) {
+  const PeerDrain* drain = find_peer_drain(node.intent, name);
+  return node.disk_check.is_drained(name) || (drain != nullptr && drain->state == PeerDrain::State::requested);
+}
 
 // The replaced copy, which has become the witness, has usually just failed, and its rack may have too. The copies'
 // racks would be retired with them.
@@ -43,7 +50,7 @@ Candidates list_candidates(const NodeContext& node, const Configuration& configu
     const Proximity copy_proximity = get_copy_proximity(entry.name);
     if (entry.name == witness_name || copy_proximity == Proximity::same_host) continue;
     const bool fails_with_witness = topology.is_same_failure_domain(entry.name, witness_name);
-    const bool may_be_down = fails_with_witness || std::ranges::count(node.intent.vacant_names, entry.name) > 0;
+    const bool may_be_down = fails_with_witness || std::ranges::count(node.intent.vacant_names, entry.name) > 0 || is_drained(node, entry.name);
     candidates.survives_witness_failure |= !may_be_down;
     ranks.emplace_back(may_be_down, copy_proximity == Proximity::same_rack,
                        std::hash<std::string>{}(entry.name) ^ configuration.volume.value, entry.name);

@@ -23,7 +23,8 @@ Registrar::Registrar(Store& store, NameIndexRecord record, const std::vector<Nam
   changed_pages_.clear();
 }
 
-void Registrar::add_handlers(Dispatcher& dispatcher, const Member& self, std::function<bool()> is_retired) {
+void Registrar::add_handlers(Dispatcher& dispatcher, const Member& self, const DiskCheck& disk_check, std::function<bool()> is_retired) {
+  disk_check_ = &disk_check;
   self_ = self;
   is_retired_ = std::move(is_retired);
   dispatcher.add_handler<QueryNamesRequest>(Identity::Role::tenant,
@@ -62,6 +63,7 @@ Task<Status> Registrar::register_claims(Transport& transport, const std::vector<
 }
 
 Task<Result<NameIndexReply>> Registrar::handle_query(QueryNamesRequest request, const Identity& identity) {
+  if (request.roster.epoch != 0) co_await disk_check_->get_initial_check();
   // Rebuilds leave out a retired node, so a majority of such nodes would serve an outdated index.
   if (is_retired_()) co_return make_error(ErrorCode::wrong_node, "node {} is retired", self_.name);
   if (identity.role == Identity::Role::administrator) {
@@ -71,7 +73,7 @@ Task<Result<NameIndexReply>> Registrar::handle_query(QueryNamesRequest request, 
     co_return make_error(ErrorCode::permission_denied, "credential '{}' may only look up the names of its volumes",
                          identity.name);
   }
-  NameIndexReply reply{self_, record_};
+  NameIndexReply reply{.node = self_, .record = record_, .is_rolled_back = is_rolled_back()};
   reply.is_granted = request.roster.epoch == record_.promise && request.roster.epoch == record_.chosen.epoch &&
                      is_registrar(record_.chosen);
   if (!reply.is_granted) co_return reply;
@@ -115,6 +117,7 @@ Task<Result<NameIndexReply>> Registrar::handle_rebuild(RebuildNamesRequest reque
     co_return make_error(ErrorCode::invalid_argument, "invalid rebuild step {} for the pages from {} to {}",
                          std::to_underlying(request.step), request.first_page, request.end_page);
   }
+  co_await disk_check_->get_initial_check();
   const NameEpoch epoch = request.roster.epoch;
   // A duplicate of a load must not erase the updates that followed the choice of its roster.
   NameIndexReply reply{.node = self_, .is_granted = epoch > record_.chosen.epoch && promise_epoch(epoch)};
@@ -128,11 +131,13 @@ Task<Result<NameIndexReply>> Registrar::handle_rebuild(RebuildNamesRequest reque
       replace_entries(request.first_page, request.end_page, request.entries);
     } else if (request.step == RebuildStep::propose &&
                std::ranges::count(record_.proposals, epoch, &NameRoster::epoch) == 0) {
+      proposed_epoch_ = epoch;
       record_.proposals.push_back(std::move(request.roster));
       save_name_index_record(store_, record_);
     }
   }
   reply.record = record_;
+  reply.is_rolled_back = is_rolled_back();
   co_await store_.sync();
   co_return reply;
 }
@@ -142,6 +147,7 @@ void Registrar::adopt_roster(const NameRoster& roster) {
   const bool is_last_promise = record_.promise <= roster.epoch;
   record_.promise = std::max(record_.promise, roster.epoch);
   record_.chosen = roster;
+  if (roster.epoch == proposed_epoch_) record_.rebuild_boot = self_.boot;
   std::erase_if(record_.proposals, [&](const NameRoster& proposal) { return proposal.epoch <= roster.epoch; });
   save_name_index_record(store_, record_);
   // Otherwise the entries may be those of a later rebuild.

@@ -121,6 +121,7 @@ void Scrubber::save_state() {
     state.findings.push_back(std::move(entry));
   }
   save_scrub_state(node_.store, state);
+  node_.disk_check.exempt_modification();
   std::ignore = node_.store.sync();
   next_save_time_ = get_time() + std::max(node_.options.scrub_period / kSavesPerPeriod, kMinimumSaveInterval);
 }

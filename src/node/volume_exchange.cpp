@@ -105,6 +105,7 @@ Task<Result<ExchangeReply>> VolumeExchange::handle_exchange(ExchangeRequest requ
     reply.aborted_moves = record.aborted_moves;
     reply.started_moves = record.started_moves;
     reply.is_relearned = record.is_relearned;
+    if (const Proposer* proposer = volume_.get_proposer()) reply.disk_state = proposer->get_disk_state();
     reply.committed_sequence = volume_.get_committed_sequence();
     reply.gaps = volume_.get_copy().gaps;
     if (request.tail_after)

@@ -58,6 +58,8 @@ enum class Method : std::uint16_t {
   watch_leases,
   publish_hints,
   query_hints,
+  keep_position,
+  announce_keeper,
 };
 
 // Names what a request is meant for. The receiver checks all three fields.

@@ -43,6 +43,7 @@ struct NameIndexRecord {
   NameEpoch promise = 0;  // It refuses the claims and the requests of lower epochs.
   NameRoster chosen;
   std::vector<NameRoster> proposals;  // Those above `chosen`. Any of them may be chosen too.
+  BootId rebuild_boot;  // The last boot in which this node took part in a rebuild that finished.
 };
 
 struct NameIndexReply {
@@ -52,6 +53,7 @@ struct NameIndexReply {
   std::vector<NameEntry> entries;
   std::uint64_t digest = 0;     // Of the entries that a `read` selects.
   bool includes_pages = false;  // False up to version 0.3.0, which ignores the pages of a QueryNamesRequest.
+  bool is_rolled_back = false;  // Its disk has lost synced writes since record.rebuild_boot (R28).
 };
 
 // Stores `updates` durably, and returns the entries with one of `names` or with `tenant`, other than the updated ones.

@@ -2,6 +2,7 @@
 
 // Requests between nodes.
 
+#include "ownership/disk_state.h"
 #include "ownership/successor.h"
 #include "protocol/methods.h"
 #include "protocol/status.h"
@@ -57,6 +58,7 @@ struct ExchangeReply {
   std::optional<DetachingMove> detaching_move;
   std::vector<MoveId> started_moves;
   std::vector<PeerDrain> requested_drains;  // For prepare: those of NodeIntent::draining_peers that have not ended.
+  DiskState disk_state = DiskState::unchecked;  // For catch_up: since the member's listed boot.
 };
 
 // Every step of the ownership protocol. Whichever side has the earlier generation learns the other's. Everything that

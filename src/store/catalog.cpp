@@ -125,12 +125,12 @@ Status Catalog::load_copies() {
   return {};
 }
 
-std::uint64_t Catalog::save(Position replay_start, SegmentId next_bulk_segment) {
+std::uint64_t Catalog::save(Position replay_start, SegmentId next_bulk_segment, std::optional<Position> recovered_end) {
   for (auto& [volume, copy] : copies_) {
     if (!std::exchange(copy.is_dirty, false)) continue;
     table_.put_value(IndexKey(KeyKind::copy, {volume.value}), encode_copy(copy).view());
   }
-  checkpoint_ = {checkpoint_.number + 1, replay_start, checkpoint_.next_copy_id, next_bulk_segment};
+  checkpoint_ = {checkpoint_.number + 1, replay_start, checkpoint_.next_copy_id, next_bulk_segment, recovered_end};
   index_.get_extent_index().save_pages();
   index_.get_segment_usage().save(checkpoint_.number);
   table_.put_value(IndexKey(KeyKind::checkpoint, {}), encode(checkpoint_).view());

@@ -34,6 +34,7 @@ struct CheckpointRecord {
   Position replay_start = 0;
   CopyId next_copy_id = 1;
   SegmentId next_bulk_segment = kFirstBulkSegment;
+  std::optional<Position> recovered_end;  // Set by recovery, whose `replay_start` is in a new segment.
 };
 
 // The state that log records change. Both a modification and its replay go through execute_record.
@@ -44,7 +45,7 @@ class Catalog {
   // Loads the committed checkpoint. Its tails have no extent data yet.
   Result<CheckpointRecord> load();
   // Writes the state to the tables as the next checkpoint, and returns its number.
-  std::uint64_t save(Position replay_start, SegmentId next_bulk_segment);
+  std::uint64_t save(Position replay_start, SegmentId next_bulk_segment, std::optional<Position> recovered_end = {});
 
   // `data_position` is where an AppendRecord's extent data is. Fails with `invalid_argument` if `record` violates a
   // precondition of Store. After any failure, the catalog must not be used.

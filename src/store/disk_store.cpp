@@ -59,6 +59,7 @@ class DiskStore final : public Store {
   Status start(const DiskStoreOptions& options) {
     Result<RecoveryResult> recovered = recover_store(directory_, *database_, index_, catalog_);
     if (!recovered) return std::unexpected(recovered.error());
+    recovered_log_offset_ = round_up(recovered->recovered_end, kBlockPayloadSize);
     damaged_tails_ = std::move(recovered->damaged_tails);
     streams_.emplace(files_, index_.get_segment_usage(), worker_,
                      StreamWriter::Options{recovered->log_segment, recovered->log_file},
@@ -74,6 +75,9 @@ class DiskStore final : public Store {
   }
 
   Future<Done> sync() override { return streams_->get_log().sync(); }
+  void set_sync_observer(SyncObserver observer) override { streams_->get_log().set_sync_observer(std::move(observer)); }
+  std::uint64_t get_recovered_log_offset() override { return recovered_log_offset_; }
+  std::uint64_t get_modification_count() override { return modification_count_; }
   StoreUsage get_usage() override { return admission_->get_usage(); }
   Duration admit_write(VolumeId volume, std::uint64_t byte_count) override {
     return admission_->admit_write(volume, byte_count);
@@ -261,6 +265,7 @@ class DiskStore final : public Store {
   }
 
   void execute(LogRecord&& record, Position data_position) {
+    ++modification_count_;
     require_success(catalog_.execute_record(std::move(record), data_position));
     checkpointer_->record_activity();
   }
@@ -336,6 +341,8 @@ class DiskStore final : public Store {
   std::optional<Reclaimer> reclaimer_;
 
   DamagedTails damaged_tails_;
+  std::uint64_t recovered_log_offset_ = 0;
+  std::uint64_t modification_count_ = 0;
   Future<Done> last_merge_ = Future<Done>::make_ready({});
   ByteChain extent_data_;  // Reused by append.
   TaskScope scope_;

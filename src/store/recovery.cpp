@@ -28,16 +28,15 @@ void list_written_ranges(const AppendRecord& record, std::vector<DamagedRange>& 
   }
 }
 
-// Returns the ranges whose data may be damaged.
-Result<std::vector<DamagedRange>> replay_log(const Directory& directory, Catalog& catalog, Position start,
-                                             Position limit) {
+// Updates `damaged_ranges` and `recovered_end` of `result`.
+Status replay_log(const Directory& directory, Catalog& catalog, Position start, Position limit, RecoveryResult& result) {
   LogReader reader(directory, start, limit);
-  std::vector<DamagedRange> damaged_ranges;
   for (;;) {
     FHV_TRY_VALUE(return, entry, reader.read_record());
     if (!entry) break;
     ++get_metric(MetricType::counter, "fhv_store_replayed_records_total", "Log records replayed at start.");
-    if (entry->has_damaged_data) list_written_ranges(std::get<AppendRecord>(entry->record), damaged_ranges);
+    if (entry->has_damaged_data) list_written_ranges(std::get<AppendRecord>(entry->record), result.damaged_ranges);
+    result.recovered_end = reader.get_position();
     if (const Status status = catalog.execute_record(std::move(entry->record), entry->data_position); !status) {
       const ErrorCode code = status.error().code == ErrorCode::io_error ? ErrorCode::io_error : ErrorCode::corrupt;
       return make_error(code, "cannot replay the log: {}", status.error().message);
@@ -59,7 +58,7 @@ Result<std::vector<DamagedRange>> replay_log(const Directory& directory, Catalog
   } else if (reader.get_first_damage()) {
     report_damage(directory, *reader.get_first_damage(), "every record is recovered");
   }
-  return damaged_ranges;
+  return {};
 }
 
 // Reads the extent data of the tail of `copy`. Returns the index of the first mutation whose data is damaged.
@@ -129,10 +128,8 @@ Result<RecoveryResult> recover_store(const Directory& directory, Database& datab
   RecoveryResult result{checkpoint->number,
                         directory.is_new() ? 0 : usage.find_unused_id(start_segment + 1, kFirstBulkSegment)};
   const Position log_start = layout.get_segment_start(result.log_segment);
-  if (!directory.is_new()) {
-    FHV_TRY_VALUE(return, damaged_ranges, replay_log(directory, catalog, checkpoint->replay_start, log_start));
-    result.damaged_ranges = std::move(damaged_ranges);
-  }
+  result.recovered_end = checkpoint->recovered_end.value_or(checkpoint->replay_start);
+  if (!directory.is_new()) FHV_TRY(return, replay_log(directory, catalog, checkpoint->replay_start, log_start, result));
   FHV_TRY(return, add_salvage_gaps(lost_addresses, catalog));
   FHV_TRY_VALUE(return, damaged_tails, load_tails(directory, usage, catalog));
   result.damaged_tails = std::move(damaged_tails);
@@ -143,7 +140,7 @@ Result<RecoveryResult> recover_store(const Directory& directory, Database& datab
   result.log_file = log->file;
   result.bulk_segment = usage.find_unused_id(checkpoint->next_bulk_segment, std::numeric_limits<SegmentId>::max());
   if (directory.is_new()) return result;
-  result.checkpoint_number = catalog.save(log_start, result.bulk_segment);
+  result.checkpoint_number = catalog.save(log_start, result.bulk_segment, result.recovered_end);
   return make_result(commit_tables(database, index), std::move(result));
 }
 

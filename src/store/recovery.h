@@ -25,6 +25,7 @@ struct RecoveryResult {
   SegmentId bulk_segment = 0;
   std::vector<DamagedRange> damaged_ranges;  // What the mutations with damaged extent data have written.
   DamagedTails damaged_tails;
+  Position recovered_end = 0;  // Of the last record of the earlier log.
 };
 
 // Commits the buffered changes of `index`. Blocks.

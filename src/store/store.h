@@ -189,6 +189,15 @@ class Store {
   virtual Future<Done> sync() = 0;
   // The same, and a start then needs no log record for those modifications. A clean stop ends with it.
   virtual Future<Done> take_checkpoint() { return sync(); }
+  // A log offset grows with the modifications of one process. `observer` is called before each sync completes, with an
+  // offset that covers its modifications. It must not modify the store. An empty function removes it.
+  using SyncObserver = std::function<void(std::uint64_t log_offset)>;
+  virtual void set_sync_observer(SyncObserver observer) = 0;
+  // The offset at which the log of the last process that modified the store ended when this store was opened. It is
+  // below an offset that the observer of that process got only if the disk has lost synced modifications.
+  virtual std::uint64_t get_recovered_log_offset() = 0;
+  // Since this store was opened.
+  virtual std::uint64_t get_modification_count() = 0;
   virtual StoreUsage get_usage() = 0;
   // Paces the volumes' writes by the rate of garbage collection. Returns zero if `byte_count` bytes may be appended
   // now, and charges them to `volume`; otherwise the delay before the next attempt. A write above StoreUsage's write

@@ -104,7 +104,10 @@ void StreamWriter::append(std::string_view data) {
 }
 
 Future<Done> StreamWriter::sync() {
-  if (end_ == get_durable_end()) return Future<Done>::make_ready({});
+  if (end_ == get_durable_end()) {
+    report_sync(end_);
+    return Future<Done>::make_ready({});
+  }
   // Callers share a future if the same write completes their syncs.
   const bool can_share =
       !syncs_.empty() && (syncs_.back().end == end_ || syncs_.back().end > submitted_end_ * kFramePayloadSize);
@@ -112,6 +115,10 @@ Future<Done> StreamWriter::sync() {
   syncs_.back().end = end_;
   state_changed_.notify_all();
   return syncs_.back().completed;
+}
+
+void StreamWriter::report_sync(Position end) const {
+  if (sync_observer_) sync_observer_(round_up(end, kBlockPayloadSize));
 }
 
 void StreamWriter::set_paused(bool is_paused) {
@@ -215,6 +222,7 @@ void StreamWriter::complete_writes() {
     durable_end_ = writes_.front().end;
   }
   for (; !syncs_.empty() && syncs_.front().end <= get_durable_end(); syncs_.pop_front()) {
+    report_sync(syncs_.front().end);
     syncs_.front().completed.set_value({});
   }
   segments_.forget_segments(layout_.get_segment(get_durable_end()));

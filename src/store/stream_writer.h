@@ -26,6 +26,8 @@ class StreamWriter {
   void append(std::string_view data);
   // Yields once everything appended so far is on stable storage. Pads the stream with zeros to a block boundary.
   Future<Done> sync();
+  // `observer` gets the end of each sync, rounded up to a block, before that sync completes.
+  void set_sync_observer(Store::SyncObserver observer) { sync_observer_ = std::move(observer); }
   // No write starts while paused.
   void set_paused(bool is_paused);
   void release_buffers() { free_buffers_.clear(); }
@@ -50,6 +52,7 @@ class StreamWriter {
   Task<> write_batch(StreamRange frames, ByteChain chain, PendingWrite& write);
   Task<> write_frames(FrameIndex first, ByteChain chain);
   void complete_writes();
+  void report_sync(Position end) const;
   void start_prewrite();
   Task<> prewrite(StreamRange frames);
 
@@ -64,6 +67,7 @@ class StreamWriter {
   std::deque<Bytes> buffers_;
   std::vector<Bytes> free_buffers_;
   std::deque<PendingSync> syncs_;
+  Store::SyncObserver sync_observer_;
   std::deque<PendingWrite> writes_;
   OpenSegments segments_;
   Instant last_write_time_;

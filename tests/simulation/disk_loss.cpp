@@ -86,7 +86,7 @@ void DiskLoss::restore_old_disk(SimulatedHost& host) {
   const StoreImage& snapshot =
       cluster_.simulator.draw_chance(0.5) ? snapshots.back() : cluster_.simulator.draw_element(snapshots);
   oracle_.damaged_host = &host;
-  host.replace_disk(snapshot);
+  cluster_.simulator.draw_chance(0.75) ? host.replace_disk(snapshot) : host.replace_data_disk(snapshot);
   report_.increment_counter("disk_loss.old_disk");
 }
 

@@ -24,6 +24,7 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster, const Scenario& scenario
   oracle.record_listener = [this](SimulatedHost& host, VolumeId volume) {
     handle_record_change(host);
     handle_vote(host, volume);
+    revert_proposer(host, volume);
   };
 }
 
@@ -94,6 +95,28 @@ void FaultInjector::handle_vote(SimulatedHost& host, VolumeId volume) {
     const FaultType type = random_.draw_element(kTypes);
     move_tracker_.record_fault(host.get_name());
     apply_fault(type, host);
+  });
+}
+
+// A copy that reaches only the witness votes, and its machine is reverted. The copies then lack the witness (R28).
+void FaultInjector::revert_proposer(SimulatedHost& host, VolumeId volume) {
+  const auto record = oracle_.find_record(host, volume);
+  if (!is_active_ || !host.get_member() || !record->vote || !has_copy_on(record->configuration, host.get_name()) ||
+      pending_recoveries_.size() > scenario_.max_concurrent_fault_count ||
+      scenario_.fault_weights[std::to_underlying(FaultType::old_disk)] == 0 || !random_.draw_chance(0.01))
+    return;
+  disk_loss_.take_snapshot(host);
+  SimulatedHost& witness = cluster_.get_host(record->configuration.witness.name);
+  const Duration delay = 4 * (scenario_.cluster.store.sync_latency + scenario_.cluster.network.max_latency);
+  for (const SimulatedHost& other : cluster_.hosts) {
+    if (&other != &host && &other != &witness) block_link(host.get_name(), other.get_name(), 2 * delay);
+  }
+  random_.schedule(delay, [this, &host, &witness, delay] {
+    if (!is_active_ || !host.get_member() || !witness.get_member() || !disk_loss_.has_budget()) return;
+    report_.increment_counter("fault.reverted_proposer");
+    for (const SimulatedHost* victim : {&host, &witness}) move_tracker_.record_fault(victim->get_name());
+    crash_host(host, FaultType::old_disk, delay);
+    crash_host(witness, FaultType::crash, scenario_.max_fault_duration);
   });
 }
 

@@ -26,6 +26,7 @@ class FaultInjector {
   void handle_record_change(SimulatedHost& host);
   void handle_vote(SimulatedHost& host, VolumeId volume);
   // Safe to call from inside any host's process.
+  void revert_proposer(SimulatedHost& host, VolumeId volume);
   void inject_fault(SimulatedHost& host);
   void apply_fault(FaultType type, SimulatedHost& host);
   void crash_host(SimulatedHost& host, FaultType type, Duration duration);

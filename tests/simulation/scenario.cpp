@@ -37,6 +37,7 @@ SimulatedCluster::Options draw_cluster(Simulator& random) {
                    // A low limit splits a small volume into many chunks.
                    .max_examined_entries = draw_choice(random, {2U, 8U, 32U, 4096U}),
                    .index_miss_interval = cluster.seed % 4 == 1 ? 3U : 0U};
+  if (cluster.seed % 5 == 0) cluster.node.max_keeper_count = 0;
   cluster.node.backfill_grace = random.draw_duration(100ms, 60s);
   if (random.draw_chance(0.5)) cluster.node.tombstone_retention = random.draw_duration(1ms, 2s);
   if (random.draw_chance(0.6)) cluster.node.archive_delay = random.draw_duration(300ms, 10s);

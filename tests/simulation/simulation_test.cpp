@@ -30,6 +30,8 @@ TEST_F(Simulation, FixedSeedsKeepEveryPromise) {
                               "base_merges",
                               "resynchronizations",
                               "disk_loss.old_disk",
+                              "fault.reverted_proposer",
+                              "losses_shown_by_position_files",
                               "disk_loss.empty_disk",
                               "disk_loss.corruption",
                               "write.ok",

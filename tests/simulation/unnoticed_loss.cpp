@@ -21,26 +21,37 @@ class UnnoticedLoss {
   UnnoticedLoss(SimulatedCluster& cluster, const Scenario& scenario, VolumeHistory& history, Report& report)
       : cluster_(cluster), scenario_(scenario), history_(history), report_(report) {}
 
-  void run_check() {
+  void run_check(FunctionFilter& filter) {
     history_.may_branch = true;
     std::array<SimulatedHost*, 2> copies{&cluster_.get_host(initial_.owner.name),
                                          &cluster_.get_host(initial_.mirror.name)};
     if (random_.draw_chance(0.5)) std::swap(copies[0], copies[1]);
+    filter.is_rejected = [](const ReceivedCall& call) { return is_commit_report(call) || is_keeper_request(call); };
     const std::array old_disks{copies[0]->get_durable_image(), copies[1]->get_durable_image()};
     const std::shared_ptr<Client> writer = create_client(caller_->get_transport(), {kRetryTimeout});
     if (!caller_->run_task(write_cells(1 + random_.draw_below(4), writer))) return;
     random_.run_for(random_.draw_duration(1ms, 2s));
     for (SimulatedHost* host : copies) host->crash(false);
     const StoreImage diverged_disk = copies[0]->get_durable_image();
-    for (std::size_t index = 0; index < copies.size(); ++index) copies[index]->replace_disk(old_disks[index]);
+    const bool keeps_position_files = random_.draw_chance(0.25);
+    const bool has_other_holder = history_.get_latest().generation != initial_.generation;
+    for (std::size_t index = 0; index < copies.size(); ++index) {
+      keeps_position_files ? copies[index]->replace_data_disk(old_disks[index])
+                           : copies[index]->replace_disk(old_disks[index]);
+    }
+    filter.is_rejected = is_commit_report;
     const bool has_surviving_writer = random_.draw_chance(0.5);
     if (has_surviving_writer && random_.draw_chance(0.5)) std::ignore = caller_->run_task(is_served(*writer));
     cluster_.start_hosts();
     random_.run_for(30s);
     if (has_surviving_writer && caller_->run_task(is_served(*writer)))
       return report_.record_violation("loss hidden from its writer: {}", format_configuration(history_.get_latest()));
-    // There is nothing to accept unless the witness or the owner has heard of the writes.
-    std::ignore = caller_->run_task(accept_volume_loss(caller_->get_transport(), get_name(), "operator"));
+    // There is nothing to accept unless a position, the witness or the owner shows the writes.
+    const auto accepted = caller_->run_task(accept_volume_loss(caller_->get_transport(), get_name(), "operator"));
+    if (keeps_position_files && !has_other_holder) {
+      if (!accepted) return report_.record_violation("two old data disks are unnoticed: {}", accepted.error().message);
+      report_.increment_counter("losses_shown_by_position_files");
+    }
     if (has_surviving_writer && !caller_->run_task(write_cells(1, writer))) return;
 
     if (!change_generations(random_.draw_below(80)) || !wait_for_equal_copies()) return;
@@ -150,12 +161,11 @@ void check_unnoticed_loss(SimulatedCluster& cluster, const Scenario& scenario, O
   Scenario bounded = scenario;
   if (properties.kind == VolumeKind::block)
     bounded.cell_count = std::min(scenario.cell_count, properties.size_bytes / scenario.cell_size);
-  // The witness notices almost every loss unless it misses the owner's reports.
+  // The witness notices almost every loss unless it misses the owner's reports, and so do the keepers.
   FunctionFilter filter;
-  filter.is_rejected = is_commit_report;
   const bool drops_reports = scenario.released_node_probability == 0 && cluster.simulator.draw_chance(0.8);
   if (drops_reports) cluster.network.set_call_filter(&filter);
-  UnnoticedLoss(cluster, bounded, history, report).run_check();
+  UnnoticedLoss(cluster, bounded, history, report).run_check(filter);
   if (drops_reports) cluster.network.set_call_filter(nullptr);
 }
 

@@ -23,4 +23,8 @@ inline bool is_commit_report(const ReceivedCall& call) {
   return call.method == std::to_underlying(Method::report_commit);
 }
 
+inline bool is_keeper_request(const ReceivedCall& call) {
+  return call.method == std::to_underlying(Method::keep_position);
+}
+
 }  // namespace fhv

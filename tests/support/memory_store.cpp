@@ -117,6 +117,7 @@ MemoryStore::MemoryStore(MemoryStoreOptions options, StoreImage image)
 
 void MemoryStore::modify(Modification modification) {
   modification(image_);
+  ++image_.log_offset;
   unsynced_.push_back(std::move(modification));
 }
 
@@ -135,7 +136,9 @@ void MemoryStore::make_durable(std::uint64_t modification_count) {
   for (; durable_count_ < modification_count; ++durable_count_) {
     unsynced_.front()(durable_image_);
     unsynced_.pop_front();
+    ++durable_image_.log_offset;
   }
+  if (sync_observer_) sync_observer_(durable_image_.log_offset);
 }
 
 Future<Done> MemoryStore::sync() {
@@ -468,6 +471,7 @@ StoreImage MemoryStore::get_crash_image(std::uint64_t random) const {
   StoreImage image = durable_image_;
   const std::size_t kept_count = random % (unsynced_.size() + 1);
   for (std::size_t index = 0; index < kept_count; ++index) unsynced_[index](image);
+  image.log_offset += kept_count;
   return image;
 }
 

@@ -20,6 +20,7 @@ struct MemoryCopy {
 struct StoreImage {
   std::map<std::string, Bytes> metadata;
   std::map<VolumeId, MemoryCopy> copies;
+  std::uint64_t log_offset = 0;  // The number of modifications that led to it.
 
   // Returns an empty copy if `volume` has none.
   const MemoryCopy& get_copy(VolumeId volume) const;
@@ -56,6 +57,9 @@ class MemoryStore final : public Store {
   explicit MemoryStore(MemoryStoreOptions options = {}, StoreImage image = {});
 
   Future<Done> sync() override;
+  void set_sync_observer(SyncObserver observer) override { sync_observer_ = std::move(observer); }
+  std::uint64_t get_recovered_log_offset() override { return durable_image_.log_offset - durable_count_; }
+  std::uint64_t get_modification_count() override { return durable_count_ + unsynced_.size(); }
   StoreUsage get_usage() override;
   std::map<std::string, Bytes> load_metadata() override { return image_.metadata; }
   std::optional<Bytes> find_metadata(const std::string& key) override;
@@ -138,6 +142,7 @@ class MemoryStore final : public Store {
   std::map<VolumeId, std::uint64_t> drop_counts_;
   std::size_t merge_count_ = 0;  // In progress.
   StoreObserver* observer_ = nullptr;
+  SyncObserver sync_observer_;
   bool is_stalled_ = false;
   bool is_full_ = false;
   bool is_reserve_exhausted_ = false;

@@ -4,6 +4,18 @@
 #include "protocol/admin_messages.h"
 
 namespace fhv {
+namespace {
+
+class MemoryPositionFile final : public PositionFile {
+ public:
+  LogPosition load_position() const override { return position_; }
+  void store_position(LogPosition position) override { position_ = position; }
+
+ private:
+  LogPosition position_;
+};
+
+}  // namespace
 
 void SimulatedCaller::spawn(Task<> task) {
   const ProcessContext context(process_);
@@ -53,7 +65,11 @@ void SimulatedHost::start() {
   instance_ = std::make_unique<Instance>(*this, std::move(disk_));
   instance_->store.set_observer(store_observer);
   const ProcessContext context(instance_->process);
-  instance_->boot_task.spawn(boot_node(*instance_, node_options));
+  NodeOptions options = node_options;
+  options.open_position_file = [this](NodeId id) {
+    return position_files_.try_emplace(id, std::make_shared<MemoryPositionFile>()).first->second;
+  };
+  instance_->boot_task.spawn(boot_node(*instance_, std::move(options)));
 }
 
 Task<> SimulatedHost::boot_node(Instance& instance, NodeOptions options) {
@@ -87,6 +103,11 @@ void SimulatedHost::crash_after_step(bool loses_power) {
 }
 
 void SimulatedHost::replace_disk(StoreImage image) {
+  replace_data_disk(std::move(image));
+  position_files_.clear();
+}
+
+void SimulatedHost::replace_data_disk(StoreImage image) {
   FHV_CHECK(!is_running());
   disk_ = std::move(image);
 }

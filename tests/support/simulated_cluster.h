@@ -65,8 +65,10 @@ class SimulatedHost {
   // Like crash, as of this moment: whatever else the current step sends or stores is discarded.
   void crash_after_step(bool loses_power);
   bool is_crashing() const { return is_crashing_; }
-  // Precondition: !is_running().
+  // Reverts or erases the whole machine, with its position file. Precondition: !is_running().
   void replace_disk(StoreImage image);
+  // The same, but keeps the position file.
+  void replace_data_disk(StoreImage image);
 
   // Precondition: is_running().
   SimulatedProcess& get_process();
@@ -92,6 +94,7 @@ class SimulatedHost {
   Simulator& simulator_;
   SimulatedNetwork& network_;
   StoreImage disk_;
+  std::map<NodeId, std::shared_ptr<PositionFile>> position_files_;
   std::unique_ptr<Instance> instance_;
   bool is_crashing_ = false;
 };

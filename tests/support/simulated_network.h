@@ -76,6 +76,8 @@ class SimulatedNetwork {
   }
   void set_powered(const std::string& host, bool is_powered);
   std::uint64_t get_request_count() const { return request_count_; }
+  // The part of those that goes to keepers.
+  std::uint64_t get_keeper_request_count() const { return keeper_request_count_; }
   std::uint64_t get_byte_count() const { return byte_count_; }
 
  private:
@@ -123,6 +125,7 @@ class SimulatedNetwork {
   std::set<std::string> unpowered_hosts_;
   std::vector<std::pair<std::shared_ptr<Connection>, Direction>> blocked_deliveries_;
   std::uint64_t request_count_ = 0;
+  std::uint64_t keeper_request_count_ = 0;
   std::uint64_t byte_count_ = 0;
 };
 

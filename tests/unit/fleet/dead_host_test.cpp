@@ -71,7 +71,14 @@ TEST_F(DeadHost, RemovedHostInTheInventoryOfAPeerDoesNotDelayARestartOfAllMember
   expect_restart_after_missed_generations();
 }
 
-TEST_F(DeadHost, RestartAfterMissedGenerationsWaitsWhileTwoHostsMayHaveALaterOne) {
+TEST_F(DeadHost, ConfirmedCopiesRestartAfterMissedGenerationsWithoutTwoHosts) {
+  stop_nodes({list_other_nodes().at(0), list_other_nodes().at(1)});
+  expect_restart_after_missed_generations();
+}
+
+using DeadHostWithoutKeepers = WithoutKeepers<DeadHost>;
+
+TEST_F(DeadHostWithoutKeepers, RestartAfterMissedGenerationsWaitsWhileTwoHostsMayHaveALaterOne) {
   const std::vector<Member> dead_nodes{list_other_nodes().at(0), list_other_nodes().at(1)};
   stop_nodes(dead_nodes);
   restart_after_missed_generations();

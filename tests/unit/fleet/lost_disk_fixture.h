@@ -1,6 +1,7 @@
 #pragma once
 
 #include "../orchestrator/simulated_fleet.h"
+#include "protocol/keeper_messages.h"
 #include "support/function_filter.h"
 
 namespace fhv {
@@ -36,6 +37,16 @@ class LostDiskFixture : public SimulatedFleet {
   // From now on, a witness learns of writes only from a generation change or a client.
   void drop_commit_reports() {
     report_filter.is_rejected = is_commit_report;
+    cluster->network.set_call_filter(&report_filter);
+  }
+
+  // The same, and the keepers get no further position of the copies' first boots.
+  void drop_commit_reports_and_positions() {
+    report_filter.is_rejected = [this](const ReceivedCall& call) {
+      if (!is_keeper_request(call)) return is_commit_report(call);
+      const Member sender = decode<KeepPositionRequest>(call.body).value().sender;
+      return sender == configuration.owner || sender == configuration.mirror;
+    };
     cluster->network.set_call_filter(&report_filter);
   }
 

@@ -112,7 +112,7 @@ TEST_F(LostWrites, StartSequenceRevealsThatBothCopiesWereRolledBackToAnEarlierGe
   ASSERT_TRUE(caller->run_task(update_volume(get_transport(), "v0", {.iops_limit = 1000}, "test")));
   cluster->simulator.run_for(100ms);
   roll_back_copies();
-  expect_refusal(2);
+  expect_refusal(3);  // One stands for what the disks may have lost in the later generation.
   expect_resumption({"a\0", 2});
 }
 
@@ -145,7 +145,7 @@ class UnnoticedLoss : public LostWrites {
  protected:
   void SetUp() override {
     LostWrites::SetUp();
-    drop_commit_reports();
+    drop_commit_reports_and_positions();
     write_block(1, 'b');
     write_block(2, 'c');
   }
@@ -234,7 +234,7 @@ class SurvivingClient : public LostWrites {
  protected:
   void SetUp() override {
     LostWrites::SetUp();
-    drop_commit_reports();
+    drop_commit_reports_and_positions();
     persistent_client = create_client(get_transport(), {10s});
     write_block(1, 'b');
     write_block(2, 'c');

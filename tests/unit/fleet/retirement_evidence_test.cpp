@@ -19,7 +19,7 @@ const RetirementAssertions kPoweredOff{.are_nodes_powered_off = true};
 class RetirementEvidence : public StaleInventoryFixture {
  protected:
   void SetUp() override {
-    cluster = std::make_unique<SimulatedCluster>(SimulatedCluster::Options{.node_count = 9, .rack_count = 3});
+    cluster = std::make_unique<SimulatedCluster>(SimulatedCluster::Options{.node_count = 9, .rack_count = 3, .node = node_options});
     caller = cluster->create_caller("operator");
     grow_fleet(3);
     specs.push_back(make_spec("v0"));
@@ -190,7 +190,9 @@ TEST_F(RetirementEvidence, PairThatNeedsNoRecorderMustBePoweredOff) {
   EXPECT_EQ(caller->run_task(access_volumes(false)), 1);
 }
 
-TEST_F(RetirementEvidence, PairThatServesWithItsRecorderBehindAPartitionIsNotRetired) {
+using RetirementEvidenceWithoutKeepers = WithoutKeepers<RetirementEvidence>;
+
+TEST_F(RetirementEvidenceWithoutKeepers, PairThatServesWithItsRecorderBehindAPartitionIsNotRetired) {
   grow_fleet(9);
   extend_name_index();
   fail_over_behind_partition({"n1", "n2", "n4"});

@@ -120,7 +120,9 @@ TEST_F(FrozenRetirement, GatewayWithAnOldRouteReachesTheSurvivor) {
 }
 
 // The pair chooses a generation of its own, which has the number of the survivor's.
-TEST_F(FrozenRetirement, PairThatReachesOnlyItsGatewayServesNothing) {
+using FrozenRetirementWithoutKeepers = WithoutKeepers<FrozenRetirement>;
+
+TEST_F(FrozenRetirementWithoutKeepers, PairThatReachesOnlyItsGatewayServesNothing) {
   const std::vector<std::string> others = retire_partitioned_pair();
   ASSERT_TRUE(write_value("later"));
   for (const std::string& other : others) cluster->network.block_link("gateway", other);
@@ -135,7 +137,7 @@ TEST_F(FrozenRetirement, PairThatReachesOnlyItsGatewayServesNothing) {
 }
 
 // R11: the pair's generation starts after an unacknowledged write, whose sequence the survivor assigns again.
-TEST_F(FrozenRetirement, ClosedConnectionTakesNoBaseFromAnUnrecordedGeneration) {
+TEST_F(FrozenRetirementWithoutKeepers, ClosedConnectionTakesNoBaseFromAnUnrecordedGeneration) {
   open_old_route();
   std::vector<std::string> others = list_outsiders();
   others.insert(others.end(), {configuration.mirror.name, "operator"});

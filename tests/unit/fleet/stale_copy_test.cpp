@@ -29,7 +29,7 @@ class StaleCopy : public DamageFixture {
 
   // Both copies lose a write of `lost_fill` to block 5, unnoticed. Returns the mirror's disk with that write.
   StoreImage diverge_mirror_disk(char lost_fill) {
-    drop_commit_reports();
+    drop_commit_reports_and_positions();
     std::map<std::string, StoreImage> old_disks = copy_disks();
     fill_block(5, lost_fill);
     write_block(6);

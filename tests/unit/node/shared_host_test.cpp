@@ -9,7 +9,7 @@ namespace {
 // Nodes i and i + 6 share a host.
 class SharedHost : public VolumeFixture {
  protected:
-  void SetUp() override { start_volume({.node_count = 9, .rack_count = 6, .machine_count = 6}); }
+  void SetUp() override { start_volume({.node_count = 9, .rack_count = 6, .node = node_options, .machine_count = 6}); }
 
   void cordon_all_except(const std::string& name) {
     for (const NodeEntry& entry : get_transport().list_nodes())
@@ -37,7 +37,9 @@ class SharedHost : public VolumeFixture {
   }
 };
 
-TEST_F(SharedHost, SpareOnTheHostOfTheWitnessServesOnlyWithARecorder) {
+using SharedHostWithoutKeepers = WithoutKeepers<SharedHost>;
+
+TEST_F(SharedHostWithoutKeepers, SpareOnTheHostOfTheWitnessServesOnlyWithARecorder) {
   cordon_all_except("n8");
   isolate_two_hosts();
   EXPECT_FALSE(write_data());

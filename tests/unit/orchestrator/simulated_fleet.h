@@ -17,13 +17,14 @@ class SimulatedFleet : public testing::Test {
  protected:
   static constexpr std::size_t kDataSize = 256 * kKiB;
   std::size_t data_size = kDataSize;
+  NodeOptions node_options;
 
   void start_cluster(std::size_t node_count, std::size_t rack_count, std::size_t volume_count) {
     caller.reset();
     cluster.reset();
     specs.clear();
     cluster = std::make_unique<SimulatedCluster>(
-        SimulatedCluster::Options{.node_count = node_count, .rack_count = rack_count});
+        SimulatedCluster::Options{.node_count = node_count, .rack_count = rack_count, .node = node_options});
     cluster->start_hosts();
     caller = cluster->create_caller("operator");
     for (std::size_t index = 0; index < volume_count; ++index) specs.push_back(make_spec(fmt::format("v{}", index)));
@@ -103,6 +104,14 @@ class SimulatedFleet : public testing::Test {
     }
     co_return success_count;
   }
+};
+
+// The nodes of `Fixture` have no keepers, as among nodes of version 0.4. So two members can choose a successor although
+// they reach no other node, and a restarted member always waits for the other two (R13).
+template <typename Fixture>
+class WithoutKeepers : public Fixture {
+ protected:
+  WithoutKeepers() { this->node_options.max_keeper_count = 0; }
 };
 
 }  // namespace fhv

@@ -1,0 +1,37 @@
+#include "node/boot_history.h"
+
+#include <algorithm>
+#include <span>
+#include <utility>
+
+namespace fhv {
+
+void add_boot(BootHistory& boots, BootId boot, std::uint64_t recovered_offset) {
+  if (!boots.empty()) boots.back().end_offset = recovered_offset;
+  while (boots.size() >= kMaxBootCount) boots.erase(boots.begin());
+  boots.push_back({boot});
+}
+
+bool record_lost_position(BootHistory& boots, LogPosition position) {
+  if (!position.boot || position.boot == boots.back().id) return false;
+  const auto boot = std::ranges::find(boots, position.boot, &BootRecord::id);
+  if (boot != boots.end()) return position.offset > boot->end_offset && !std::exchange(boot->is_rolled_back, true);
+  // The disk lacks that whole boot, which can have followed any listed one.
+  boots.insert(boots.end() - 1, {.id = position.boot, .is_rolled_back = true});
+  return true;
+}
+
+void mark_earlier_boots_unchecked(BootHistory& boots) {
+  for (BootRecord& boot : std::span(boots).first(boots.size() - 1)) boot.is_unchecked = true;
+}
+
+DiskState get_disk_state(const BootHistory& boots, BootId first_boot, DiskState keeper_verdict) {
+  if (first_boot == boots.back().id) return DiskState::confirmed;
+  const auto first = std::ranges::find(boots, first_boot, &BootRecord::id);
+  const std::span later_boots(first == boots.end() ? boots.begin() : first, boots.end());
+  if (std::ranges::any_of(later_boots, &BootRecord::is_rolled_back)) return DiskState::rolled_back;
+  if (first == boots.end() || std::ranges::any_of(later_boots, &BootRecord::is_unchecked)) return DiskState::unchecked;
+  return keeper_verdict;
+}
+
+}  // namespace fhv

@@ -1,0 +1,37 @@
+#pragma once
+
+// The boots that wrote a node's disk, and how much of each the disk holds (R28). These functions perform no I/O.
+
+#include <vector>
+
+#include "ownership/disk_state.h"
+#include "store/position_file.h"
+
+namespace fhv {
+
+inline constexpr std::size_t kMaxBootCount = 256;
+
+struct BootRecord {
+  BootId id;
+  std::uint64_t end_offset = 0;  // What the next boot recovered.
+  bool is_rolled_back = false;   // It is known to have synced more than that.
+  bool is_unchecked = false;     // The node changed its keepers before they had confirmed that offset.
+};
+
+// Oldest first. The last one is the running boot.
+using BootHistory = std::vector<BootRecord>;
+
+// Ends the previous boot at `recovered_offset`, and appends `boot`.
+void add_boot(BootHistory& boots, BootId boot, std::uint64_t recovered_offset);
+
+// `position` is one that this node has stored outside its disk. Returns true if it shows a loss that `boots` did not
+// list, which it then does.
+bool record_lost_position(BootHistory& boots, LogPosition position);
+
+void mark_earlier_boots_unchecked(BootHistory& boots);
+
+// Returns the state of what the node has synced from the start of `first_boot` on. `keeper_verdict` is the state of a
+// boot that is neither rolled back nor unchecked.
+DiskState get_disk_state(const BootHistory& boots, BootId first_boot, DiskState keeper_verdict);
+
+}  // namespace fhv

@@ -1,0 +1,298 @@
+// A node checks its own disk against its position file and its keepers (R28).
+
+#include "fleet/name_index_builder.h"
+#include "node/metadata.h"
+#include "protocol/client_messages.h"
+#include "volume_fixture.h"
+
+namespace fhv {
+namespace {
+
+using Names = std::vector<std::string>;
+
+constexpr std::size_t kKeeperCount = 5;
+
+class DiskChecks : public VolumeFixture {
+ protected:
+  void SetUp() override { start_volume({.node_count = 9, .rack_count = 9, .node = {.scrub_period = 0s}}); }
+
+  // has_expected_data then fails without this write.
+  bool write_new_data() {
+    data_size += kSectorSize;
+    return write_data();
+  }
+
+  void save_disks(const Names& names) {
+    for (const std::string& name : names) disks[name] = cluster->get_host(name).get_durable_image();
+  }
+
+  void stop_and_restore_disks(void (SimulatedHost::*replace)(StoreImage)) {
+    for (const auto& [name, disk] : std::exchange(disks, {})) {
+      stop_node(name);
+      (cluster->get_host(name).*replace)(disk);
+    }
+  }
+
+  void restart_all_except(const std::string& missing_name) {
+    for (SimulatedHost& host : cluster->hosts) {
+      if (host.is_running()) host.crash(true);
+    }
+    for (SimulatedHost& host : cluster->hosts) {
+      if (host.get_name() != missing_name) host.start();
+    }
+    run_for(100ms);
+  }
+
+  KeeperSet get_keeper_set(const std::string& name) {
+    MemoryStore store({}, cluster->get_host(name).get_image());
+    return load_node_metadata(store).value().disk.keepers;
+  }
+
+  Names list_keepers(const std::string& name) {
+    Names names;
+    for (const Member& keeper : get_keeper_set(name).keepers) names.push_back(keeper.name);
+    return names;
+  }
+
+  Configuration get_local_configuration(const std::string& name) {
+    return caller->call_node(name, LocateRequest{.volume = volume_id}).value().configuration;
+  }
+
+  std::map<std::string, StoreImage> disks;
+};
+
+TEST_F(DiskChecks, CopiesResumeWithoutTheWitnessAfterAPowerLoss) {
+  ASSERT_TRUE(write_new_data());
+  restart_all_except("n2");
+  EXPECT_TRUE(has_expected_data());
+}
+
+TEST_F(DiskChecks, RestartedCopyResumesWhileTheWitnessIsDown) {
+  stop_node("n2");
+  stop_node("n0");
+  start_node("n0");
+  EXPECT_TRUE(has_expected_data());
+}
+
+TEST_F(DiskChecks, OneOldDataDiskHealsWithoutAnOperator) {
+  save_disks({"n0"});
+  ASSERT_TRUE(write_new_data());
+  stop_and_restore_disks(&SimulatedHost::replace_data_disk);
+  restart_all_except("");
+  EXPECT_TRUE(has_expected_data());
+  // The rollback does not count against a later generation.
+  save_disks({"n1"});
+  ASSERT_TRUE(write_new_data());
+  stop_and_restore_disks(&SimulatedHost::replace_data_disk);
+  restart_all_except("");
+  EXPECT_TRUE(has_expected_data());
+}
+
+TEST_F(DiskChecks, OldDiskWaitsForTheWitnessAcrossRestarts) {
+  const Generation generation = get_configuration().generation;
+  save_disks({"n0"});
+  ASSERT_TRUE(write_new_data());
+  stop_and_restore_disks(&SimulatedHost::replace_data_disk);
+  for (int restart = 0; restart < 2; ++restart) {
+    restart_all_except("n2");
+    run_for(1min);
+    EXPECT_EQ(get_local_configuration("n0").generation, generation);
+  }
+  start_node("n2");
+  EXPECT_TRUE(has_expected_data());
+}
+
+TEST_F(DiskChecks, KeepersShowTheLossOfTwoRevertedMachines) {
+  stop_node("n2");
+  save_disks({"n0", "n1"});
+  ASSERT_TRUE(write_new_data());
+  run_for(1100ms);
+  const StoreImage current_disk = cluster->get_host("n1").get_durable_image();
+  stop_and_restore_disks(&SimulatedHost::replace_disk);
+  cluster->start_hosts();
+  run_for(10s);
+  EXPECT_EQ(get_view().lost_mutation_count, 1);
+
+  stop_node("n1");
+  cluster->get_host("n1").replace_data_disk(current_disk);
+  start_node("n1");
+  EXPECT_TRUE(has_expected_data());
+}
+
+// The limit that docs/guarantees.md states.
+TEST_F(DiskChecks, TwoMachinesRevertedBeforeTheNextPublicationLoseAWriteSilently) {
+  stop_node("n2");
+  ASSERT_TRUE(write_new_data());  // Its position is published at once, and the next one a second later.
+  run_for(100ms);
+  const auto get_last_sequence = [&] {
+    return caller->call_node("n0", LocateRequest{.volume = volume_id}).value().last_sequence;
+  };
+  const Sequence saved_sequence = get_last_sequence();
+  save_disks({"n0", "n1"});
+  ASSERT_TRUE(write_new_data());
+  ASSERT_GT(get_last_sequence(), saved_sequence);
+  stop_and_restore_disks(&SimulatedHost::replace_disk);
+  cluster->start_hosts();
+  run_for(10s);
+  EXPECT_EQ(get_view().state, VolumeState::attached);
+  EXPECT_EQ(get_last_sequence(), saved_sequence);
+}
+
+TEST_F(DiskChecks, HandoffWithoutTheMirrorWaitsForTheKeepers) {
+  const Configuration initial = get_configuration();
+  filter.is_rejected = [](const ReceivedCall& call) {
+    const bool is_vote = call.server_name == "n1" && call.method == std::to_underlying(Method::exchange);
+    return call.client_name == "n0" && (is_keeper_request(call) || is_vote);
+  };
+  std::ignore = caller->call_node("n0", VerbRequest{get_owner_target(initial), Verb::erase});
+  EXPECT_EQ(get_local_configuration("n0").generation, initial.generation);
+  stop_node("n1");
+  filter.is_rejected = nullptr;
+  run_for(1s);
+  EXPECT_TRUE(get_local_configuration("n0").is_deleted);
+}
+
+TEST_F(DiskChecks, WitnessVotesForAFailoverOnlyAfterItsPublication) {
+  const Configuration initial = get_configuration();
+  filter.is_rejected = is_keeper_request;
+  stop_node("n0");
+  ASSERT_TRUE(caller->call_node("n1", ReportUnresponsiveRequest{{volume_id, initial.mirror.id, initial.generation}}));
+  run_for(10s);
+  const Record record = load_record(cluster->get_host("n2").get_store(), volume_id).value();
+  EXPECT_EQ(record.configuration.generation, initial.generation);
+  EXPECT_FALSE(record.vote);
+  filter.is_rejected = nullptr;
+  run_for(1s);
+  EXPECT_EQ(get_local_configuration("n1").owner.name, "n1");
+}
+
+TEST_F(DiskChecks, MinorityOfTheKeepersConfirmsNoDisk) {
+  const Generation generation = get_configuration().generation;
+  Names reachable_keepers = list_keepers("n0");
+  std::erase(reachable_keepers, "n2");
+  reachable_keepers.resize(2);
+  filter.is_rejected = [&](const ReceivedCall& call) {
+    return is_keeper_request(call) && call.client_name == "n0" &&
+           std::ranges::count(reachable_keepers, call.server_name) == 0;
+  };
+  restart_all_except("n2");
+  run_for(1min);
+  EXPECT_EQ(get_local_configuration("n0").generation, generation);
+  filter.is_rejected = nullptr;
+  run_for(15s);
+  EXPECT_TRUE(has_expected_data());
+}
+
+TEST_F(DiskChecks, DeadKeepersAreReplacedOneAfterAnother) {
+  const Names initial_keepers = list_keepers("n8");
+  ASSERT_EQ(initial_keepers.size(), kKeeperCount);
+  for (const std::string& name : std::span(initial_keepers).first(3)) {
+    cluster->get_host(name).crash(true);
+    run_for(70s);
+    EXPECT_EQ(std::ranges::count(list_keepers("n8"), name), 0);
+    EXPECT_EQ(list_keepers("n8").size(), kKeeperCount);
+  }
+}
+
+TEST_F(DiskChecks, DrainedKeeperIsReplacedAtOnce) {
+  const std::string name = list_keepers("n8").front();
+  set_node_intent(name, {.is_draining = true});
+  run_for(100ms);
+  EXPECT_EQ(std::ranges::count(list_keepers("n8"), name), 0);
+  EXPECT_EQ(list_keepers("n8").size(), kKeeperCount);
+}
+
+TEST_F(DiskChecks, FormerKeepersRefuteADiskThatListsThem) {
+  const Generation generation = get_configuration().generation;
+  save_disks({"n0"});
+  for (const std::string& name : list_keepers("n0")) set_node_intent(name, {.is_draining = true});
+  run_for(200ms);
+  stop_and_restore_disks(&SimulatedHost::replace_disk);
+  restart_all_except("n2");
+  run_for(1min);
+  EXPECT_EQ(get_local_configuration("n0").generation, generation);
+}
+
+TEST_F(DiskChecks, IdleNodesOnlyRefreshTheirKeepers) {
+  run_for(1min);
+  const std::uint64_t log_offset = cluster->get_host("n8").get_image().log_offset;
+  std::size_t request_count = 0;
+  filter.is_rejected = [&](const ReceivedCall& call) {
+    request_count += is_keeper_request(call) && call.client_name == "n8" ? 1 : 0;
+    return false;
+  };
+  run_for(10min);
+  filter.is_rejected = nullptr;
+  EXPECT_LE(request_count, kKeeperCount * (10min / 15s));
+  EXPECT_EQ(cluster->get_host("n8").get_image().log_offset, log_offset);
+}
+
+class DiskChecksInFleet : public DiskChecks {
+ protected:
+  void SetUp() override {}
+};
+
+TEST_F(DiskChecksInFleet, RestartedNodeContactsFewOthers) {
+  start_volume({.node_count = 100, .rack_count = 10});
+  std::map<std::string, std::set<std::string>> servers_by_client;
+  filter.is_rejected = [&](const ReceivedCall& call) {
+    servers_by_client[call.client_name].insert(call.server_name);
+    return false;
+  };
+  restart_all_except("");
+  run_for(10s);
+  filter.is_rejected = nullptr;
+  for (const auto& [name, servers] : servers_by_client) EXPECT_LT(servers.size(), 40) << name;
+  EXPECT_TRUE(has_expected_data());
+}
+
+TEST_F(DiskChecksInFleet, WriteQuorumOutlastsAnyOtherRack) {
+  for (const std::size_t node_count : {3, 4, 5, 6, 12}) {
+    caller.reset();
+    cluster.reset();
+    start_volume({.node_count = node_count, .rack_count = 3});
+    for (std::size_t index = 0; index < node_count; ++index) {
+      const KeeperSet set = get_keeper_set(fmt::format("n{}", index));
+      EXPECT_EQ(set.keepers.size(), std::min(kKeeperCount, node_count - 1));
+      EXPECT_GT(set.write_quorum, 0);
+      for (const std::size_t rack : {(index + 1) % 3, (index + 2) % 3}) {
+        const auto survives = [&](const Member& keeper) { return std::stoul(keeper.name.substr(1)) % 3 != rack; };
+        EXPECT_GE(std::ranges::count_if(set.keepers, survives), set.write_quorum) << node_count << " nodes";
+      }
+    }
+  }
+}
+
+TEST_F(DiskChecksInFleet, TwoOldRegistrarsDoNotGiveANameTwice) {
+  start_volume({.node_count = 4, .rack_count = 1});
+  const auto create_disk = [&](const VolumeSpec& spec) {
+    return caller->run_task(create_volume(get_transport(), spec, "test"));
+  };
+  save_disks({"n0", "n1"});
+  stop_node("n3");
+  ASSERT_TRUE(create_disk({make_spec("disk").properties, "n2", "n0"}));
+  stop_node("n2");
+  stop_and_restore_disks(&SimulatedHost::replace_data_disk);
+  restart_all_except("n2");
+  EXPECT_FALSE(create_disk(make_spec("disk")));
+  EXPECT_FALSE(caller->run_task(update_name_index(get_transport(), scan().nodes, {.may_shrink = true})));
+
+  start_node("n2");
+  run_for(10s);
+  EXPECT_FALSE(create_disk(make_spec("disk")));
+  EXPECT_TRUE(create_disk(make_spec("other")));
+}
+
+TEST_F(DiskChecksInFleet, FailoverDoesNotWaitForADrainedRecorder) {
+  start_volume({.node_count = 4, .rack_count = 4});
+  set_node_intent("n3", {.is_draining = true});
+  run_for(100ms);
+  restart_all_except("n3");
+  ASSERT_TRUE(has_expected_data());
+  run_for(10s);
+  stop_node(get_configuration().owner.name);
+  EXPECT_TRUE(write_new_data());
+}
+
+}  // namespace
+}  // namespace fhv
