@@ -66,6 +66,9 @@ NodeOptions get_node_options(const Arguments& arguments) {
   if (arguments.has_value("--scrub-period")) options.scrub_period = arguments.get_duration("--scrub-period");
   options.accepts_new_keys = arguments.has_value("--accept-new-keys");
   options.open_position_file = [&arguments](NodeId id) { return open_node_position_file(arguments, id); };
+  options.load_root_keys = [&arguments] {
+    return load_administrator_credential(arguments.cluster_directory).value_or(Credential{}).root_keys;
+  };
   options.step_observer = create_step_observer(options.name);
   return options;
 }

@@ -25,7 +25,7 @@ void OwnerTracker::observe_status(const VolumeStatus& status) {
   const Generation generation = status.configuration.generation;
   // Nodes that have been retired since may have chosen the cached generation by themselves, whatever its number (R21).
   const bool overrides_cache = ban_count_ < locator_.get_ban_count() && is_confirmed_owner(status) &&
-                               generation >= observed_position_.generation;
+                               generation >= observed_.position.generation;
   if (generation > configuration_.generation || overrides_cache) {
     ban_count_ = locator_.get_ban_count();
     if (generation != configuration_.generation || status.configuration.owner != configuration_.owner)
@@ -162,7 +162,7 @@ LocateRequest OwnerTracker::make_poll_request(Generation generation) {
           .volume = configuration_.volume,
           .generation = generation,
           .wait_ms = kMinPollInterval / 1ms,
-          .observed = observed_position_};
+          .observed = observed_.position, .observed_mac = observed_.mac};
 }
 
 Task<Result<VolumeStatus>> OwnerTracker::send_poll(const PollKey& key, Instant deadline) {
@@ -172,7 +172,7 @@ Task<Result<VolumeStatus>> OwnerTracker::send_poll(const PollKey& key, Instant d
     const CallOptions options{.channel = next_owner_name_.empty() ? Channel::control : Channel::data};
     co_return co_await transport_.call(key.node_name, request, options);
   }
-  VolumePoll poll{.volume = request.volume, .generation = request.generation, .observed = request.observed};
+  VolumePoll poll{.volume = request.volume, .generation = request.generation, .observed = request.observed, .observed_mac = request.observed_mac};
   if (key.kind == PollKind::report)
     poll.report = Target{configuration_.volume, configuration_.mirror.id, configuration_.generation};
   co_return co_await poller_.start_poll(key.node_name, poll, deadline);

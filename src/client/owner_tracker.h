@@ -45,19 +45,19 @@ class OwnerTracker {
   // Adopts the configuration if it is later than the cached one, and notes the destination of a move.
   void observe_status(const VolumeStatus& status);
   // An owner checks only positions of earlier generations, so other threads are consulted only until it has replied.
-  HistoryPosition get_observed_position() {
-    if (observed_position_.generation < configuration_.generation) share_position();
-    return observed_position_;
+  SignedPosition get_observed_position() {
+    if (observed_.position.generation < configuration_.generation) share_position();
+    return observed_;
   }
   // A position of the current generation up to which every mutation has been executed by now.
   HistoryPosition get_executed_position() {
     share_position();
     const HistoryPosition start{configuration_.generation, configuration_.start_sequence};
-    return observed_position_.generation == start.generation ? std::max(start, observed_position_) : start;
+    return observed_.position.generation == start.generation ? std::max(start, observed_.position) : start;
   }
-  void observe_position(HistoryPosition position) {
-    if (position <= observed_position_) return;
-    observed_position_ = position;
+  void observe_position(SignedPosition observed) {
+    if (observed.position <= observed_.position) return;
+    observed_ = observed;
     share_position();
   }
   // Makes the next polls involve the other members, until the owner answers.
@@ -84,7 +84,7 @@ class OwnerTracker {
   };
 
   void share_position() {
-    if (shared_position_ != nullptr) observed_position_ = shared_position_->merge_position(observed_position_);
+    if (shared_position_ != nullptr) observed_ = shared_position_->merge_position(observed_);
   }
   Duration get_stall_duration() const;
   Duration get_poll_interval() const;
@@ -117,7 +117,7 @@ class OwnerTracker {
   std::uint64_t report_count_ = 0;
   Instant serving_time_;
   bool is_serving_ = false;
-  HistoryPosition observed_position_;
+  SignedPosition observed_;
   std::size_t late_request_count_ = 0;
   std::optional<Instant> late_since_;  // Set while run_late_request_polls runs.
 

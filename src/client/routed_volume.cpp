@@ -88,7 +88,7 @@ Task<Result<IoReply>> RoutedVolume::execute(IoCall call) {
     if (reply) {
       if (guard) guard->mark_settled();
       is_access_denied_ = false;
-      tracker_.observe_position({request.target.generation, reply->committed});
+      tracker_.observe_position({{request.target.generation, reply->committed}, reply->committed_mac});
       if (!reply->next_owner_name.empty()) std::ignore = transport_.open_channel(reply->next_owner_name, Channel::data);
       co_return reply;
     }
@@ -219,7 +219,9 @@ Task<Result<IoReply>> RoutedVolume::send_attempt(IoRequest& request) {
   }
   request.target = {configuration.volume, configuration.owner.id, configuration.generation};
   request.client_epoch = epoch_;
-  request.observed = tracker_.get_observed_position();
+  const SignedPosition observed = tracker_.get_observed_position();
+  request.observed = observed.position;
+  request.observed_mac = observed.mac;
   if (tracker_.is_owner_banned()) {
     co_return make_error(ErrorCode::wrong_node, "owner {} of volume '{}' is retired", configuration.owner.name,
                          configuration.properties.name);

@@ -5,19 +5,25 @@
 #include <mutex>
 
 #include "io/scheduler.h"
-#include "ownership/configuration.h"
+#include "protocol/client_messages.h"
 
 namespace fhv {
+
+struct SignedPosition {
+  HistoryPosition position;
+  PositionMac mac;
+};
 
 // The latest position that any of a gateway's threads has observed in each volume (R20). Thread-safe.
 class SharedPositions {
  public:
   class Entry {
    public:
-    // Stores and returns the later of `position` and the stored one.
-    HistoryPosition merge_position(HistoryPosition position) {
+    // Stores and returns the later of `observed` and the stored one.
+    SignedPosition merge_position(SignedPosition observed) {
       const std::scoped_lock lock(mutex_);
-      return position_ = std::max(position_, position);
+      if (observed.position > latest_.position) latest_ = observed;
+      return latest_;
     }
 
     // As in WriteBase.
@@ -26,7 +32,7 @@ class SharedPositions {
 
    private:
     std::mutex mutex_;
-    HistoryPosition position_;
+    SignedPosition latest_;
   };
 
   static SharedPositions& get_process_instance() {

@@ -90,7 +90,7 @@ Task<Result<IoReply>> handle_io(HandlerContext& context, IoMonitor& monitor, IoR
   } else if (volume.get_owner() == nullptr || !volume.get_owner()->is_serving()) {
     reply = volume.refuse_in_state("serve");
   } else if (request.observed.generation < request.target.generation &&
-             volume.get_owner()->stop_at_lost_position(request.observed)) {
+             volume.get_owner()->stop_at_lost_position(request.observed, request.observed_mac)) {
     reply = volume.refuse(ErrorCode::wrong_state,
                           "volume '{}' has lost writes that this client has seen; run `fhv volume accept-loss`",
                           volume.get_name());
@@ -98,12 +98,16 @@ Task<Result<IoReply>> handle_io(HandlerContext& context, IoMonitor& monitor, IoR
     const bool is_mutation = request.request_id.has_value();
     const std::shared_ptr<OwnerPipeline> pipeline = volume.get_owner()->get_pipeline();
     const std::uint64_t written_bytes = request.data.size();
+    const Target target = request.target;
+    const HistoryPosition observed = request.observed;
     IoMonitor::Measurement measurement = monitor.start_measurement(volume.get_configuration().properties);
     reply = co_await pipeline->execute(std::move(request));
     measurement.record_completion(is_mutation, reply ? written_bytes + count_data_bytes(*reply) : 0);
     // Not at its arrival: a write can wait for a limit longer than the reports continue.
     if (is_mutation && volume.get_owner() != nullptr) volume.get_owner()->schedule_commit_report();
     if (reply) reply->committed = pipeline->get_committed_sequence();
+    if (reply && HistoryPosition{target.generation, reply->committed} > observed)
+      reply->committed_mac = context.node.signer.sign_position(target.volume, {target.generation, reply->committed});
     if (reply) reply->checks_bases = true;
     if (!reply) reply = volume.attach_status(std::move(reply.error()));
     if (reply && volume.get_owner() != nullptr)
@@ -148,7 +152,7 @@ Task<Result<VolumeStatus>> locate_record(HandlerContext& context, LocateRequest 
     co_return absence;
   }
   FHV_TRY(co_return, check_access(identity, *volume));
-  store_observed_position(*volume, request.observed);
+  store_observed_position(*volume, request.observed, request.observed_mac);
   const auto has_answer = [&] {
     if (volume->get_configuration().is_deleted) return true;
     return volume->get_configuration().generation >= request.generation &&

@@ -56,7 +56,9 @@ Task<Status> check_cluster_membership(const NodeMetadata& metadata, Transport& t
 
 Task<> store_root_key_ids(NodeContext& node) {
   const std::vector<std::string> key_ids = node.transport.compute_file_digests().root_key_ids;
-  if (std::exchange(node.root_key_ids, key_ids) == key_ids) co_return;
+  const bool has_changed = std::exchange(node.root_key_ids, key_ids) != key_ids;
+  if (has_changed || !node.signer.has_keys()) node.signer.set_root_keys(node.options.load_root_keys());
+  if (!has_changed) co_return;
   node.save_intent();
   co_await node.store.sync();
 }

@@ -8,7 +8,7 @@ namespace fhv {
 
 // Fails if `metadata` is from another cluster: it shares no root key with the credential, and no peer knows its id.
 Task<Status> check_cluster_membership(const NodeMetadata& metadata, Transport& transport);
-// Durably stores the ids of the credential's root keys, if they have changed.
+// Durably stores the ids of the credential's root keys and gives the signer those keys, if they have changed.
 Task<> store_root_key_ids(NodeContext& node);
 // Does so periodically, since a forced rotation asks no node. Never ends.
 Task<> follow_root_keys(NodeContext& node);

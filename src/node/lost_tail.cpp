@@ -13,8 +13,6 @@ namespace {
 // One exchange must carry this within its timeout, even on a slow link.
 constexpr std::size_t kMaxTailBytes = 256 * kKiB;
 constexpr Duration kTailTimeout = 10s;
-// Nine years at a million per second. It keeps a client's false report from exhausting the sequences.
-constexpr Sequence kMaxMutationsPerGeneration = 1ULL << 48;
 
 // A part of a mutation must never become visible without the rest.
 Task<bool> has_merged_changes(Store& store, VolumeId volume, ChangeRange range) {
@@ -211,11 +209,11 @@ Task<> propose_discard(Volume& volume, Gap range, std::string initiator) {
   co_await volume.get_proposer()->propose_handoff(std::move(successor));
 }
 
-void store_observed_position(Volume& volume, HistoryPosition position) {
+void store_observed_position(Volume& volume, HistoryPosition position, PositionMac mac) {
   const Configuration& configuration = volume.get_configuration();
   if (volume.get_role() != Role::witness || position.generation != configuration.generation ||
       position.sequence <= std::max(configuration.start_sequence, volume.get_record().committed_sequence) ||
-      position.sequence - configuration.start_sequence > kMaxMutationsPerGeneration) {
+      !volume.get_node().signer.is_authentic(configuration.volume, position, mac)) {
     return;
   }
   volume.update_record([&](Record& record) { record.committed_sequence = position.sequence; });

@@ -34,7 +34,7 @@ void apply_committed_tail(Volume& volume, const Configuration& successor);
 Task<> propose_discard(Volume& volume, Gap range, std::string initiator);
 
 // A client polls the witness as soon as the owner fails, and so tells it of the writes since the owner's last report.
-void store_observed_position(Volume& volume, HistoryPosition position);
+void store_observed_position(Volume& volume, HistoryPosition position, PositionMac mac);
 
 // A disk that held discarded mutations can return later. Removes those that were discarded after generation `previous`.
 // Returns true if the copy must be rebuilt after an accepted loss: it may hold parts of the lost mutations, or data

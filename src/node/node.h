@@ -3,6 +3,7 @@
 #include <functional>
 #include <memory>
 
+#include "rpc/crypto.h"
 #include "rpc/transport.h"
 #include "store/position_file.h"
 #include "store/store.h"
@@ -29,6 +30,8 @@ struct NodeOptions {
   bool accepts_new_keys = false;  // Starts on a store without evidence that it belongs to this cluster.
   // Without it, or if its result is null, only the keepers can show that the disk is old.
   std::function<Result<std::shared_ptr<PositionFile>>(NodeId)> open_position_file;
+  // Called at the start, and when the credential's root keys change.
+  std::function<std::vector<Block256>()> load_root_keys = [] { return std::vector<Block256>(); };
 };
 
 // A storage node on the current scheduler. It does all its I/O through `store` and `transport`, which must outlive it.

@@ -9,6 +9,7 @@
 #include "node/metadata.h"
 #include "node/node.h"
 #include "node/peer_monitor.h"
+#include "node/position_signer.h"
 #include "node/registrar.h"
 #include "node/successor_search.h"
 #include "replication/fair_share.h"
@@ -41,6 +42,7 @@ struct NodeContext {
   std::set<VolumeId> seeded_volumes;  // Includes every volume that has an incoming move.
   std::vector<Member> known_peers;    // As in NodeMetadata, like the next.
   std::vector<std::string> root_key_ids;
+  PositionSigner signer;
   Keeper keeper{*this};
   DiskCheck disk_check{*this};
 

@@ -26,7 +26,7 @@ class OwnerRole {
   // Called when a client is refused or waits for the attachment.
   void record_waiting_client();
   // Returns true if the history lacks what a client has seen, and then starts a generation that refuses I/O (R20).
-  bool stop_at_lost_position(HistoryPosition position);
+  bool stop_at_lost_position(HistoryPosition position, PositionMac mac);
 
   void mark_mirror_complete() { pipeline_->mark_mirror_complete(); }
   void observe_witness(const Member& witness) { changer_.observe_witness(witness); }

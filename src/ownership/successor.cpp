@@ -61,8 +61,8 @@ void rotate_out(Configuration& successor, const Member& survivor, const Member& 
   if (!successor.displacement) successor.displacement = Displacement{unresponsive.id, unresponsive_role};
 }
 
-// The witness stores a client's position unchecked (R20). A complete copy that has not restarted has logged every
-// committed mutation, and so refutes a higher one.
+// A witness of version 0.4 stores a client's position unchecked (R20). A complete copy that has not restarted has
+// logged every committed mutation, and so refutes a higher one.
 Sequence get_credible_commit(const Configuration& current, const RecoveryInput& input) {
   Sequence sequence = input.committed_sequence;
   for (const std::optional<RecoveryCandidate>& candidate : {std::optional(input.proposer), input.other_copy}) {

@@ -52,6 +52,9 @@ struct WriteBase {
   std::uint64_t known_number = 0;
 };
 
+// An owner's proof that a volume has reached a HistoryPosition. Nodes ignore a client's position without it (R20).
+using PositionMac = StrongId<struct PositionMacTag>;
+
 struct IoReply {
   Bytes result;                 // Encoded by the volume kind.
   std::vector<Bytes> data;      // One element per Transaction::attach_extent call.
@@ -59,6 +62,7 @@ struct IoReply {
   Sequence committed = 0;       // Under the request's generation. It covers what the request wrote or read.
   bool checks_bases = false;    // False from a node of release 0.2 or earlier, which ignores IoRequest::base.
   Sequence next_base = 0;       // If not 0, a valid base for the request's connection, even if that is closed.
+  PositionMac committed_mac;  // Set if `committed` is beyond IoRequest::observed.
 };
 
 // Sent to the owner on Channel::data, or as a RequestClass::renewal on Channel::control. Refused at once with
@@ -78,6 +82,7 @@ struct IoRequest {
   std::optional<WriteBase> base;
   // A snapshot::Command. `command` is then empty, so an owner of an earlier version refuses the request.
   Bytes snapshot_command;
+  PositionMac observed_mac;
 };
 
 // Looks up `volume`, or else the record with `name`, preferring one that is not deleted. Fails with `not_found`.
@@ -92,6 +97,7 @@ struct LocateRequest {
   std::uint32_t wait_ms = 0;
   bool includes_history = false;
   HistoryPosition observed;  // As in IoRequest. A witness stores it, as it does the owner's reports.
+  PositionMac observed_mac;
 };
 
 // For a client that cannot reach the owner. The receiver passes the request on to the owner in its own record of the

@@ -14,11 +14,12 @@ struct VolumePoll {
   Generation generation = 0;
   std::uint32_t wait_ms = 0;
   HistoryPosition observed;
+  PositionMac observed_mac;
   std::optional<Target> report;  // If set, a ReportUnresponsiveRequest with this target precedes the poll.
 };
 
 inline LocateRequest make_locate_request(const VolumePoll& poll) {
-  return {.volume = poll.volume, .generation = poll.generation, .wait_ms = poll.wait_ms, .observed = poll.observed};
+  return {.volume = poll.volume, .generation = poll.generation, .wait_ms = poll.wait_ms, .observed = poll.observed, .observed_mac = poll.observed_mac};
 }
 
 struct PollAnswer {

@@ -66,6 +66,7 @@ void SimulatedHost::start() {
   instance_->store.set_observer(store_observer);
   const ProcessContext context(instance_->process);
   NodeOptions options = node_options;
+  options.load_root_keys = [] { return std::vector{Block256{1}}; };
   options.open_position_file = [this](NodeId id) {
     return position_files_.try_emplace(id, std::make_shared<MemoryPositionFile>()).first->second;
   };

@@ -293,16 +293,29 @@ TEST_F(SurvivingClient, StoppedVolumeCanBeDeleted) {
   EXPECT_TRUE(caller->run_task(delete_volume(get_transport(), "v0", "test")));
 }
 
-TEST_F(LostWrites, WitnessIgnoresAnImpossiblePosition) {
-  const LocateRequest request{.volume = configuration.volume, .observed = {configuration.generation, ~Sequence{0}}};
-  ASSERT_TRUE(caller->call_node(configuration.witness.name, request));
-  fail_over_to_mirror();
-  EXPECT_EQ(read_block(0).value(), 'a');
+TEST_F(LostWrites, WitnessAndOwnerIgnoreAPositionWithTheMacOfAnother) {
+  const IoReply reply = caller->run_task(execute_command(block::Read{.length = kBlockSize}, {})).value();
+  ASSERT_TRUE(reply.committed_mac);
+  const HistoryPosition position{configuration.generation, reply.committed + 100};
+  const LocateRequest locate{.volume = configuration.volume, .observed = position, .observed_mac = reply.committed_mac};
+  ASSERT_TRUE(caller->call_node(configuration.witness.name, locate));
+  for (const Member& copy : {configuration.owner, configuration.mirror}) stop_node(copy);
+  cluster->start_hosts();
+  EXPECT_EQ(read_block(0).value_or('-'), 'a');
+
+  const Configuration next = scan().volumes.at(configuration.volume).configuration;
+  const IoRequest read{.target = get_owner_target(next),
+                       .command = encode(block::Command(block::Read{.length = kBlockSize})),
+                       .observed = position,
+                       .observed_mac = reply.committed_mac};
+  EXPECT_TRUE(caller->call_node(next.owner.name, read));
+  EXPECT_EQ(read_block(0).value_or('-'), 'a');
 }
 
+// A witness of version 0.4 stores a client's position unchecked.
 TEST_F(LostWrites, CopyThatHasNotRestartedRefutesAFalsePosition) {
-  const LocateRequest request{.volume = configuration.volume, .observed = {configuration.generation, 100}};
-  ASSERT_TRUE(caller->call_node(configuration.witness.name, request));
+  const Target witness{configuration.volume, configuration.witness.id, configuration.generation};
+  ASSERT_TRUE(caller->call_node(configuration.witness.name, ReportCommitRequest{witness, 100}));
   fail_over_to_mirror();
   EXPECT_EQ(read_block(0).value_or('-'), 'a');
 }
