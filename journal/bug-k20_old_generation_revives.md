@@ -1,18 +1,16 @@
 # Two rollbacks revived an old generation or a deleted volume
 
-**Status:** open. It is fixed wherever a node with a later record answers. A deletion in a fleet of three nodes still
-revives.
+**Status:** fixed. Two whole machines that are reverted by under a second remain a [limit](../docs/guarantees.md#two-lost-disks).
 
 **Found by:** model-run testing of partitions, old disks and retirements.
 
 **Symptom:** After both former copies booted from old images, and their witness had missed the end of the generation, a
 scan found two authoritative copies, or a deleted volume served.
 
-**Cause:** Three original records skipped the query of the fleet, and a deletion without its witness had two records
-until an orchestrator ran.
+**Cause:** The three members agreed on the old generation. Version 0.4.0 then asked every node once, which found nothing if the two
+old disks had held the only later records.
 
-**Fix:** Unless both other members are in their listed boots, a restarted member asks every node once. The volumes of a
-node share those requests. A deletion that a member misses is sent to a spare.
+**Fix:** Each node [checks its own disk](old-disks.md). The volume is then listed with lost writes, and serves nothing.
 
 **Failed attempts:** With three nodes, all three disks equal those after a power loss before the deletion, from which the volume
 must resume, so no rule at the restart can help. An owner was therefore made to refuse a deletion that no third node can store. That
@@ -25,6 +23,5 @@ that returned a second later then prevented the revival. It cannot help three no
 if no spare answers during the deletion, until an orchestrator runs or the witness learns of it. See also
 bug-revival_while_successors_are_down.md.
 
-**Cost:** After a restart of two members, I/O resumes 20 ms later, or up to 4 s later if some node does not answer.
-
-**Test:** `RolledBackCopies.LearnTheGenerationThatTheWitnessMissed` and `LearnTheDeletionThatTheWitnessMissed`.
+**Test:** `test_two_old_disks_do_not_serve_a_volume_whose_deletion_the_witness_missed`,
+`RolledBackCopies.LearnTheGenerationThatTheWitnessMissed` and `LearnTheDeletionThatTheWitnessMissed`.

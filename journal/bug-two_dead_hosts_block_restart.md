@@ -1,21 +1,18 @@
 # Two unrelated dead hosts keep a restarted volume stopped
 
-**Status:** open.
+**Status:** fixed, where three keepers of each copy answer.
 
 **Found by:** model-run testing of the core under faults.
 
 **Symptom:** All three members of a volume restart, and one of them had missed two generations. While two other hosts are down,
 or removed but still in a `cluster.toml`, the volume does not resume. Starting one of them, or retiring both, ends the wait.
 
-**Cause:** Such a member looks like one with an old disk, so the volume searches the fleet for a later generation. That search
+**Cause:** Such a member looks like one with an old disk, so the volume searched the fleet for a later generation. That search
 [tolerates one host](bug-unrelated_host_blocks_restart.md).
 
-**Fix:** No safe one exists. The three members have the same records after two rollbacks whose later generation is recorded only
-on the dead hosts, and resuming would then fork the volume.
+**Fix:** Two copies that their [keepers confirm](old-disks.md) need no search.
 
 **Failed attempts:** bbd0cbd trusted such a member. A review found that it thereby allowed that fork, which 0.3.0 had prevented.
 It was reverted, because a second owner is worse than an outage that has a remedy.
 
-**Cost:** None.
-
-**Test:** `two_dead_hosts_block_restart.py` in `tests/known_bugs`.
+**Test:** `DeadHost.ConfirmedCopiesRestartAfterMissedGenerationsWithoutTwoHosts`.

@@ -1,6 +1,6 @@
 # Two registrars with old disks can give a name twice
 
-**Status:** open.
+**Status:** fixed. Two whole machines that are reverted by under a second remain a [limit](../docs/guarantees.md#two-lost-disks).
 
 **Found by:** review of the name index.
 
@@ -10,14 +10,12 @@ back, and the other six and every node with a record of the volume unresponsive,
 
 **Cause:** Two quorums of eight share only two registrars.
 
-**Fix:** None. docs/guarantees.md has always limited the promise to one old disk between rebuilds.
+**Fix:** A node reports that it has been [rolled back](old-disks.md) since its last rebuild. Queries and rebuilds, also those from a
+scan, count only one such node.
 
 **Failed attempts:** A quorum with restarted registrars was made to share three with every other. The name was still given twice,
 because the creator then rebuilt the index from a scan. Making that rebuild wait for every node removed the bug, but four
 hosts then refused every creation after a power loss that one did not survive, which is promised to work. No rule can separate
 the two cases: the three nodes that answer have the same disks in both.
 
-**Cost:** None.
-
-**Test:** `two_old_registrars.py` in `tests/known_bugs` shows it.
-`NameIndex.RegistrarWithAnOldDiskDoesNotCompleteAMajority` covers the promised case.
+**Test:** `DiskChecksInFleet.TwoOldRegistrarsDoNotGiveANameTwice`.

@@ -139,7 +139,8 @@ bool Protocol::is_deliverable(const State& state, const Message& message) const 
         return true;
       const Node& proposer = state.nodes[get_proposer(state, message)];
       return proposer.disk.generation == message.generation && proposer.active_ballot == message.number &&
-             proposer.in_phase_two == (message.type == MessageType::accepted || message.type == MessageType::witness_accepted);
+             proposer.in_phase_two ==
+                 (message.type == MessageType::accepted || message.type == MessageType::witness_accepted);
     }
   }
 }

@@ -49,14 +49,16 @@ Task<bool> wait_for_name_server(std::string address) {
 // A service's cluster directory can be read-only, so only a directory that the operator has named is required.
 Result<std::shared_ptr<PositionFile>> open_node_position_file(const Arguments& arguments, NodeId id) {
   const bool is_default = !arguments.has_value("--position-directory");
-  const std::filesystem::path directory = is_default ? arguments.cluster_directory / "positions"
-                                                     : std::filesystem::path(arguments.get_text("--position-directory"));
+  const std::filesystem::path directory = is_default
+                                              ? arguments.cluster_directory / "positions"
+                                              : std::filesystem::path(arguments.get_text("--position-directory"));
   auto file = open_position_file(directory / fmt::format("{}.{:016x}", arguments.get_text("--name"), id.value));
   if (file) return file;
   if (!is_default) return make_error(file.error().code, "--position-directory: {}", file.error().message);
-  log_message(LogLevel::warning,
-              "{}; until --position-directory names a directory on another disk, only the keepers notice an old data disk",
-              file.error().message);
+  log_message(
+      LogLevel::warning,
+      "{}; until --position-directory names a directory on another disk, only the keepers notice an old data disk",
+      file.error().message);
   return nullptr;
 }
 

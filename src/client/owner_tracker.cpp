@@ -162,7 +162,8 @@ LocateRequest OwnerTracker::make_poll_request(Generation generation) {
           .volume = configuration_.volume,
           .generation = generation,
           .wait_ms = kMinPollInterval / 1ms,
-          .observed = observed_.position, .observed_mac = observed_.mac};
+          .observed = observed_.position,
+          .observed_mac = observed_.mac};
 }
 
 Task<Result<VolumeStatus>> OwnerTracker::send_poll(const PollKey& key, Instant deadline) {
@@ -172,7 +173,10 @@ Task<Result<VolumeStatus>> OwnerTracker::send_poll(const PollKey& key, Instant d
     const CallOptions options{.channel = next_owner_name_.empty() ? Channel::control : Channel::data};
     co_return co_await transport_.call(key.node_name, request, options);
   }
-  VolumePoll poll{.volume = request.volume, .generation = request.generation, .observed = request.observed, .observed_mac = request.observed_mac};
+  VolumePoll poll{.volume = request.volume,
+                  .generation = request.generation,
+                  .observed = request.observed,
+                  .observed_mac = request.observed_mac};
   if (key.kind == PollKind::report)
     poll.report = Target{configuration_.volume, configuration_.mirror.id, configuration_.generation};
   co_return co_await poller_.start_poll(key.node_name, poll, deadline);

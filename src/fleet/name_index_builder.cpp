@@ -205,7 +205,8 @@ class IndexBuilder {
     if (!uses_fleet_ && !has_quorums())
       return make_error(ErrorCode::busy, "the name index lost the majority of its registrars during a rebuild");
     if (!uses_fleet_) return {};
-    std::set<std::string> blocking_names = list_blocking_nodes(nodes_, list_predecessors(), list_credible_participants());
+    std::set<std::string> blocking_names =
+        list_blocking_nodes(nodes_, list_predecessors(), list_credible_participants());
     for (const Member& participant : participants_) blocking_names.erase(participant.name);
     return blocking_names.empty() ? Status() : make_unreachable_error(blocking_names);
   }

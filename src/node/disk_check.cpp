@@ -157,14 +157,19 @@ Task<bool> DiskCheck::send_position(Link& link, std::string relay_name) {
   // The record of this boot, and what the replaced position has shown, must outlast that position.
   if (!has_offset(link, 0)) co_await node_.store.sync();
   if (relay_name.empty()) link.is_request_due = false;
-  const KeepPositionRequest request{
-      link.keeper.id, node_.self, {node_.self.boot, published_offset_}, link.stored.value_or(LogPosition{}), relay_name.empty() ? "" : link.keeper.name};
-  const Result<KeepPositionReply> reply = co_await node_.transport.call(relay_name.empty() ? link.keeper.name : relay_name, request);
+  const KeepPositionRequest request{link.keeper.id,
+                                    node_.self,
+                                    {node_.self.boot, published_offset_},
+                                    link.stored.value_or(LogPosition{}),
+                                    relay_name.empty() ? "" : link.keeper.name};
+  const Result<KeepPositionReply> reply =
+      co_await node_.transport.call(relay_name.empty() ? link.keeper.name : relay_name, request);
   if (!reply || reply->node.name != link.keeper.name) co_return false;
   link.is_erased = reply->node.id != link.keeper.id;
   if (is_lost(link)) co_return false;
   // A relayed reply can be overtaken.
-  if (reply->position.boot != node_.self.boot || !has_offset(link, reply->position.offset)) link.stored = reply->position;
+  if (reply->position.boot != node_.self.boot || !has_offset(link, reply->position.offset))
+    link.stored = reply->position;
   answered_.notify_all();
   check_position(reply->position, link.keeper.name);
   record_drain_state(link.keeper.name, reply->is_draining);
@@ -206,9 +211,7 @@ Task<> DiskCheck::run_initial_check() {
 }
 
 Task<> DiskCheck::run_periodic_publications() {
-  const auto count_modifications = [&] {
-    return node_.store.get_modification_count() - exempt_modification_count_;
-  };
+  const auto count_modifications = [&] { return node_.store.get_modification_count() - exempt_modification_count_; };
   for (std::uint64_t published_count = 0;; co_await sleep_for(kPublicationInterval)) {
     while (count_modifications() == published_count) co_await synced_.wait();
     published_count = count_modifications();

@@ -82,8 +82,8 @@ class KeeperChoice {
 
   bool can_add_name(const std::string& name, std::size_t rack_limit) const {
     const auto shares_host = [&](const std::string& other) { return topology_.is_same_host(name, other); };
-    return names_.size() < node_.options.max_keeper_count && !shares_host(node_.self.name) && std::ranges::none_of(names_, shares_host) &&
-           count_in_domain(name) < rack_limit;
+    return names_.size() < node_.options.max_keeper_count && !shares_host(node_.self.name) &&
+           std::ranges::none_of(names_, shares_host) && count_in_domain(name) < rack_limit;
   }
 
   NodeContext& node_;

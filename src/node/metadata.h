@@ -43,11 +43,11 @@ struct ScrubState {
 };
 
 struct LoadedMetadata {
-  std::optional<NodeMetadata> node;     // Absent in an empty store.
-  std::vector<Record> records;          // Each stored under "volume/" and its id in hexadecimal.
-  NameIndexRecord name_index;           // Stored under "name_index".
-  std::vector<NameEntry> name_entries;  // Each page is stored under "names/" and its number.
-  DiskRecord disk;  // Stored under "disk".
+  std::optional<NodeMetadata> node;          // Absent in an empty store.
+  std::vector<Record> records;               // Each stored under "volume/" and its id in hexadecimal.
+  NameIndexRecord name_index;                // Stored under "name_index".
+  std::vector<NameEntry> name_entries;       // Each page is stored under "names/" and its number.
+  DiskRecord disk;                           // Stored under "disk".
   std::vector<KeptPosition> kept_positions;  // Each stored under "kept/" and the node's id in hexadecimal.
 };
 

@@ -37,7 +37,8 @@ class StorageNode final : public Node {
     context_.root_key_ids = std::move(metadata.node->root_key_ids);
     context_.disk_check.start(dispatcher_, std::move(metadata.disk), std::move(position_file));
     context_.keeper.start(dispatcher_, metadata.kept_positions);
-    context_.registrar.add_handlers(dispatcher_, context_.self, context_.disk_check, [this] { return context_.is_self_banned(); });
+    context_.registrar.add_handlers(dispatcher_, context_.self, context_.disk_check,
+                                    [this] { return context_.is_self_banned(); });
     add_peer_handlers(dispatcher_, handlers_);
     context_.transfers.add_handlers(dispatcher_);
     add_admin_handlers(dispatcher_, handlers_);
@@ -113,7 +114,8 @@ Task<Result<std::unique_ptr<Node>>> start_node(NodeOptions options, Store& store
   if (!position_file) co_return std::unexpected(std::move(position_file.error()));
   log_message(LogLevel::info, "node {} ({:016x}) starts with {} records", options.name, metadata->node->id.value,
               metadata->records.size());
-  co_return std::make_unique<StorageNode>(std::move(options), store, transport, std::move(*metadata), creation_time, std::move(*position_file));
+  co_return std::make_unique<StorageNode>(std::move(options), store, transport, std::move(*metadata), creation_time,
+                                          std::move(*position_file));
 }
 
 }  // namespace fhv

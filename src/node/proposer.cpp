@@ -106,8 +106,7 @@ Task<> Proposer::catch_up_from_all_members(Future<Done> finished) {
   TaskScope queries;
   for (const Member& peer : list_other_members()) queries.spawn(catch_up_from(peer));
   co_await queries.join();
-  const auto listed_count =
-      std::ranges::count_if(std::views::values(peer_reports_), &MemberReport::is_in_listed_boot);
+  const auto listed_count = std::ranges::count_if(std::views::values(peer_reports_), &MemberReport::is_in_listed_boot);
   if (listed_count == 2) co_return finished.set_value({});
   co_await node_.disk_check.get_initial_check();
   if (is_confirmed(current.owner) && is_confirmed(current.mirror)) co_return finished.set_value({});

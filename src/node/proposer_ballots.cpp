@@ -82,8 +82,7 @@ Task<> Proposer::collect_reply(Round& round, Member peer, ExchangeRequest reques
 bool Proposer::has_majority(const Round& round) const {
   const bool is_last_member =
       std::ranges::all_of(list_other_members(), [&](const Member& peer) { return node_.is_retired(peer.id); });
-  return round.has_copy_granted() ||
-         (round.witness_reply && round.witness_reply->is_granted) || is_last_member;
+  return round.has_copy_granted() || (round.witness_reply && round.witness_reply->is_granted) || is_last_member;
 }
 
 Task<> Proposer::run_recovery_ballot() {

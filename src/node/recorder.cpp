@@ -50,7 +50,8 @@ Candidates list_candidates(const NodeContext& node, const Configuration& configu
     const Proximity copy_proximity = get_copy_proximity(entry.name);
     if (entry.name == witness_name || copy_proximity == Proximity::same_host) continue;
     const bool fails_with_witness = topology.is_same_failure_domain(entry.name, witness_name);
-    const bool may_be_down = fails_with_witness || std::ranges::count(node.intent.vacant_names, entry.name) > 0 || is_drained(node, entry.name);
+    const bool may_be_down = fails_with_witness || std::ranges::count(node.intent.vacant_names, entry.name) > 0 ||
+                             is_drained(node, entry.name);
     candidates.survives_witness_failure |= !may_be_down;
     ranks.emplace_back(may_be_down, copy_proximity == Proximity::same_rack,
                        std::hash<std::string>{}(entry.name) ^ configuration.volume.value, entry.name);

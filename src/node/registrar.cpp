@@ -23,7 +23,8 @@ Registrar::Registrar(Store& store, NameIndexRecord record, const std::vector<Nam
   changed_pages_.clear();
 }
 
-void Registrar::add_handlers(Dispatcher& dispatcher, const Member& self, const DiskCheck& disk_check, std::function<bool()> is_retired) {
+void Registrar::add_handlers(Dispatcher& dispatcher, const Member& self, const DiskCheck& disk_check,
+                             std::function<bool()> is_retired) {
   disk_check_ = &disk_check;
   self_ = self;
   is_retired_ = std::move(is_retired);

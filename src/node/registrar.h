@@ -15,7 +15,8 @@ class Registrar {
   Registrar(Store& store, NameIndexRecord record, const std::vector<NameEntry>& entries);
 
   // The registrar must outlive `dispatcher`.
-  void add_handlers(Dispatcher& dispatcher, const Member& self, const DiskCheck& disk_check, std::function<bool()> is_retired);
+  void add_handlers(Dispatcher& dispatcher, const Member& self, const DiskCheck& disk_check,
+                    std::function<bool()> is_retired);
   const NameIndexRecord& get_record() const { return record_; }
   NameIndexStatus get_status() const;
   // Logs the promise. Returns false if a higher epoch is promised.

@@ -62,7 +62,7 @@ struct IoReply {
   Sequence committed = 0;       // Under the request's generation. It covers what the request wrote or read.
   bool checks_bases = false;    // False from a node of release 0.2 or earlier, which ignores IoRequest::base.
   Sequence next_base = 0;       // If not 0, a valid base for the request's connection, even if that is closed.
-  PositionMac committed_mac;  // Set if `committed` is beyond IoRequest::observed.
+  PositionMac committed_mac;    // Set if `committed` is beyond IoRequest::observed.
 };
 
 // Sent to the owner on Channel::data, or as a RequestClass::renewal on Channel::control. Refused at once with

@@ -43,7 +43,7 @@ struct NameIndexRecord {
   NameEpoch promise = 0;  // It refuses the claims and the requests of lower epochs.
   NameRoster chosen;
   std::vector<NameRoster> proposals;  // Those above `chosen`. Any of them may be chosen too.
-  BootId rebuild_boot;  // The last boot in which this node took part in a rebuild that finished.
+  BootId rebuild_boot;                // The last boot in which this node took part in a rebuild that finished.
 };
 
 struct NameIndexReply {

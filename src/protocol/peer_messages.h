@@ -57,7 +57,7 @@ struct ExchangeReply {
   std::vector<Mutation> tail;  // Consecutive, from ExchangeRequest::tail_after + 1.
   std::optional<DetachingMove> detaching_move;
   std::vector<MoveId> started_moves;
-  std::vector<PeerDrain> requested_drains;  // For prepare: those of NodeIntent::draining_peers that have not ended.
+  std::vector<PeerDrain> requested_drains;      // For prepare: those of NodeIntent::draining_peers that have not ended.
   DiskState disk_state = DiskState::unchecked;  // For catch_up: since the member's listed boot.
 };
 

@@ -19,7 +19,11 @@ struct VolumePoll {
 };
 
 inline LocateRequest make_locate_request(const VolumePoll& poll) {
-  return {.volume = poll.volume, .generation = poll.generation, .wait_ms = poll.wait_ms, .observed = poll.observed, .observed_mac = poll.observed_mac};
+  return {.volume = poll.volume,
+          .generation = poll.generation,
+          .wait_ms = poll.wait_ms,
+          .observed = poll.observed,
+          .observed_mac = poll.observed_mac};
 }
 
 struct PollAnswer {

@@ -29,7 +29,8 @@ void list_written_ranges(const AppendRecord& record, std::vector<DamagedRange>& 
 }
 
 // Updates `damaged_ranges` and `recovered_end` of `result`.
-Status replay_log(const Directory& directory, Catalog& catalog, Position start, Position limit, RecoveryResult& result) {
+Status replay_log(const Directory& directory, Catalog& catalog, Position start, Position limit,
+                  RecoveryResult& result) {
   LogReader reader(directory, start, limit);
   for (;;) {
     FHV_TRY_VALUE(return, entry, reader.read_record());

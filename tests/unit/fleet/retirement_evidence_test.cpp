@@ -19,7 +19,8 @@ const RetirementAssertions kPoweredOff{.are_nodes_powered_off = true};
 class RetirementEvidence : public StaleInventoryFixture {
  protected:
   void SetUp() override {
-    cluster = std::make_unique<SimulatedCluster>(SimulatedCluster::Options{.node_count = 9, .rack_count = 3, .node = node_options});
+    cluster = std::make_unique<SimulatedCluster>(
+        SimulatedCluster::Options{.node_count = 9, .rack_count = 3, .node = node_options});
     caller = cluster->create_caller("operator");
     grow_fleet(3);
     specs.push_back(make_spec("v0"));

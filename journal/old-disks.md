@@ -1,0 +1,67 @@
+# A node checks its own disk
+
+## Problem
+
+In 0.4.0 nothing recorded whether a disk was old, so a restarted node inferred it from its peers (R13). That had three effects:
+
+- Two old disks agreed with each other, and [lost writes](bug-k7_silent_rollback.md), [revived generations](bug-k20_old_generation_revives.md)
+  and [gave names twice](bug-two_old_registrars.md). Those files each argued that no fix exists, because the disks equal those after a power loss.
+  The argument overlooked that a node can store something outside its data disk.
+- After a power loss, a volume waited for all three members. With 23 of 24 nodes back, 225 of 1,800 volumes served nothing, 75 of them with both copies running.
+- Every restarted node asked every other for later generations, so a restart of 200 nodes left 94,083 connections.
+
+## What a position is
+
+| option | result |
+|---|---|
+| The log offset alone | Each start continues in a new segment, so an old image overtakes the recorded offset by starting a few times, or by running while its keepers are unreachable |
+| A counter in the metadata, raised before each sync | A log record and an index change per sync |
+| An epoch and the offset, with the epoch raised after a rollback | Needs the keepers' highest epoch before the node may write anything |
+| **The boot id and the offset; the disk lists where each boot ended** | Chosen |
+
+The chosen comparison gives the same result whenever it is made, so a keeper may answer hours late. A configuration already lists each
+member's boot, so "has this disk lost anything since that boot" is a question per volume that needs no flag in any record. That also covers
+a volume of which the old disk has no record, and it ends by itself with the next generation. Positions of different boots have no order, so a
+keeper replaces one only if the request names it. Recovery commits a checkpoint in a new segment before the node has compared anything, so
+that checkpoint carries the previous end of the log.
+
+## What a rolled-back node does
+
+| option | result |
+|---|---|
+| Refuse to start until an operator decides | One old disk, which R13 heals, would need an operator. So would a damaged end of a log |
+| Stop in the catch-up if both copies are old | Needs a second kind of stopped volume, with its own status and command |
+| Use `reported_loss`, as for a client's position | That is a branch point, so the right disk would be erased when it returns |
+| **Count one more mutation as committed** | Chosen. R18 then stops the volume, a returning disk ends the stop, and `accept-loss` works unchanged |
+
+A position per volume would spare the volumes that were not written. It was not built: the keepers would store and receive one entry per busy volume.
+
+## Keepers
+
+The position file is reverted with its machine, and after a power loss it is as old as its last writeback. So it can refute a disk, but never confirm one.
+Publishing each sync to other hosts would be a third durable write per acknowledgement, so the keepers lag, and only ballots wait for them.
+
+The first design had one rule: a proposer without the other copy's vote publishes before it declares. The model refutes it in 19 steps
+(`proposes_before_publication`). A copy sends a vote to the witness and is reverted. Both copies then choose another successor at a lower
+ballot, and a later ballot with the witness adopts the forgotten vote. So a recovery ballot that the other copy has not promised
+is published before it is sent. That is the same one round trip, earlier.
+
+| option for a failover that reaches too few keepers | result |
+|---|---|
+| Continue after a timeout | One reverted machine and a partition could then fork a volume, which 0.4.0 prevents |
+| Choose at once, and only serve after the publication, as with the recorder | Two successors with one number, one of them stored on the witness |
+| **Wait** | Chosen. A minority of the fleet behind a partition can no longer fail over; with a recorder on its side it could |
+
+An owner that reaches only its witness could fail over in 0.4.0, so after a second the publication also goes through the witness.
+Four tests of R21 need an isolated pair to choose a successor, and now run without keepers, as a fifth of the simulator's runs do.
+
+Keepers derived from the inventory would change with each edit of it, and an old image has an old inventory. So they are recorded, and a change is
+published to the former set. Dead keepers are found only by asking, which ends the rule that an idle node sends nothing: it sends about 13 requests a minute.
+
+## Wrong guesses
+
+- A keeper's own log grows when it stores a position. Publishing on any growth never ends, so such writes and the scrub's start no publication.
+  The refresh still carried the grown offset, which cost each idle node about 10 disk writes a minute. It now repeats the last published one, and costs none.
+- Nodes that start one after another had two or three keepers for the first half second, while their search backed off. A node's introduction now starts a search.
+- A node whose keepers boot late would have replaced them after 10 s, and so lost its only way to be confirmed. It now waits up to 5 minutes.
+- A volume asks the fleet if a member is rolled back or has no keepers. Asking whenever one is unconfirmed would bring the storm back while hosts boot at different times.
