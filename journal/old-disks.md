@@ -65,3 +65,5 @@ published to the former set. Dead keepers are found only by asking, which ends t
 - Nodes that start one after another had two or three keepers for the first half second, while their search backed off. A node's introduction now starts a search.
 - A node whose keepers boot late would have replaced them after 10 s, and so lost its only way to be confirmed. It now waits up to 5 minutes.
 - A volume asks the fleet if a member is rolled back or has no keepers. Asking whenever one is unconfirmed would bring the storm back while hosts boot at different times.
+- The simulator required a copy to recover every vote that a second member had granted. Six of 1,400 seeds then failed, where a reverted copy
+  skipped the witness that held its undeclared vote. The model shows that to be safe, so for such a vote the check now begins with the declaration.

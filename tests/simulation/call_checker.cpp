@@ -214,15 +214,26 @@ void CallChecker::check_durable_promise(const SimulatedHost& host, const Exchang
 }
 
 ReplyObserver CallChecker::observe_exchange(const SimulatedHost& host, const ExchangeRequest& request) {
+  const VolumeId volume = request.configuration.volume;
+  const Generation generation = request.configuration.generation;
+  if (const auto declared = undeclared_ballots_.extract({volume, generation - 1, request.sender.boot})) {
+    Ballot& ballot = majority_ballots_[{volume, generation - 1, request.sender.id}];
+    ballot = std::max(ballot, declared.mapped());
+  }
   if (request.action != Action::prepare && request.action != Action::accept) return nullptr;
   const SimulatedHost& sender = cluster_.get_host(request.sender.name);
   if (sender.get_member() == request.sender) check_durable_promise(sender, request);
-  return [this, &host, &sender, request](const Result<Bytes>& reply) {
+  return [this, &host, &sender, request, volume, generation](const Result<Bytes>& reply) {
     if (!reply || !decode<ExchangeReply>(*reply).value().is_granted) return;
     check_durable_promise(host, request);
     if (request.action != Action::accept || sender.get_member() != request.sender) return;
+    // R28: a confirmed copy skips the witness, so it can forget a vote with it until it has declared the result.
+    const bool may_forget =
+        request.receiver == request.configuration.witness.id && sender.node_options.max_keeper_count > 0;
     for (const NodeId voter : {request.sender.id, request.receiver}) {
-      Ballot& ballot = majority_ballots_[{request.configuration.volume, request.configuration.generation, voter}];
+      Ballot& ballot = may_forget && voter == request.sender.id
+                           ? undeclared_ballots_[{volume, generation, request.sender.boot}]
+                           : majority_ballots_[{volume, generation, voter}];
       ballot = std::max(ballot, request.ballot);
     }
   };

@@ -41,7 +41,8 @@ class CallChecker {
   std::map<std::pair<std::string, std::uint64_t>, Sequence> request_sequences_;  // By slot key and request number.
   std::map<std::pair<ClientId, Generation>, std::uint64_t> served_epochs_;
   std::map<std::tuple<VolumeId, Generation, NodeId>, Ballot> majority_ballots_;
-  std::set<std::pair<std::string, Verb>> successful_verbs_;  // By the unique initiator.
+  std::map<std::tuple<VolumeId, Generation, BootId>, Ballot> undeclared_ballots_;  // Only the witness has granted them.
+  std::set<std::pair<std::string, Verb>> successful_verbs_;                        // By the unique initiator.
 };
 
 }  // namespace fhv::simulation
