@@ -11,8 +11,8 @@ class CallerConnection;
 class SharedPositions;
 
 enum class HoldMode : std::uint8_t {
-  open,     // Renews the lease, so a deletion is refused.
-  closing,  // Neither renews nor ends the lease, so a deletion waits until the hold ends or the lease expires.
+  open,     // A deletion is refused.
+  closing,  // A deletion waits until the hold ends, for up to kLeaseDuration.
 };
 
 struct ClientOptions {

@@ -11,48 +11,84 @@ std::array<std::string, 3> list_member_names(const Configuration& configuration)
 
 }  // namespace
 
+OpenLease::~OpenLease() { end_registrations(); }
+
 std::shared_ptr<void> OpenLease::acquire_hold(HoldMode mode) {
   ++hold_count_;
-  if (mode == HoldMode::open && open_hold_count_++ == 0) changed_.notify_all();
-  if (!std::exchange(is_running_, true)) scope_.spawn(run_renewals());
+  if (mode == HoldMode::open) ++open_hold_count_;
+  changed_.notify_all();
+  if (scope_.is_empty()) scope_.spawn(follow_members());
   return {this, [mode](OpenLease* lease) {
             if (mode == HoldMode::open) --lease->open_hold_count_;
-            if (--lease->hold_count_ == 0) lease->changed_.notify_all();
+            --lease->hold_count_;
+            lease->changed_.notify_all();
           }};
 }
 
-void OpenLease::renew_once() {
+Lease OpenLease::describe_lease() const {
+  const Configuration& configuration = tracker_.get_configuration();
+  return {id_, configuration.volume, lease_scope_, open_hold_count_ > 0 ? LeaseState::open : LeaseState::closing,
+          configuration.generation};
+}
+
+void OpenLease::handle_outcome(const std::string& node_name, bool is_accepted) {
+  registrations_.at(node_name) = is_accepted ? Registration::accepted : Registration::failed;
+  tracker_.record_member_outcome(node_name, is_accepted);
+  changed_.notify_all();
+}
+
+// The sessions repeat a failed registration, so this loop needs no timer.
+Task<> OpenLease::follow_members() {
+  const Configuration& configuration = tracker_.get_configuration();
+  LeaseState state = LeaseState::ended;
+  std::optional<Instant> copies_lost_since;
+  while (hold_count_ > 0 && !configuration.is_deleted) {
+    const LeaseState previous_state = std::exchange(state, describe_lease().state);
+    update_registrations(/*has_new_state=*/state != previous_state);
+    if (registrations_.at(configuration.owner.name) == Registration::failed &&
+        registrations_.at(configuration.mirror.name) == Registration::failed) {
+      if (!copies_lost_since) copies_lost_since = get_time();
+      tracker_.start_search_if_due(*copies_lost_since);
+    } else {
+      copies_lost_since.reset();
+    }
+    co_await changed_.wait();
+  }
+  end_registrations();
+}
+
+// A former member keeps the lease until two present ones have it, so some node knows of it despite any one failure.
+void OpenLease::update_registrations(bool has_new_state) {
+  const std::array member_names = list_member_names(tracker_.get_configuration());
+  if (has_new_state) {
+    for (const auto& [name, registration] : registrations_) sessions_.update_lease(name, *this);
+  }
+  int accepted_count = 0;
+  for (const std::string& name : member_names) {
+    const auto [entry, is_new] = registrations_.try_emplace(name, Registration::pending);
+    if (is_new) sessions_.update_lease(name, *this);
+    if (entry->second == Registration::accepted) ++accepted_count;
+  }
+  if (accepted_count < 2) return;
+  std::erase_if(registrations_, [&](const auto& entry) {
+    if (std::ranges::count(member_names, entry.first) > 0) return false;
+    sessions_.end_lease(entry.first, *this);
+    return true;
+  });
+}
+
+void OpenLease::end_registrations() {
+  for (const auto& [name, registration] : std::exchange(registrations_, {})) sessions_.end_lease(name, *this);
+}
+
+void StatelessLease::renew_lease(Transport& transport, const Configuration& configuration) {
   const Instant now = get_time();
-  if (now < next_single_renewal_time_) return;
-  next_single_renewal_time_ = now + kLeaseRenewalInterval;
-  for (std::string& name : list_member_names(tracker_.get_configuration()))
-    scope_.spawn(send_renewal(std::move(name), /*is_open=*/true));
-}
-
-Task<> OpenLease::run_renewals() {
-  std::map<std::string, Instant> last_times_as_member;
-  do {
-    const Configuration& configuration = tracker_.get_configuration();
-    const bool is_open = hold_count_ > 0 && !configuration.is_deleted;
-    const Instant now = get_time();
-    for (const std::string& name : list_member_names(configuration)) last_times_as_member[name] = now;
-    std::erase_if(last_times_as_member, [&](const auto& entry) {
-      const bool is_kept = is_open && now - entry.second < kLeaseDuration;
-      if (!is_kept || open_hold_count_ > 0) scope_.spawn(send_renewal(entry.first, is_kept));
-      return !is_kept;
-    });
-    if (is_open) co_await changed_.wait_for(kLeaseRenewalInterval);
-  } while (!last_times_as_member.empty());
-  is_running_ = false;
-}
-
-Task<> OpenLease::send_renewal(std::string node_name, bool is_open) {
-  const Generation generation = tracker_.get_configuration().generation;
-  const RenewOpenLeaseRequest request{tracker_.get_configuration().volume, id_, is_open, lease_scope_,
+  if (now < next_renewal_time_) return;
+  next_renewal_time_ = now + kLeaseRenewalInterval;
+  const RenewOpenLeaseRequest request{configuration.volume, id_, /*is_open=*/true, {.is_stateless = true},
                                       /*records_writers=*/true};
-  const Result<VolumeStatus> status = co_await transport_.call(node_name, request, {.timeout = kLeaseRenewalInterval});
-  if (status) tracker_.observe_status(*status);
-  if (tracker_.get_configuration().generation != generation) changed_.notify_all();
+  for (const std::string& name : list_member_names(configuration))
+    std::ignore = transport.start_request(name, request, {.timeout = kLeaseRenewalInterval});
 }
 
 }  // namespace fhv

@@ -121,7 +121,7 @@ void OwnerTracker::start_polls(bool has_waiting_request) {
     start_relayed_poll(configuration_.mirror.name);
     start_relayed_poll(configuration_.witness.name);
   }
-  if (now >= next_search_time_ && needs_sweep()) scope_.spawn(search_fleet());
+  if (stalled_since_) start_search_if_due(*stalled_since_);
 }
 
 Task<bool> OwnerTracker::wait_for_report(std::uint64_t report_count, Instant deadline) {
@@ -281,14 +281,27 @@ bool OwnerTracker::has_answering_member() const {
   });
 }
 
-bool OwnerTracker::needs_sweep() const {
-  return !has_answering_member() || get_stall_duration() >= kOutdatedMemberTimeout;
+bool OwnerTracker::needs_sweep(Instant stall_start) const {
+  return !has_answering_member() || get_time() - stall_start >= kOutdatedMemberTimeout;
 }
 
-Task<> OwnerTracker::search_fleet() {
+void OwnerTracker::record_member_outcome(const std::string& node_name, bool has_record) {
+  if (has_record) {
+    failed_nodes_.erase(node_name);
+  } else {
+    failed_nodes_.insert(node_name);
+  }
+}
+
+void OwnerTracker::start_search_if_due(Instant stall_start) {
+  if (get_time() >= next_search_time_ && needs_sweep(stall_start)) scope_.spawn(search_fleet(stall_start));
+}
+
+Task<> OwnerTracker::search_fleet(Instant stall_start) {
+  const std::pair initial_progress(configuration_.generation, report_count_);
   next_search_time_ = Instant::max();
   co_await locator_.wait_for_sweep_turn();
-  if (needs_sweep()) co_await sweep_fleet();
+  if (std::pair(configuration_.generation, report_count_) == initial_progress && needs_sweep(stall_start)) co_await sweep_fleet();
   next_search_time_ = get_time() + draw_jitter(kFleetSearchDelay);
 }
 

@@ -66,6 +66,10 @@ class OwnerTracker {
   [[nodiscard]] std::unique_ptr<ScopedAmount> watch_late_request();
   // Polls until get_report_count() exceeds `report_count` or the volume is deleted. Yields false at `deadline`.
   Task<bool> wait_for_report(std::uint64_t report_count, Instant deadline);
+  // For a request other than a poll: the node has answered with a record of the volume, or has not.
+  void record_member_outcome(const std::string& node_name, bool has_record);
+  // Searches beyond the cached members, which have not led to the owner since `stall_start`.
+  void start_search_if_due(Instant stall_start);
   // Yields true if the mirror or the witness accepts this process's credential.
   Task<bool> is_credential_accepted();
 
@@ -102,8 +106,8 @@ class OwnerTracker {
   Task<bool> poll_through_relay(const std::string& relay_name);
   void record_owner_answer(LocalState state);
   bool has_answering_member() const;
-  bool needs_sweep() const;
-  Task<> search_fleet();
+  bool needs_sweep(Instant stall_start) const;
+  Task<> search_fleet(Instant stall_start);
   Task<> sweep_fleet();
   void replace_configuration(Configuration configuration);
 

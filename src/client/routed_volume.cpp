@@ -61,7 +61,7 @@ RoutedVolume::RoutedVolume(RoutingContext& context, ClientOptions options, Confi
       options_(options),
       shared_entry_((options.shared_positions != nullptr ? *options.shared_positions : own_positions_)
                         .get_entry(configuration.volume)),
-      tracker_(context, std::move(configuration), options.shared_positions, [this] { abandon_superseded_attempts(); }) {
+      tracker_(context, std::move(configuration), options.shared_positions, [this] { handle_advance(); }) {
 }
 
 Task<Result<IoReply>> RoutedVolume::execute(IoCall call) {
@@ -128,7 +128,7 @@ Task<Result<IoReply>> RoutedVolume::execute(IoCall call) {
 
 std::shared_ptr<void> RoutedVolume::hold_snapshot_open(std::uint64_t cut, HoldMode mode) {
   std::erase_if(snapshot_leases_, [](const auto& entry) { return entry.second.is_idle(); });
-  OpenLease& lease = snapshot_leases_.try_emplace(cut, transport_, tracker_, LeaseScope{.cut = cut}).first->second;
+  OpenLease& lease = snapshot_leases_.try_emplace(cut, context_.leases, tracker_, LeaseScope{.cut = cut}).first->second;
   return lease.acquire_hold(mode);
 }
 
@@ -311,6 +311,12 @@ Task<Status> RoutedVolume::wait_until_attached(Duration timeout) {
   }
   co_return make_error(ErrorCode::wrong_state, "volume '{}' was not attached within {} ms",
                        get_configuration().properties.name, timeout / 1ms);
+}
+
+void RoutedVolume::handle_advance() {
+  abandon_superseded_attempts();
+  open_lease_.notify_new_generation();
+  for (auto& [cut, lease] : snapshot_leases_) lease.notify_new_generation();
 }
 
 // A frozen owner never answers, so its late requests end as soon as a successor or a relay is known. After a handoff

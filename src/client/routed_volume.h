@@ -18,7 +18,7 @@ class RoutedVolume final : public VolumeClient {
   void record_base(CallerConnection& connection) override;
   std::shared_ptr<void> hold_open(HoldMode mode) override { return open_lease_.acquire_hold(mode); }
   std::shared_ptr<void> hold_snapshot_open(std::uint64_t cut, HoldMode mode) override;
-  void record_stateless_use() override { stateless_lease_.renew_once(); }
+  void record_stateless_use() override { stateless_lease_.renew_lease(transport_, get_configuration()); }
   Task<Result<std::shared_ptr<VolumeClient>>> open_shard(VolumeId shard) override;
   // True if a node has accepted the credential but denied a request, and no request has succeeded since.
   bool is_access_denied() const { return is_access_denied_; }
@@ -41,6 +41,7 @@ class RoutedVolume final : public VolumeClient {
   Reaction classify_failure(const IoRequest& request, const Error& error);
   Task<bool> wait_before_resend(Reaction reaction, std::uint64_t report_count, Instant first_failure_time,
                                 int failure_count, Duration retry_timeout);
+  void handle_advance();
   void abandon_superseded_attempts();
   Duration get_failover_timeout() const;
   std::unexpected<Error> make_deleted_error() const;
@@ -61,8 +62,8 @@ class RoutedVolume final : public VolumeClient {
   SharedPositions own_positions_;  // Used without ClientOptions::shared_positions.
   SharedPositions::Entry& shared_entry_;
   OwnerTracker tracker_;
-  OpenLease open_lease_{transport_, tracker_};
-  OpenLease stateless_lease_{transport_, tracker_, {.is_stateless = true}};
+  OpenLease open_lease_{context_.leases, tracker_};
+  StatelessLease stateless_lease_;
   std::map<std::uint64_t, OpenLease> snapshot_leases_;
   std::map<VolumeId, std::shared_ptr<VolumeClient>> shards_;
   std::map<VolumeId, Future<Status>> shard_searches_;  // The latest for each shard.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "client/lease_sessions.h"
 #include "client/limited_traffic.h"
 #include "client/locator.h"
 #include "client/node_poller.h"
@@ -11,6 +12,7 @@ struct RoutingContext {
   Transport& transport;
   Locator locator{transport};
   NodePoller poller{transport};
+  LeaseSessions leases{transport};
   LimitedTraffic limited_traffic{};
 };
 

@@ -1,5 +1,6 @@
 #include "fleet/usage.h"
 
+#include "protocol/client_messages.h"
 #include "protocol/lease_messages.h"
 
 namespace fhv {
@@ -9,21 +10,23 @@ struct UsageQuery {
   std::vector<LeaseScope> scopes;
   std::string subject;  // For messages.
   bool includes_nfs_mounts = false;
+  std::set<std::string> former_member_names;
 };
 
-// Sets `owner_status` if the request is for the owner and fails. Other nodes can be down for good.
+// Sets `owner_status` if the request fails with `busy`, or is for the owner and fails. Other nodes can be down for good.
 Task<std::optional<std::string>> query_user(Transport& transport, std::string node_name, CheckOpenLeasesRequest request,
                                             Status& owner_status) {
   Result<OpenLeaseReply> reply = co_await transport.call(node_name, request, {.timeout = kLeaseDuration + 2s});
   if (reply) co_return reply->user_name;
   if (is_outcome_unknown(reply.error().code)) reply.error().code = ErrorCode::unreachable;  // It changes nothing.
-  if (request.is_for_owner) owner_status = std::unexpected(std::move(reply.error()));
+  if (reply.error().code == ErrorCode::busy || (request.is_for_owner && owner_status)) owner_status = std::unexpected(std::move(reply.error()));
   co_return std::nullopt;
 }
 
 Task<Status> query_leases(Transport& transport, const VolumeView& volume, const UsageQuery& query) {
   const Configuration& configuration = volume.configuration;
-  std::set<std::string> node_names{configuration.owner.name};
+  std::set<std::string> node_names = query.former_member_names;
+  node_names.insert(configuration.owner.name);
   for (const RecordSummary& record : volume.records) node_names.insert(record.node.name);
   Status owner_status;
   std::vector<Task<std::optional<std::string>>> queries;
@@ -48,14 +51,27 @@ Task<Status> query_leases(Transport& transport, const VolumeView& volume, const 
   co_return owner_status;
 }
 
-Task<Status> check_unused(Transport& transport, LocatedVolume located, UsageQuery query) {
-  // The search can have ended before the witness answered, which alone knows the clients that it relays.
-  if (const Configuration configuration = located.get_configuration();
-      find_record(located.get_volume(), configuration.witness.id) == nullptr) {
-    Result<LocatedVolume> found =
-        co_await find_volume(transport, configuration.properties.name, configuration.witness.name);
-    if (found && found->id == located.id) located = std::move(*found);
+// The search for a volume ends once its copies have answered. But the witness alone knows the clients that it relays,
+// and a client that has not followed the moves has its leases at former members. Yields those of them that answer.
+Task<std::set<std::string>> list_former_members(Transport& transport, Configuration configuration) {
+  constexpr CallOptions kOptions{.timeout = 2500ms};
+  std::set<std::string> names{configuration.witness.name};
+  LocateRequest request{.volume = configuration.volume, .includes_history = true};
+  Result<VolumeStatus> status = co_await transport.call(configuration.owner.name, request, kOptions);
+  if (!status) status = co_await transport.call(configuration.mirror.name, request, kOptions);
+  if (status) configuration = std::move(status->configuration);
+  for (const HistoryEntry& entry : configuration.history) names.insert({entry.owner, entry.mirror, entry.witness});
+  request.includes_history = false;
+  std::map<std::string, Future<Result<Bytes>>> calls;
+  for (const std::string& name : names) calls.emplace(name, transport.start_request(name, request, kOptions));
+  for (const auto& [name, call] : calls) {
+    if (!co_await call) names.erase(name);
   }
+  co_return names;
+}
+
+Task<Status> check_unused(Transport& transport, LocatedVolume located, UsageQuery query) {
+  query.former_member_names = co_await list_former_members(transport, located.get_configuration());
   Status status = co_await query_leases(transport, located.get_volume(), query);
   for (GenerationRetry retry; !status && co_await retry.prepare_retry(transport, located, status.error());)
     status = co_await query_leases(transport, located.get_volume(), query);

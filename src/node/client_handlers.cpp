@@ -2,33 +2,20 @@
 
 #include "base/metrics.h"
 #include "base/try.h"
-#include "node/feature_gate.h"
-#include "node/handlers.h"
+#include "node/client_access.h"
 #include "node/io_monitor.h"
 #include "node/lost_tail.h"
 #include "node/mirror_role.h"
-#include "node/open_leases.h"
 #include "node/owner_role.h"
 #include "ownership/shards.h"
 #include "protocol/poll_messages.h"
 #include "store/cached_reads.h"
 #include "volume/block/writers.h"
-#include "volume/file/client_records.h"
 
 namespace fhv {
 namespace {
 
 constexpr std::uint32_t kMaxLocateWaitMs = 60'000;
-
-std::unexpected<Error> deny_access(const Identity& identity) {
-  return make_error(ErrorCode::permission_denied, "credential '{}' does not cover this volume", identity.name);
-}
-
-Status check_access(const Identity& identity, const Volume& volume) {
-  if (!identity.may_access(volume.get_root_name(), get_root_id(volume.get_configuration())))
-    return deny_access(identity);
-  return check_volume_support(identity, volume.get_configuration().properties);
-}
 
 Result<Volume*> find_accessible_volume(HandlerContext& context, const Target& target, const Identity& identity) {
   Result<Volume*> volume = context.volumes.find_target(target);
@@ -50,26 +37,6 @@ std::uint64_t count_data_bytes(const IoReply& reply) {
   std::uint64_t byte_count = 0;
   for (const Bytes& data : reply.data) byte_count += data.size();
   return byte_count;
-}
-
-// A gateway before version 0.4 stores nothing for a client that has not written, and its lease ends when it restarts.
-// After a failure, the next renewal or request repeats this.
-Task<> record_unidentified_writer(Volume& volume) {
-  const Configuration& configuration = volume.get_configuration();
-  const Target target{configuration.volume, configuration.owner.id, configuration.generation};
-  if (configuration.properties.kind != VolumeKind::block || has_parent(configuration.properties)) co_return;
-  if (volume.get_owner() == nullptr || !volume.get_owner()->is_serving()) co_return;
-  const std::shared_ptr<OwnerPipeline> pipeline = volume.get_owner()->get_pipeline();
-  Store& store = volume.get_node().store;
-  const Result<block::Attachment> attachment =
-      co_await run_cached_read(store, [&] { return block::load_attachment(store, target.volume); });
-  if (attachment && !attachment->are_writers_recorded) co_return;
-  const auto client = draw_id<ClientId>();
-  IoRequest request{.client = client, .command = encode(block::Command{block::RecordWriter{}})};
-  request.target = target;
-  request.request_id = RequestId{client, 0, 1};
-  std::ignore = co_await pipeline->execute(std::move(request));
-  if (volume.get_owner() != nullptr) volume.get_owner()->schedule_commit_report();
 }
 
 Task<Result<IoReply>> handle_io(HandlerContext& context, IoMonitor& monitor, IoRequest request,
@@ -216,53 +183,6 @@ Task<Result<PollVolumesReply>> handle_polls(HandlerContext& context, PollVolumes
                              static_cast<std::uint32_t>((get_time() - batch.start_time) / 1ms)};
 }
 
-Result<Volume*> find_leased_volume(HandlerContext& context, VolumeId id) {
-  if (Volume* volume = context.volumes.find_volume(id)) return volume;
-  return make_error(ErrorCode::not_found, "node {} has no record of volume {:016x}", context.node.self.name, id.value);
-}
-
-Task<Result<VolumeStatus>> handle_renewal(HandlerContext& context, OpenLeases& leases, RenewOpenLeaseRequest request,
-                                          const Identity& identity) {
-  FHV_TRY_VALUE(co_return, volume, find_leased_volume(context, request.volume));
-  FHV_TRY(co_return, check_access(identity, *volume));
-  leases.renew_lease(request, identity.name);
-  if (request.is_open && !request.records_writers && request.scope == LeaseScope{})
-    co_await record_unidentified_writer(*volume);
-  co_return volume->get_status();
-}
-
-// Fails with `busy` for a client that the volume has recorded, and that may be unable to renew a lease.
-Status check_stored_clients(Store& store, const Configuration& configuration, Duration time_without_renewal,
-                            const CheckOpenLeasesRequest& request) {
-  const VolumeProperties& properties = configuration.properties;
-  if (properties.kind == VolumeKind::block) return block::check_no_writers(store, request.volume, properties.name);
-  if (properties.kind != VolumeKind::file) return {};
-  OwnerTransaction transaction(store, configuration, nullptr, 0);
-  Status status = file::check_no_sessions(transaction, time_without_renewal);
-  if (status && request.includes_nfs_mounts) status = file::check_not_exported(transaction);
-  if (transaction.get_error()) return std::unexpected(*transaction.get_error());
-  return status;
-}
-
-Task<Result<OpenLeaseReply>> handle_lease_check(HandlerContext& context, OpenLeases& leases,
-                                                CheckOpenLeasesRequest request) {
-  FHV_TRY_VALUE(co_return, volume, find_leased_volume(context, request.volume));
-  OpenLeaseReply reply{co_await leases.wait_for_user(request.volume, request.scope)};
-  if (reply.user_name || !request.is_for_owner) co_return reply;
-  // In any other state, the copy may lack the keys of its writers and snapshots.
-  const LocalState state = volume->get_state();
-  if (volume->get_owner() == nullptr || (state != LocalState::attached && state != LocalState::detached))
-    co_return volume->refuse_in_state("check the clients of");
-  if (request.scope != LeaseScope{}) co_return reply;
-  Store& store = context.node.store;
-  const Configuration configuration = volume->get_configuration();
-  const Duration time_without_renewal = volume->get_owner()->get_pipeline()->get_time_without_renewal();
-  Status status = co_await run_cached_read(
-      store, [&] { return check_stored_clients(store, configuration, time_without_renewal, request); });
-  if (!status) co_return volume->attach_status(std::move(status.error()));
-  co_return reply;
-}
-
 // The owner sees this node's credential, so the caller's is checked here.
 template <typename Request>
 Task<Result<typename Request::Reply>> relay_request(HandlerContext& context, VolumeId id, Request request,
@@ -302,6 +222,26 @@ void add_tenant_handler(Dispatcher& dispatcher, HandlerContext& context,
 
 }  // namespace
 
+// A gateway before version 0.4 stores nothing for a client that has not written, and its lease ends when it restarts.
+// After a failure, the next renewal or request repeats this.
+Task<> record_unidentified_writer(Volume& volume) {
+  const Configuration& configuration = volume.get_configuration();
+  const Target target{configuration.volume, configuration.owner.id, configuration.generation};
+  if (configuration.properties.kind != VolumeKind::block || has_parent(configuration.properties)) co_return;
+  if (volume.get_owner() == nullptr || !volume.get_owner()->is_serving()) co_return;
+  const std::shared_ptr<OwnerPipeline> pipeline = volume.get_owner()->get_pipeline();
+  Store& store = volume.get_node().store;
+  const Result<block::Attachment> attachment =
+      co_await run_cached_read(store, [&] { return block::load_attachment(store, target.volume); });
+  if (attachment && !attachment->are_writers_recorded) co_return;
+  const auto client = draw_id<ClientId>();
+  IoRequest request{.client = client, .command = encode(block::Command{block::RecordWriter{}})};
+  request.target = target;
+  request.request_id = RequestId{client, 0, 1};
+  std::ignore = co_await pipeline->execute(std::move(request));
+  if (volume.get_owner() != nullptr) volume.get_owner()->schedule_commit_report();
+}
+
 void add_client_handlers(Dispatcher& dispatcher, HandlerContext& context) {
   const auto monitor = std::make_shared<IoMonitor>();
   dispatcher.add_handler<IoRequest>(
@@ -316,17 +256,7 @@ void add_client_handlers(Dispatcher& dispatcher, HandlerContext& context) {
   add_tenant_handler(dispatcher, context, handle_polls);
   add_tenant_handler(dispatcher, context, handle_relay_io);
   add_tenant_handler(dispatcher, context, handle_relay_locate);
-  std::set<VolumeId> stored_volumes;
-  for (const auto& [id, volume] : context.volumes.get_volumes()) stored_volumes.insert(id);
-  const auto leases = std::make_shared<OpenLeases>(std::move(stored_volumes));
-  dispatcher.add_handler<RenewOpenLeaseRequest>(
-      Identity::Role::tenant, [&context, leases](RenewOpenLeaseRequest request, const Identity& identity) {
-        return run_pinned(context.volumes.get_pin(), handle_renewal(context, *leases, request, identity));
-      });
-  dispatcher.add_handler<CheckOpenLeasesRequest>(
-      Identity::Role::administrator, [&context, leases](CheckOpenLeasesRequest request, const Identity&) {
-        return run_pinned(context.volumes.get_pin(), handle_lease_check(context, *leases, request));
-      });
+  add_lease_handlers(dispatcher, context);
 }
 
 }  // namespace fhv

@@ -24,6 +24,7 @@ struct NodeOptions {
   std::size_t max_keeper_count = 5;
   // Called with the step's name after each durable step of a move, and before its result is sent. For fault tests.
   std::function<void(std::string_view step)> step_observer;
+  Duration host_uptime = Duration::max();  // At the node's start.
   std::string version;  // Reported in NodeStatus.
   // Returns the stall of a disk probe, if there is one. Otherwise only the log's syncs reveal a hung disk.
   std::function<Duration()> get_probe_stall;

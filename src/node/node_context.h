@@ -39,6 +39,7 @@ struct NodeContext {
   WriteQueue write_queue;  // For the mutations that other nodes send.
   bool may_lack_records = true;
   Signal intent_changed;
+  std::vector<std::function<void(const Configuration&)>> install_observers;  // They must not call the volume.
   std::set<VolumeId> seeded_volumes;  // Includes every volume that has an incoming move.
   std::vector<Member> known_peers;    // As in NodeMetadata, like the next.
   std::vector<std::string> root_key_ids;

@@ -3,31 +3,33 @@
 #include <map>
 #include <set>
 
-#include "io/task.h"
-#include "protocol/lease_messages.h"
+#include "node/lease_session_table.h"
 
 namespace fhv {
 
-// The open leases that clients have renewed at this node.
+// The open leases that clients have at this node, with a session or without.
 class OpenLeases {
  public:
   // `stored_volumes` are those whose leases the node may have lost when it restarted.
-  explicit OpenLeases(std::set<VolumeId> stored_volumes) : stored_volumes_(std::move(stored_volumes)) {}
+  OpenLeases(std::set<VolumeId> stored_volumes, Duration host_uptime);
+
+  LeaseSessionTable& get_sessions() { return sessions_; }
   void renew_lease(const RenewOpenLeaseRequest& request, const std::string& user_name);
-  // Yields the user of the next renewal, or nullopt once no lease of `volume` with `scope` is left, and any lost one
-  // would have been renewed.
-  Task<std::optional<std::string>> wait_for_user(VolumeId volume, LeaseScope scope);
+  // Yields the user of a lease of `volume` with `scope`, or nullopt once none is left and any lost one would have
+  // returned. See CheckOpenLeasesRequest.
+  Task<Result<std::optional<std::string>>> wait_for_user(VolumeId volume, LeaseScope scope);
 
  private:
-  struct Lease {
+  struct TimedLease {
     Instant renewal_time;
     std::string user_name;
   };
   using Key = std::pair<std::pair<VolumeId, LeaseScope>, ClientId>;
 
-  std::map<Key, Lease> leases_;
+  LeaseSessionTable sessions_;
+  std::map<Key, TimedLease> leases_;
   Instant next_sweep_time_;
-  const Instant start_time_ = get_time();
+  const Instant recovery_end_time_;  // By then, the clients of stored_volumes_ have reconnected.
   const std::set<VolumeId> stored_volumes_;
 };
 

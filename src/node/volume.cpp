@@ -86,6 +86,7 @@ void Volume::install(const Configuration& next) {
   if (outgoing_move) peers_.add_announcement(outgoing_move->destination);
   start_generation();
   if (owner_ && outgoing_move) owner_->get_moves().inherit_move(*outgoing_move);
+  for (const auto& observe_install : node_.install_observers) observe_install(get_configuration());
 }
 
 // Keeps, truncates or quarantines the copy, so that it holds nothing that `next` excludes.

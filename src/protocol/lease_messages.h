@@ -1,7 +1,8 @@
 #pragma once
 
 // Open leases tell a deletion or a restore whether a client has the volume open. Nodes keep them in memory, and I/O
-// ignores them.
+// ignores them. A client holds a lease at all members, since any can relay its I/O. Its leases at one node form a
+// session, which lasts as long as its connection and then for kLeaseDuration.
 
 #include "io/scheduler.h"
 #include "protocol/methods.h"
@@ -11,6 +12,8 @@ namespace fhv {
 
 inline constexpr Duration kLeaseRenewalInterval = 2s;
 inline constexpr Duration kLeaseDuration = 3 * kLeaseRenewalInterval;
+// A host that loses power closes no connection. Within this time, a client's TCP keepalive has shown that.
+inline constexpr Duration kConnectionLossDetectionTime = 30s;
 
 // What a lease covers. The default is the volume's current content.
 struct LeaseScope {
@@ -19,8 +22,46 @@ struct LeaseScope {
   auto operator<=>(const LeaseScope&) const = default;
 };
 
-// Sent to all members, since any can relay the client's I/O, and to their predecessors, so that a move or a failover
-// leaves a node that knows of the lease.
+enum class LeaseState : std::uint8_t {
+  open,
+  closing,  // A check waits for its end, for up to kLeaseDuration.
+  ended,
+};
+
+struct Lease {
+  ClientId id;
+  VolumeId volume;
+  LeaseScope scope;
+  LeaseState state = LeaseState::open;
+  Generation generation = 0;  // The latest that the client knows.
+};
+
+struct LeaseSessionReply {
+  std::vector<VolumeStatus> statuses;  // Of the leased volumes that have a generation which the client may lack.
+  std::vector<ClientId> rejected_ids;  // The node has no record that the credential covers, or too many of its leases.
+};
+
+// Binds the session to this request's connection, and changes its leases. Version 0.4 lacks the method.
+struct UpdateLeasesRequest {
+  static constexpr Method kMethod = Method::update_leases;
+  using Reply = LeaseSessionReply;
+  ClientId session;
+  // The request fails with `wrong_state` unless `number` exceeds that of the session's last update, and `base_number`
+  // is that number or 0. With 0, `leases` replaces all of the session's leases.
+  std::uint64_t number = 0;
+  std::uint64_t base_number = 0;
+  std::vector<Lease> leases;
+};
+
+// Answered once a leased volume has a new generation, and sometimes without one. It has no timeout, so it keeps the
+// connection open, and fails with it. Fails with `not_found` if the session has no lease or no connection.
+struct WatchLeasesRequest {
+  static constexpr Method kMethod = Method::watch_leases;
+  using Reply = LeaseSessionReply;
+  ClientId session;
+};
+
+// A lease without a session, for kLeaseDuration. Stateless protocols use it, and so do all leases of version 0.4.
 struct RenewOpenLeaseRequest {
   static constexpr Method kMethod = Method::renew_open_lease;
   using Reply = VolumeStatus;
@@ -35,7 +76,8 @@ struct OpenLeaseReply {
   std::optional<std::string> user_name;  // The credential of a client that has the volume open.
 };
 
-// Answered once a lease is renewed or none is left, so that a client which has just ended or crashed does not count.
+// Answered once a lease is renewed, one has stayed open for kLeaseRenewalInterval, or none is left, so that a client
+// which has just ended or crashed does not count. Fails with `busy` while clients may not know of the host's reboot.
 struct CheckOpenLeasesRequest {
   static constexpr Method kMethod = Method::check_open_leases;
   using Reply = OpenLeaseReply;

@@ -48,7 +48,7 @@ constexpr auto kChecks =
                 GetWindowRequest, ConfirmRecordsRequest, ReportCommitRequest, CompareIndexRequest, ReleaseCopyRequest,
                 RenewOpenLeaseRequest, CheckOpenLeasesRequest, SampleIoRequest, ChargeLimitsRequest, RenewClaimsRequest,
                 PullClaimRequest, WriteClaimRequest, QueryNamesRequest, RebuildNamesRequest, ExchangeIdentitiesRequest,
-                RelayRecordRequest, PollVolumesRequest>();
+                RelayRecordRequest, PollVolumesRequest, UpdateLeasesRequest, WatchLeasesRequest>();
 
 }  // namespace
 }  // namespace fhv

@@ -5,7 +5,9 @@ import ctypes
 import hashlib
 import os
 import re
+import signal
 import stat
+import subprocess
 import threading
 import urllib.request
 import uuid
@@ -35,6 +37,16 @@ def move_owner(cluster, name):
 def send_verb(cluster, verb, name):
     volume = cluster.get_volume(name)
     cluster.run("verb", verb, name, "--node", volume["owner"], "--generation", volume["generation"])
+
+
+def cut_off_mount(mount):
+    """Stops the mount with SIGSTOP and resets its connections, so that its open leases expire."""
+    mount.process.send_signal(signal.SIGSTOP)
+    os.waitid(os.P_PID, mount.process.pid, os.WSTOPPED)
+    for line in subprocess.check_output(["ss", "-Htnp", "state", "established"], text=True).splitlines():
+        if f"pid={mount.process.pid}," in line:
+            source, destination = line.split()[2:4]
+            subprocess.run(["ss", "-tK", "src", source, "dst", destination], check=True, stdout=subprocess.DEVNULL)
 
 
 def restore_after_session_expiry(cluster, snapshot_path):

@@ -7,7 +7,7 @@ import signal
 import subprocess
 
 from harness import nfs_client, wait_until
-from harness.files import RETRY_OPTIONS, SHORT_SESSION_OPTIONS, create_tree, restore_after_session_expiry
+from harness.files import RETRY_OPTIONS, SHORT_SESSION_OPTIONS, create_tree, cut_off_mount, restore_after_session_expiry
 
 
 def test_nfs_handle_of_a_file_is_stale_after_each_restore(cluster):
@@ -48,7 +48,7 @@ def test_open_file_of_a_paused_mount_is_stale_until_it_is_closed(cluster):
         assert write_record("one;") == "written\n"
         cluster.run("snapshot", "create", f"{name}@s")
         assert write_record("two;") == "written\n"
-        mount.process.send_signal(signal.SIGSTOP)
+        cut_off_mount(mount)
         try:
             restore_after_session_expiry(cluster, f"{name}@s")
         finally:

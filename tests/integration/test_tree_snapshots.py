@@ -11,7 +11,7 @@ import threading
 import pytest
 
 from harness import nfs_client, wait_until
-from harness.files import (RETRY_OPTIONS, SHORT_SESSION_OPTIONS, create_tree, describe_tree, move_owner,
+from harness.files import (RETRY_OPTIONS, SHORT_SESSION_OPTIONS, create_tree, cut_off_mount, describe_tree, move_owner,
                            restore_after_session_expiry)
 
 pytestmark = pytest.mark.root
@@ -134,7 +134,7 @@ def test_frozen_mount_sees_the_restored_tree(cluster):
     cluster.run("snapshot", "create", f"{name}@s")
     modify_tree(mount.path)
     assert describe_tree(mount.path) != expected
-    mount.process.send_signal(signal.SIGSTOP)
+    cut_off_mount(mount)
     restore_after_session_expiry(cluster, f"{name}@s")
     mount.process.send_signal(signal.SIGCONT)
     assert describe_tree(mount.path) == expected

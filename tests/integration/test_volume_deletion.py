@@ -9,7 +9,7 @@ import pytest
 from botocore.exceptions import ClientError
 
 from harness import nfs_client, wait_until
-from harness.files import create_tree
+from harness.files import create_tree, cut_off_mount
 from harness.nbd_client import connect_export
 from harness.s3 import S3Endpoint
 
@@ -65,7 +65,7 @@ def test_paused_mount_keeps_its_tree_while_its_session_is_valid(cluster):
     cluster.run("snapshot", "create", f"{name}@empty")
     mount = cluster.start_mount(name, "--retry-timeout", "60s", "--session-timeout", "30m")
     (mount.path / "file").write_bytes(b"acknowledged")
-    mount.process.send_signal(signal.SIGSTOP)
+    cut_off_mount(mount)
     try:
         cluster.run("move", name, "--to", cluster.get_volume(name)["mirror"])
         assert cluster.run_json("snapshot", "restore", f"{name}@empty", expected_status=REFUSED)["error"] == "busy"
