@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "base/metrics.h"
 #include "naming/name_index.h"
 #include "ownership/bucket_names.h"
 #include "ownership/shards.h"
@@ -17,6 +18,9 @@ constexpr Duration kWindowSlotTimeout = 50ms;  // A slower node no longer delays
 constexpr Duration kStragglerTimeout = 400ms;  // How long a conclusive search waits for the remaining nodes.
 constexpr std::size_t kMemberCount = 3;
 constexpr Duration kMinSweepPausePerNode = 100ms, kMaxSweepPausePerNode = 400ms;
+constexpr Duration kMinSearchPause = 500ms, kMaxSearchPause = 4s;
+constexpr Duration kInventoryReloadInterval = 1s;
+constexpr Duration kHintPublicationTimeout = 200ms;  // For a volume that has just been created.
 
 std::unexpected<Error> make_retired_error(const std::string& node_name) {
   return make_error(ErrorCode::unreachable, "node {} is retired", node_name);
@@ -38,9 +42,9 @@ struct Locator::Search {
   std::size_t handshake_refusal_count = 0;
   Error handshake_refusal;
   std::size_t unvisited_count = 0;
-  std::size_t pending_count = 0;                  // Requests in progress.
-  std::map<std::string, std::string> unanswered;  // Maps each node that was asked and has not answered to its rack.
-  std::map<VolumeId, VolumeStatus> latest;        // The highest generation of each volume that has had the name.
+  std::size_t pending_count = 0;            // Requests in progress.
+  std::set<std::string> unanswered;         // The nodes that were asked and have not answered.
+  std::map<VolumeId, VolumeStatus> latest;  // The highest generation of each volume that has had the name.
   std::optional<Result<VolumeStatus>> result;
   bool may_lack_records = false;  // Some node that answered may have lost the record with its disk.
   // A retired node's report was discarded. It may have replaced those of other nodes, which count as answers.
@@ -92,11 +96,101 @@ struct Locator::Search {
 };
 
 Task<Result<VolumeStatus>> Locator::locate_volume(std::string name, VolumeId volume, VolumeId root) {
+  if (!root) root = volume;
+  if (!has_hint_holders()) co_return co_await locate_by_sweep(name, volume, root);
+  if (std::optional<Result<VolumeStatus>> hinted = co_await locate_by_hints(name, volume, root)) co_return *hinted;
+  co_await opening_sweep_backoff_.wait_for_turn();
+  Result<VolumeStatus> status = co_await locate_by_sweep(name, volume, root);
+  if (status || status.error().code != ErrorCode::unreachable) {
+    opening_sweep_backoff_.record_success();
+  } else {
+    opening_sweep_backoff_.record_failure(kMinSearchPause, kMaxSearchPause);
+  }
+  co_return status;
+}
+
+Task<std::optional<Result<VolumeStatus>>> Locator::locate_by_hints(const std::string& name, VolumeId volume,
+                                                                   VolumeId root) {
+  for (bool is_first_attempt = true;; is_first_attempt = false) {
+    const auto hints = co_await fetch_hints(name, volume);
+    if (!hints) co_return std::nullopt;
+    const auto search = std::make_shared<Search>(name, volume, root);
+    co_await query_hinted_members(search, *hints);
+    co_await await_answers(*search);
+    if (search->result) co_return search->result;
+    if (search->registered && search->find_live_status() == nullptr && !can_hide_volume(*search))
+      co_return conclude_search(*search);
+    // A former member's record can be older than the nodes that it names.
+    const VolumeStatus* live = search->find_live_status();
+    if (live != nullptr && find_role(live->configuration, live->node.id) != Role::none &&
+        live->configuration.generation >= hints->at(live->configuration.volume).generation)
+      co_return *live;
+    if (!hints->empty() || !is_first_attempt) co_return std::nullopt;
+    co_await sleep_for(kHintPublicationTimeout);
+  }
+}
+
+Task<std::optional<std::map<VolumeId, LocationHint>>> Locator::fetch_hints(std::string name, VolumeId volume) {
+  std::vector<std::string> holder_names =
+      volume ? hint_holders_.select_by_id(volume) : hint_holders_.select_by_name(name);
+  std::vector<QueryHintsReply> replies = co_await hint_reader_.fetch_hints(std::move(holder_names), name, volume);
+  std::erase_if(replies, [&](const QueryHintsReply& reply) { return !admit_report(reply.node, reply.banned_nodes); });
+  if (replies.empty()) co_return std::nullopt;
+  std::map<VolumeId, LocationHint> hints;
+  for (const QueryHintsReply& reply : replies) {
+    for (const LocationHint& hint : reply.hints) {
+      if (hint.member_names.empty()) continue;
+      LocationHint& latest = hints[hint.volume];
+      if (hint.generation >= latest.generation) latest = hint;
+    }
+  }
+  co_return hints;
+}
+
+// The other members are asked only if the owner does not confirm its role at once.
+Task<> Locator::query_hinted_members(std::shared_ptr<Search> search, std::map<VolumeId, LocationHint> hints) {
+  const auto start_query = [&](const std::string& node_name, VolumeId id) {
+    search->unanswered.insert(node_name);
+    ++search->pending_count;
+    scope_.spawn(query_single(node_name, search, id));
+  };
+  for (const auto& [id, hint] : hints) start_query(hint.member_names.front(), id);
+  const Instant deadline = get_time() + kWindowSlotTimeout;
+  while (!search->result && search->pending_count > 0 && co_await search->changed.wait_until(deadline)) {
+  }
+  if (search->result) co_return;
+  for (const auto& [id, hint] : hints) {
+    for (std::size_t index = 1; index < hint.member_names.size(); ++index) start_query(hint.member_names[index], id);
+  }
+  while (!search->result && search->pending_count > 0 && search->find_live_status() == nullptr)
+    co_await search->changed.wait();
+}
+
+Task<Locator::HintedSuccessor> Locator::look_up_successor(Configuration cached) {
+  if (!has_hint_holders()) co_return HintedSuccessor{};
+  co_await successor_lookup_backoff_.wait_for_turn();
+  const auto hints = co_await fetch_hints(cached.properties.name, cached.volume);
+  if (!hints || hints->empty() || hints->at(cached.volume).generation <= cached.generation) {
+    successor_lookup_backoff_.record_failure(kMinSearchPause, kMaxSearchPause);
+    co_return HintedSuccessor{.is_cache_current = hints && !hints->empty(), .is_fleet_unreachable = !hints};
+  }
+  successor_lookup_backoff_.record_success();
+  const auto search = std::make_shared<Search>(cached.properties.name, cached.volume);
+  co_await query_hinted_members(search, *hints);
+  HintedSuccessor successor;
+  if (search->latest.contains(cached.volume)) successor.status = search->latest.at(cached.volume);
+  co_return successor;
+}
+
+Task<Result<VolumeStatus>> Locator::locate_by_sweep(std::string name, VolumeId volume, VolumeId root) {
+  static Metric& search_count = get_metric(MetricType::counter, "fhv_client_fleet_searches_total",
+                                           "Fleet-wide searches for a volume to which no member or hint led.");
+  ++search_count;
   for (bool is_first_search = true;; is_first_search = false) {
     transport_.start_discovery();
     if (!is_sweep_running_) reload_inventory();
     const std::size_t node_count = nodes_.size();
-    const auto search = std::make_shared<Search>(name, volume, root ? root : volume);
+    const auto search = std::make_shared<Search>(name, volume, root);
     co_await run_search(search);
     if (search->result) co_return *search->result;
     const Result<VolumeStatus>& result = search->result.emplace(conclude_search(*search));
@@ -109,18 +203,14 @@ Task<Result<VolumeStatus>> Locator::locate_volume(std::string name, VolumeId vol
 }
 
 Task<Result<VolumeStatus>> Locator::sweep_for_successor(Configuration cached) {
-  Result<VolumeStatus> status = co_await locate_volume(cached.properties.name, cached.volume, get_root_id(cached));
+  Result<VolumeStatus> status = co_await locate_by_sweep(cached.properties.name, cached.volume, get_root_id(cached));
   if (status ? status->configuration.generation > cached.generation : status.error().code == ErrorCode::not_found) {
-    sweep_pause_per_node_ = {};
-  } else if (get_time() >= next_sweep_time_) {
-    sweep_pause_per_node_ = std::clamp(2 * sweep_pause_per_node_, kMinSweepPausePerNode, kMaxSweepPausePerNode);
-    next_sweep_time_ = get_time() + draw_jitter(sweep_pause_per_node_ * std::ssize(nodes_));
+    successor_sweep_backoff_.record_success();
+  } else {
+    successor_sweep_backoff_.record_failure(kMinSweepPausePerNode * std::ssize(nodes_),
+                                            kMaxSweepPausePerNode * std::ssize(nodes_));
   }
   co_return status;
-}
-
-Task<> Locator::wait_for_sweep_turn() const {
-  if (get_time() < next_sweep_time_) co_await sleep_until(next_sweep_time_);
 }
 
 Task<> Locator::run_search(std::shared_ptr<Search> search) {
@@ -129,19 +219,23 @@ Task<> Locator::run_search(std::shared_ptr<Search> search) {
   if (!std::exchange(is_sweep_running_, true)) scope_.spawn(run_sweep());
 
   while (!search->result && search->unvisited_count > 0) co_await search->changed.wait();
+  co_await await_answers(*search);
+}
+
+Task<> Locator::await_answers(Search& search) {
   const Instant straggler_deadline = get_time() + kStragglerTimeout;
-  while (!search->result && search->pending_count > 0 && co_await search->changed.wait_until(straggler_deadline)) {
+  while (!search.result && search.pending_count > 0 && co_await search.changed.wait_until(straggler_deadline)) {
   }
-  const VolumeStatus* live = search->find_live_status();
+  const VolumeStatus* live = search.find_live_status();
   const bool needs_index =
-      live == nullptr || (!search->volume && live->configuration.properties.kind == VolumeKind::bucket);
-  if (!search->result && needs_index) co_await query_name_index(*search);
-  while (!search->result && search->pending_count > 0) {
-    const bool is_conclusive = search->find_live_status() != nullptr || !can_hide_volume(*search);
+      live == nullptr || (!search.volume && live->configuration.properties.kind == VolumeKind::bucket);
+  if (!search.result && needs_index) co_await query_name_index(search);
+  while (!search.result && search.pending_count > 0) {
+    const bool is_conclusive = search.find_live_status() != nullptr || !can_hide_volume(search);
     if (is_conclusive && get_time() >= straggler_deadline) break;
-    co_await search->changed.wait_until(is_conclusive ? straggler_deadline : Instant::max());
+    co_await search.changed.wait_until(is_conclusive ? straggler_deadline : Instant::max());
   }
-  discard_banned_reports(*search);
+  discard_banned_reports(search);
 }
 
 Task<> Locator::query_name_index(Search& search) {
@@ -169,20 +263,26 @@ void Locator::discard_banned_reports(Search& search) const {
   std::erase_if(search.latest, [&](const auto& entry) {
     const Member& reporter = entry.second.node;
     if (!is_banned(reporter.id)) return false;
-    search.unanswered.try_emplace(reporter.name);
+    search.unanswered.insert(reporter.name);
     search.has_discarded_report = true;
     return true;
   });
 }
 
+bool Locator::has_hint_holders() {
+  if (!is_sweep_running_ && get_time() >= next_reload_time_) reload_inventory();
+  return !hint_holders_.is_empty();
+}
+
 void Locator::reload_inventory() {
+  next_reload_time_ = get_time() + kInventoryReloadInterval;
   std::vector<NodeEntry> nodes = transport_.list_nodes();
+  const auto listed_count = std::ssize(nodes);
   std::ranges::move(transport_.list_unlisted_nodes(), std::back_inserter(nodes));
-  if (std::ranges::equal(nodes, nodes_, {}, &NodeEntry::name, &NodeEntry::name)) return;
+  const auto get_location = [](const NodeEntry& node) { return std::tie(node.name, node.rack, node.host); };
+  if (std::ranges::equal(nodes, nodes_, {}, get_location, get_location)) return;
   nodes_ = std::move(nodes);
-  std::set<std::string> racks;
-  for (const NodeEntry& node : nodes_) racks.insert(node.rack);
-  rack_count_ = racks.size();
+  hint_holders_ = HintHolders({nodes_.begin(), nodes_.begin() + listed_count});
   for (const auto& search : sweeping_) {
     search->unvisited_count = nodes_.size();
     search->changed.notify_all();
@@ -216,7 +316,7 @@ Task<> Locator::hold_window_slot(NodeEntry node, Searches searches) {
 
 Task<Done> Locator::query_node(NodeEntry node, Searches searches) {
   for (const auto& search : searches) {
-    search->unanswered[node.name] = node.rack;
+    search->unanswered.insert(node.name);
     ++search->pending_count;
     if (--search->unvisited_count == 0) search->changed.notify_all();
   }
@@ -317,11 +417,8 @@ bool Locator::can_hide_volume(const Search& search) const {
       search.unanswered.size() + estimate_lost_records(search.may_lack_records, get_ban_count()) >= kMemberCount)
     return true;
   const std::size_t lost_record_count = search.may_lack_records && !search.unanswered.empty() ? 1 : 0;
-  if (search.unanswered.size() + lost_record_count < std::min(kMemberCount, nodes_.size())) return false;
-  // With three or more racks, placement never puts all three members into one.
-  std::set<std::string_view> unresponsive_racks;
-  for (const auto& [node_name, rack] : search.unanswered) unresponsive_racks.insert(rack);
-  return rack_count_ < kMemberCount || unresponsive_racks.size() > 1;
+  // Racks prove nothing, since members can share one after a drain or an outage.
+  return search.unanswered.size() + lost_record_count >= std::min(kMemberCount, nodes_.size());
 }
 
 Result<VolumeStatus> Locator::conclude_search(const Search& search) const {

@@ -85,7 +85,10 @@ void StatelessLease::renew_lease(Transport& transport, const Configuration& conf
   const Instant now = get_time();
   if (now < next_renewal_time_) return;
   next_renewal_time_ = now + kLeaseRenewalInterval;
-  const RenewOpenLeaseRequest request{configuration.volume, id_, /*is_open=*/true, {.is_stateless = true},
+  const RenewOpenLeaseRequest request{configuration.volume,
+                                      id_,
+                                      /*is_open=*/true,
+                                      {.is_stateless = true},
                                       /*records_writers=*/true};
   for (const std::string& name : list_member_names(configuration))
     std::ignore = transport.start_request(name, request, {.timeout = kLeaseRenewalInterval});

@@ -1,6 +1,5 @@
 #include "client/owner_tracker.h"
 
-#include "base/metrics.h"
 #include "protocol/client_messages.h"
 
 namespace fhv {
@@ -14,8 +13,9 @@ constexpr Duration kPollBackoff = 50ms;  // After a poll that failed or brought 
 constexpr Duration kRelayDelay = kMinPollInterval + 2 * kUnresponsiveTimeout;
 constexpr Duration kDirectPollInterval = 2s;  // While a member relays.
 constexpr Duration kFleetSearchDelay = 3s;    // Longer than a failover, which the members resolve by themselves.
-// A member that answers normally learns of a successor by itself. After this long it may have missed one.
+// Members and hint holders normally learn of a successor by themselves. After this long they may have missed one.
 constexpr Duration kOutdatedMemberTimeout = 30s;
+constexpr Duration kMaxSearchInterval = 15s;
 
 }  // namespace
 
@@ -50,6 +50,7 @@ void OwnerTracker::replace_configuration(Configuration configuration) {
   failed_nodes_.clear();
   is_owner_suspected_ = false;
   is_detached_ = false;
+  next_search_time_ = {};
   stalled_since_.reset();
   handle_advance_();
   changed_.notify_all();
@@ -281,8 +282,9 @@ bool OwnerTracker::has_answering_member() const {
   });
 }
 
-bool OwnerTracker::needs_sweep(Instant stall_start) const {
-  return !has_answering_member() || get_time() - stall_start >= kOutdatedMemberTimeout;
+bool OwnerTracker::needs_sweep(Duration stall, const Locator::HintedSuccessor& hinted) const {
+  if (stall >= kOutdatedMemberTimeout) return !has_answering_member() || !hinted.is_cache_current;
+  return !has_answering_member() && !hinted.is_cache_current && !hinted.is_fleet_unreachable;
 }
 
 void OwnerTracker::record_member_outcome(const std::string& node_name, bool has_record) {
@@ -291,24 +293,35 @@ void OwnerTracker::record_member_outcome(const std::string& node_name, bool has_
   } else {
     failed_nodes_.insert(node_name);
   }
+  changed_.notify_all();
 }
 
 void OwnerTracker::start_search_if_due(Instant stall_start) {
-  if (get_time() >= next_search_time_ && needs_sweep(stall_start)) scope_.spawn(search_fleet(stall_start));
+  const Instant now = get_time();
+  const bool are_copies_lost =
+      failed_nodes_.contains(configuration_.owner.name) && failed_nodes_.contains(configuration_.mirror.name);
+  if (!is_searching_ && now >= next_search_time_ && (are_copies_lost || now - stall_start >= kFleetSearchDelay))
+    scope_.spawn(run_search(now - stall_start));
 }
 
-Task<> OwnerTracker::search_fleet(Instant stall_start) {
+Task<> OwnerTracker::run_search(Duration stall) {
+  is_searching_ = true;
+  next_search_time_ = get_time() + draw_jitter(std::clamp(stall, kFleetSearchDelay, kMaxSearchInterval));
+  co_await search_fleet(stall);
+  is_searching_ = false;
+}
+
+Task<> OwnerTracker::search_fleet(Duration stall) {
   const std::pair initial_progress(configuration_.generation, report_count_);
-  next_search_time_ = Instant::max();
-  co_await locator_.wait_for_sweep_turn();
-  if (std::pair(configuration_.generation, report_count_) == initial_progress && needs_sweep(stall_start)) co_await sweep_fleet();
-  next_search_time_ = get_time() + draw_jitter(kFleetSearchDelay);
-}
-
-Task<> OwnerTracker::sweep_fleet() {
-  static Metric& search_count = get_metric(MetricType::counter, "fhv_client_fleet_searches_total",
-                                           "Fleet-wide searches for a volume whose cached members did not lead to it.");
-  ++search_count;
+  const auto is_stalled = [&] { return std::pair(configuration_.generation, report_count_) == initial_progress; };
+  const Locator::HintedSuccessor hinted = co_await locator_.look_up_successor(configuration_);
+  if (hinted.status) observe_status(*hinted.status);
+  // The last member can fail just after the copies.
+  while (is_stalled() && !needs_sweep(stall, hinted)) {
+    if (!co_await changed_.wait_until(next_search_time_)) co_return;
+  }
+  if (!is_stalled() || !co_await locator_.wait_for_sweep_turn(next_search_time_)) co_return;
+  if (!is_stalled() || !needs_sweep(stall, hinted)) co_return;
   const Result<VolumeStatus> status = co_await locator_.sweep_for_successor(configuration_);
   if (status) {
     observe_status(*status);

@@ -106,9 +106,9 @@ class OwnerTracker {
   Task<bool> poll_through_relay(const std::string& relay_name);
   void record_owner_answer(LocalState state);
   bool has_answering_member() const;
-  bool needs_sweep(Instant stall_start) const;
-  Task<> search_fleet(Instant stall_start);
-  Task<> sweep_fleet();
+  bool needs_sweep(Duration stall, const Locator::HintedSuccessor& hinted) const;
+  Task<> run_search(Duration stall);
+  Task<> search_fleet(Duration stall);
   void replace_configuration(Configuration configuration);
 
   Transport& transport_;
@@ -139,8 +139,8 @@ class OwnerTracker {
 
   std::map<PollKey, Instant> poll_deadlines_;
   std::map<std::string, Instant> relayed_poll_start_times_;
-  Instant next_unresponsive_report_time_;
   Instant next_search_time_;
+  bool is_searching_ = false;
   Signal changed_;
   TaskScope scope_;
 };

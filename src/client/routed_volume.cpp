@@ -61,8 +61,7 @@ RoutedVolume::RoutedVolume(RoutingContext& context, ClientOptions options, Confi
       options_(options),
       shared_entry_((options.shared_positions != nullptr ? *options.shared_positions : own_positions_)
                         .get_entry(configuration.volume)),
-      tracker_(context, std::move(configuration), options.shared_positions, [this] { handle_advance(); }) {
-}
+      tracker_(context, std::move(configuration), options.shared_positions, [this] { handle_advance(); }) {}
 
 Task<Result<IoReply>> RoutedVolume::execute(IoCall call) {
   static Metric& retry_count = get_metric(MetricType::counter, "fhv_client_retries_total", "I/O requests resent.");

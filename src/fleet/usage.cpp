@@ -13,13 +13,15 @@ struct UsageQuery {
   std::set<std::string> former_member_names;
 };
 
-// Sets `owner_status` if the request fails with `busy`, or is for the owner and fails. Other nodes can be down for good.
+// Sets `owner_status` if the request fails with `busy`, or is for the owner and fails. Other nodes can be down for
+// good.
 Task<std::optional<std::string>> query_user(Transport& transport, std::string node_name, CheckOpenLeasesRequest request,
                                             Status& owner_status) {
   Result<OpenLeaseReply> reply = co_await transport.call(node_name, request, {.timeout = kLeaseDuration + 2s});
   if (reply) co_return reply->user_name;
   if (is_outcome_unknown(reply.error().code)) reply.error().code = ErrorCode::unreachable;  // It changes nothing.
-  if (reply.error().code == ErrorCode::busy || (request.is_for_owner && owner_status)) owner_status = std::unexpected(std::move(reply.error()));
+  if (reply.error().code == ErrorCode::busy || (request.is_for_owner && owner_status))
+    owner_status = std::unexpected(std::move(reply.error()));
   co_return std::nullopt;
 }
 

@@ -257,6 +257,7 @@ void add_client_handlers(Dispatcher& dispatcher, HandlerContext& context) {
   add_tenant_handler(dispatcher, context, handle_relay_io);
   add_tenant_handler(dispatcher, context, handle_relay_locate);
   add_lease_handlers(dispatcher, context);
+  add_hint_handlers(dispatcher, context);
 }
 
 }  // namespace fhv

@@ -29,6 +29,7 @@ void add_administrator_handler(Dispatcher& dispatcher, HandlerContext& context, 
 }
 
 void add_client_handlers(Dispatcher& dispatcher, HandlerContext& context);
+void add_hint_handlers(Dispatcher& dispatcher, HandlerContext& context);
 void add_lease_handlers(Dispatcher& dispatcher, HandlerContext& context);
 void add_peer_handlers(Dispatcher& dispatcher, HandlerContext& context);
 void add_admin_handlers(Dispatcher& dispatcher, HandlerContext& context);

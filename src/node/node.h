@@ -25,7 +25,7 @@ struct NodeOptions {
   // Called with the step's name after each durable step of a move, and before its result is sent. For fault tests.
   std::function<void(std::string_view step)> step_observer;
   Duration host_uptime = Duration::max();  // At the node's start.
-  std::string version;  // Reported in NodeStatus.
+  std::string version;                     // Reported in NodeStatus.
   // Returns the stall of a disk probe, if there is one. Otherwise only the log's syncs reveal a hung disk.
   std::function<Duration()> get_probe_stall;
   bool accepts_new_keys = false;  // Starts on a store without evidence that it belongs to this cluster.

@@ -8,6 +8,7 @@
 #include "protocol/admin_messages.h"
 #include "protocol/claim_messages.h"
 #include "protocol/client_messages.h"
+#include "protocol/hint_messages.h"
 #include "protocol/identity_messages.h"
 #include "protocol/io_sample_messages.h"
 #include "protocol/lease_messages.h"
@@ -48,7 +49,8 @@ constexpr auto kChecks =
                 GetWindowRequest, ConfirmRecordsRequest, ReportCommitRequest, CompareIndexRequest, ReleaseCopyRequest,
                 RenewOpenLeaseRequest, CheckOpenLeasesRequest, SampleIoRequest, ChargeLimitsRequest, RenewClaimsRequest,
                 PullClaimRequest, WriteClaimRequest, QueryNamesRequest, RebuildNamesRequest, ExchangeIdentitiesRequest,
-                RelayRecordRequest, PollVolumesRequest, UpdateLeasesRequest, WatchLeasesRequest>();
+                RelayRecordRequest, PollVolumesRequest, UpdateLeasesRequest, WatchLeasesRequest, PublishHintsRequest,
+                QueryHintsRequest>();
 
 }  // namespace
 }  // namespace fhv

@@ -3,7 +3,9 @@
 #include <gtest/gtest.h>
 
 #include "client/client.h"
+#include "fleet/intent.h"
 #include "fleet/move.h"
+#include "orchestrator/operations.h"
 #include "support/simulated_cluster.h"
 #include "volume/block/commands.h"
 
@@ -73,6 +75,13 @@ class GatewayFixture : public testing::Test {
     start_writes();
     wait_for_writes();
     transport.reset_counts();
+  }
+
+  void drain_node(const std::string& name, bool is_erased) {
+    const std::vector<NodeEntry> nodes = select_nodes(admin->get_transport(), "", {name}).value();
+    const Status status = admin->run_task(drain_nodes(admin->get_transport(), nodes, {}, {}));
+    ASSERT_TRUE(status) << status.error().message;
+    if (is_erased) cluster.get_host(name).crash(/*loses_power=*/false);
   }
 
   void close_client() {

@@ -1,9 +1,7 @@
 // Open leases: what they cost, and that the check before a deletion finds them.
 
-#include "fleet/intent.h"
 #include "fleet/usage.h"
 #include "gateway_fixture.h"
-#include "orchestrator/operations.h"
 #include "protocol/lease_messages.h"
 
 namespace fhv {
@@ -28,12 +26,7 @@ class LeaseTest : public GatewayFixture {
   }
 
   void drain_members(bool erases_nodes) {
-    for (const char* name : {"n0", "n1", "n2"}) {
-      const std::vector<NodeEntry> nodes = select_nodes(admin->get_transport(), "", {name}).value();
-      const Status status = admin->run_task(drain_nodes(admin->get_transport(), nodes, {}, {}));
-      ASSERT_TRUE(status) << status.error().message;
-      if (erases_nodes) cluster.get_host(name).crash(/*loses_power=*/false);
-    }
+    for (const char* name : {"n0", "n1", "n2"}) drain_node(name, erases_nodes);
   }
 };
 

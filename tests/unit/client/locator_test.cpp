@@ -34,6 +34,8 @@ class ScriptedFleet final : public Transport {
 
   Future<Result<Bytes>> start_call(const std::string& node_name, std::uint16_t method, ByteChain body,
                                    CallOptions options) override {
+    if (method == std::to_underlying(Method::query_hints))
+      return Future<Result<Bytes>>::make_ready(make_error(ErrorCode::unreachable, "no hints"));
     ++request_count;
     peak_pending_count = std::max(peak_pending_count, ++pending_count_);
     return start_task(scope_, answer_request(node_name, method, Bytes::concatenate(body), options.timeout));
@@ -48,7 +50,7 @@ class ScriptedFleet final : public Transport {
   }
 
   std::set<std::string> unresponsive_nodes;
-  std::map<std::string, std::vector<NodeId>> bans;  // What each node reports in its refusal.
+  std::map<std::string, std::vector<NodeId>> bans;  // In each node's refusal, which then arrives last.
   bool is_tenant = false;
   std::size_t request_count = 0;
   std::size_t peak_pending_count = 0;
@@ -57,6 +59,7 @@ class ScriptedFleet final : public Transport {
   Task<Result<Bytes>> answer_request(std::string node_name, std::uint16_t method, Bytes body, Duration timeout) {
     const bool is_unresponsive = unresponsive_nodes.contains(node_name);
     co_await sleep_for(is_unresponsive ? timeout : 1ms);
+    if (!bans[node_name].empty()) co_await sleep_for(100ms);
     --pending_count_;
     if (is_unresponsive) co_return make_error(ErrorCode::timeout, "no answer");
     const auto& records = records_[node_name];
@@ -108,7 +111,7 @@ class LocatorTest : public testing::Test {
 
 TEST_F(LocatorTest, ThousandsOfSearchesShareOneBoundedSweep) {
   expect_concurrent_searches_to_succeed(2000);
-  EXPECT_LE(fleet_.request_count, kNodeCount);
+  EXPECT_LE(fleet_.request_count, kNodeCount + 32);  // The last searches join one window later.
   EXPECT_LE(fleet_.peak_pending_count, 32);
 }
 
@@ -158,7 +161,7 @@ TEST_F(LocatorTest, TimeoutIsAbsenceOnlyIfItCannotHideAllThreeMembers) {
   const std::vector<std::pair<std::set<std::string>, ErrorCode>> test_cases = {
       {{}, ErrorCode::not_found},
       {{"n1", "n2"}, ErrorCode::not_found},
-      {{"n1", "n21", "n41", "n61"}, ErrorCode::not_found},  // One rack.
+      {{"n1", "n21", "n41", "n61"}, ErrorCode::unreachable},  // One rack.
       {{"n1", "n2", "n3"}, ErrorCode::unreachable},
   };
   for (const auto& [unresponsive_nodes, expected_code] : test_cases) {

@@ -34,7 +34,8 @@ TEST_F(StallTrafficTest, OnlyMembersArePolledWhileOneAnswersAndTheRateFalls) {
 TEST_F(StallTrafficTest, OutageOfAllNodesCausesFewSweeps) {
   for (SimulatedHost& host : cluster.hosts) host.crash(/*loses_power=*/false);
   start_writes(3s);
-  EXPECT_LT(count_control_calls(60s), 16 * kNodeCount);
+  EXPECT_LT(count_control_calls(60s), 20 * kNodeCount);
+  EXPECT_LE(transport.call_counts[Method::find_names] + transport.call_counts[Method::locate], 8 * kNodeCount);
   cluster.start_hosts();
   EXPECT_LT(wait_for_writes(), 10s);
 }
