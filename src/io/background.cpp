@@ -12,7 +12,7 @@ namespace {
 
 constexpr int kNiceIncrement = 5;
 // Since Linux 6.12 a waking thread preempts at once one whose time slice is longer. The default is at most 3 ms.
-constexpr Duration kTimeSlice = 4ms;
+constexpr Duration kLongTimeSlice = 4ms, kShortTimeSlice = 100us;
 constexpr Duration kYieldInterval = 50us;
 
 thread_local Instant next_yield_time;
@@ -29,15 +29,21 @@ struct SchedulingAttributes {
   std::uint64_t period_ns = 0;
 };
 
+void set_thread_scheduling(int nice_increment, Duration time_slice) {
+  // Relative to the main thread, since a new thread inherits the value of its creator. A refusal costs only latency.
+  const SchedulingAttributes attributes{.nice = ::getpriority(PRIO_PROCESS, ::getpid()) + nice_increment,
+                                        .runtime_ns = static_cast<std::uint64_t>(time_slice.count())};
+  ::syscall(SYS_sched_setattr, 0, &attributes, 0);
+}
+
 }  // namespace
 
 void lower_thread_priority() {
-  // Relative to the main thread, since a new thread inherits the value of its creator. A refusal costs only latency.
-  const SchedulingAttributes attributes{.nice = ::getpriority(PRIO_PROCESS, ::getpid()) + kNiceIncrement,
-                                        .runtime_ns = kTimeSlice.count()};
-  ::syscall(SYS_sched_setattr, 0, &attributes, 0);
+  set_thread_scheduling(kNiceIncrement, kLongTimeSlice);
   next_yield_time = Instant::max();
 }
+
+void shorten_time_slice() { set_thread_scheduling(0, kShortTimeSlice); }
 
 void yield_cpu_periodically() {
   const auto get_now = std::chrono::steady_clock::now;

@@ -1,15 +1,19 @@
 #include "rpc/echo.h"
 
+#include <sys/eventfd.h>
+
 #include <cstring>
 #include <ranges>
 
 #include "base/log.h"
+#include "io/background.h"
 
 namespace fhv {
 namespace {
 
 // A later reply says too little about the present.
 constexpr Duration kRequestLifetime = 5s;
+constexpr Duration kHeartbeatInterval = 100ms;  // While datagrams arrive.
 constexpr int kMaxReceivesWithoutSuspension = 64;
 
 UniqueDescriptor create_datagram_socket(sa_family_t family) {
@@ -36,14 +40,16 @@ std::string_view EchoDatagram::get_encoding() const {
   return view_as_bytes(*this).substr(0, sizeof *this - (version == Version::timed ? 0 : 2 * sizeof(Instant)));
 }
 
-EchoSocket::EchoSocket(UniqueDescriptor socket, const ClusterFiles& files, Handler handle_datagram)
-    : socket_(std::move(socket)), files_(files), handle_datagram_(std::move(handle_datagram)) {
+EchoSocket::EchoSocket(UniqueDescriptor socket, CredentialSource get_credential, Handler handle_datagram)
+    : socket_(std::move(socket)),
+      get_credential_(std::move(get_credential)),
+      handle_datagram_(std::move(handle_datagram)) {
   scope_.spawn(receive_datagrams());
 }
 
 std::optional<Block256> EchoSocket::compute_proof(EchoDatagram datagram) const {
   datagram.proof = {};
-  return files_.get_credential()->derive_key(datagram.reference).transform([&](const Block256& key) {
+  return get_credential_()->derive_key(datagram.reference).transform([&](const Block256& key) {
     return compute_mac(key, "fhv echo proof", datagram.get_encoding());
   });
 }
@@ -80,7 +86,14 @@ Task<> EchoSocket::receive_datagrams() {
   }
 }
 
-EchoServer::EchoServer(const std::string& address, const ClusterFiles& files) {
+EchoServer::EchoServer(const std::string& address, const ClusterFiles& files)
+    : credential_(files.get_credential()),
+      loop_watch_([this, &files] {
+        const std::scoped_lock lock(mutex_);
+        credential_ = files.get_credential();
+      }),
+      stop_event_(::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) {
+  FHV_CHECK(static_cast<bool>(stop_event_));
   const SocketAddress local = resolve_address(address, false).value().front();
   if (local.is_unix()) return;
   UniqueDescriptor socket = create_datagram_socket(local.storage.ss_family);
@@ -90,13 +103,36 @@ EchoServer::EchoServer(const std::string& address, const ClusterFiles& files) {
                 make_system_error(error, "bind UDP address " + address).error().message);
     return;
   }
-  socket_.emplace(std::move(socket), files,
-                  [this](EchoDatagram datagram, const SocketAddress& sender, Instant arrival_time) {
-                    if (std::exchange(datagram.kind, EchoDatagram::Kind::reply) != EchoDatagram::Kind::request) return;
-                    datagram.request_arrival_time = arrival_time;
-                    datagram.departure_time = get_time();
-                    socket_->send_datagram(datagram, sender);
-                  });
+  thread_ = std::jthread([this, socket = std::move(socket), descriptors = EventLoop::open_descriptors()]() mutable {
+    ::pthread_setname_np(::pthread_self(), "fhv-echo");
+    shorten_time_slice();
+    EventLoop loop(std::move(descriptors));
+    loop.run(serve_requests(std::move(socket)));
+  });
+}
+
+EchoServer::~EchoServer() { ::eventfd_write(stop_event_.get(), 1); }
+
+Task<> EchoServer::serve_requests(UniqueDescriptor descriptor) {
+  std::optional<EchoSocket> socket;
+  const auto answer_request = [&](EchoDatagram datagram, const SocketAddress& sender, Instant arrival_time) {
+    if (datagram.kind != EchoDatagram::Kind::request || loop_watch_.is_loop_hung()) return;
+    datagram.kind = EchoDatagram::Kind::reply;
+    datagram.request_arrival_time = arrival_time;
+    datagram.departure_time = get_time();
+    socket->send_datagram(datagram, sender);
+  };
+  socket.emplace(std::move(descriptor), [this] { return get_credential(); }, answer_request);
+  co_await EventLoop::get_current().wait_readable(stop_event_.get());
+}
+
+std::shared_ptr<const Credential> EchoServer::get_credential() {
+  if (const Instant now = get_time(); now >= next_heartbeat_time_) {
+    next_heartbeat_time_ = now + kHeartbeatInterval;
+    loop_watch_.post_heartbeat();
+  }
+  const std::scoped_lock lock(mutex_);
+  return credential_;
 }
 
 void EchoClient::send_request(std::string address, Answer answer) {
@@ -116,10 +152,11 @@ Task<> EchoClient::run_request(std::string address, EchoDatagram request) {
     if (!sockets_.contains(family)) {
       UniqueDescriptor socket = create_datagram_socket(family);
       if (!socket) continue;
-      sockets_.try_emplace(family, std::move(socket), files_,
-                           [this](const EchoDatagram& reply, const SocketAddress&, Instant arrival_time) {
-                             handle_reply(reply, arrival_time);
-                           });
+      sockets_.try_emplace(
+          family, std::move(socket), [this] { return files_.get_credential(); },
+          [this](const EchoDatagram& reply, const SocketAddress&, Instant arrival_time) {
+            handle_reply(reply, arrival_time);
+          });
     }
     sockets_.at(family).send_datagram(request, receiver);
   }

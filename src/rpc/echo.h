@@ -1,14 +1,17 @@
 #pragma once
 
-// Authenticated UDP datagrams that show whether a node's event loop runs and is reachable. TCP cannot show that on a
+// Authenticated UDP datagrams that show whether a node is reachable and not hung. TCP cannot show that on a
 // congested link: a few losses in a row stall a connection for seconds, whereas each datagram is a separate attempt.
 // With the kernel's timestamps, they also measure the network's queues apart from the processes' delays.
 
 #include <deque>
 #include <map>
+#include <mutex>
+#include <thread>
 #include <variant>
 
 #include "io/event_loop.h"
+#include "io/loop_watch.h"
 #include "io/socket_address.h"
 #include "rpc/cluster_files.h"
 #include "rpc/transport.h"
@@ -33,11 +36,12 @@ struct EchoDatagram {
   std::string_view get_encoding() const;
 };
 
-// A UDP socket that passes on the datagrams whose proof is valid under the credential in `files`, and drops the others.
+// A UDP socket that passes on the datagrams whose proof is valid under the current credential, and drops the others.
 class EchoSocket {
  public:
   using Handler = std::function<void(const EchoDatagram&, const SocketAddress& sender, Instant arrival_time)>;
-  EchoSocket(UniqueDescriptor socket, const ClusterFiles& files, Handler handle_datagram);
+  using CredentialSource = std::function<std::shared_ptr<const Credential>()>;
+  EchoSocket(UniqueDescriptor socket, CredentialSource get_credential, Handler handle_datagram);
 
   // Sets the proof. A failure counts as a lost datagram.
   void send_datagram(EchoDatagram datagram, const SocketAddress& receiver) const;
@@ -47,18 +51,30 @@ class EchoSocket {
   Task<> receive_datagrams();
 
   WatchedDescriptor socket_;
-  const ClusterFiles& files_;
+  CredentialSource get_credential_;
   Handler handle_datagram_;
   TaskScope scope_;
 };
 
 // Answers requests on the UDP port of `address`, which is numeric, until it is destroyed. `files` must outlive it.
+//
+// It has a thread of its own, so it also answers while the current event loop waits for a CPU, but not if that is hung.
 class EchoServer {
  public:
   EchoServer(const std::string& address, const ClusterFiles& files);
+  ~EchoServer();
 
  private:
-  std::optional<EchoSocket> socket_;
+  // These run on the server's thread.
+  Task<> serve_requests(UniqueDescriptor descriptor);
+  std::shared_ptr<const Credential> get_credential();
+
+  std::mutex mutex_;
+  std::shared_ptr<const Credential> credential_;  // Each heartbeat of the event loop updates it.
+  Instant next_heartbeat_time_;
+  LoopWatch loop_watch_;
+  UniqueDescriptor stop_event_;
+  std::jthread thread_;
 };
 
 // Needs the administrator credential. `files` must outlive it.

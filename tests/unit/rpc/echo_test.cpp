@@ -25,6 +25,24 @@ TEST_F(EchoTest, ServerAnswersItsOwnCluster) {
   EXPECT_TRUE(is_answered_before_valid_request(answered));
 }
 
+TEST_F(EchoTest, ServerAnswersWithoutItsEventLoopUntilThatIsHung) {
+  // This thread runs the server's event loop, and is blocked until the client's thread ends.
+  std::jthread([this] {
+    EventLoop loop;
+    const std::unique_ptr<Transport> transport = open_transport(directory_).value();
+    const auto is_answered = [&](Duration timeout) {
+      const Future<Done> answered;
+      transport->send_echo_request("n0", answered);
+      return loop.run(answered.wait_for(timeout));
+    };
+    EXPECT_TRUE(is_answered(30s));
+    for (int attempt = 0; is_answered(500ms); ++attempt) {
+      ASSERT_LT(attempt, 100);
+      std::this_thread::sleep_for(50ms);
+    }
+  }).join();
+}
+
 TEST_F(EchoTest, TransitTimesExcludeTheDelaysOfBothProcesses) {
   // The kernel starts to take timestamps shortly after a socket has asked for them.
   run_for(100ms);
