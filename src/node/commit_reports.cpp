@@ -16,7 +16,7 @@ void CommitReporter::schedule_report() {
 }
 
 Task<> CommitReporter::run_reports() {
-  const NodeContext& node = volume_.get_node();
+  NodeContext& node = volume_.get_node();
   const Configuration& configuration = volume_.get_configuration();
   const Target witness{configuration.volume, configuration.witness.id, configuration.generation};
   const auto get_expected_sequence = [&] {
@@ -34,6 +34,7 @@ Task<> CommitReporter::run_reports() {
         backoff = initial_backoff;
         if (!reply->defers_saves) delay = draw_jitter(kSaveInterval);
       } else {
+        if (is_connection_failure(reply.error().code)) co_await node.monitor.wait_for_answer(configuration.witness);
         delay = backoff.draw_delay();
       }
     }

@@ -80,7 +80,8 @@ void Destination::stop() {
 Task<> Destination::run_tasks() {
   // The owner refuses a return during another move, so a displaced node repeats it.
   for (Backoff backoff(200ms, kSubscribeInterval);; co_await sleep_for(backoff.draw_delay())) {
-    if (!volume_.get_record().incoming_move) co_await reclaim_role();
+    TaskScope admitted_return;
+    if (!volume_.get_record().incoming_move) co_await reclaim_role(admitted_return);
     if (!volume_.get_record().incoming_move) break;
     last_plan_ = volume_.get_record().incoming_move;
     retention_end_.reset();
@@ -262,6 +263,7 @@ Task<> Destination::run_move() {
   // Each rollback logs a record, so a hung disk causes at most one.
   co_await node_.store.sync();
   Instant next_search_time = get_time();
+  HandoffAdmission admission;
   for (Backoff backoff(5ms, kSubscribeInterval);;) {
     has_disk_stalled_ |= node_.get_disk_stall_ms() >= kSlowDiskStallMs;
     const SubscribeRequest request = make_subscription();
@@ -294,13 +296,26 @@ Task<> Destination::run_move() {
       co_await send_verb(Verb::abort);
       co_await sleep_for(backoff.draw_delay());
     } else if (request.move.phase == MovePhase::ready && request.move.plan.hands_off_when_ready) {
+      if (!co_await wait_for_admission(admission)) continue;
       co_await request_handoff();
+      admission.scope.cancel();
       co_await sleep_for(backoff.draw_delay());
     } else if (can_hand_off() == (request.move.phase == MovePhase::ready) &&
                get_stream_action() == request.stream_action) {
       co_await changed_.wait_for(draw_jitter(kSubscribeInterval));
     }
   }
+}
+
+// Yields false when the next subscription is due. The handoff keeps its position in the queue.
+Task<bool> Destination::wait_for_admission(HandoffAdmission& admission) {
+  // A return was admitted at its start, and the clients of an offline move wait.
+  if (const MovePlan& plan = *volume_.get_record().incoming_move; plan.is_repair || plan.is_offline) co_return true;
+  if (admission.scope.is_empty()) {
+    const WorkClass work_class = is_source_in_service_ ? WorkClass::balance : WorkClass::drain;
+    admission.granted = start_task(admission.scope, node_.admission.admit_operation(work_class, admission.scope));
+  }
+  co_return co_await admission.granted.wait_for(kSubscribeInterval);
 }
 
 Task<> Destination::request_handoff() {
@@ -474,6 +489,7 @@ Task<> Destination::fetch_limits(bool claims_share) {
 }
 
 void Destination::apply_limits(const ProbeReply& source) {
+  is_source_in_service_ = source.node.id && !source.is_cordoned;
   job_.is_paused = source.is_drain_paused;
   const std::optional<MovePlan>& plan = volume_.get_record().incoming_move;
   const auto [lower, higher] = std::minmax({source.move_rate_limit, plan ? plan->rate_limit : 0});

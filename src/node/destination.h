@@ -30,6 +30,10 @@ class Destination {
     std::vector<Gap> gaps;
     Instant last_progress;
   };
+  struct HandoffAdmission {
+    Future<Done> granted;
+    TaskScope scope;  // Empty unless the handoff waits or counts as running.
+  };
   // A busy volume's stream is suspended once per move, until the old data has arrived. Its overwrites are then sent
   // once, and paced with the other bulk data, which costs less than forwarding each of them.
   enum class StreamState : std::uint8_t { absent, live, suspended, restarting };
@@ -59,11 +63,12 @@ class Destination {
   Duration get_idle_time() const;
   Task<> run_limit_updates();
   Task<> fetch_limits(bool claims_share);
+  Task<bool> wait_for_admission(HandoffAdmission& admission);
   Task<> request_handoff();
   Task<> send_verb(Verb verb);
   Task<> find_later_generation();
   bool can_reclaim_role() const;
-  Task<> reclaim_role();
+  Task<> reclaim_role(TaskScope& admitted_return);
   Task<> run_displacement_watch();
   Task<> retain_partial_seed();
   Task<> delete_superseded_copy();
@@ -85,6 +90,7 @@ class Destination {
   std::optional<MovePlan> last_plan_;
   std::optional<Instant> retention_end_;  // Of the seed that last_plan_ left.
   bool has_limits_from_owner_ = false;    // The last subscription brought them. An owner of version 0.1 never does.
+  bool is_source_in_service_ = false;     // It has answered, and is not cordoned.
   StreamState stream_state_ = StreamState::absent;
   std::uint64_t forwarded_bytes_ = 0;
   std::size_t unsynced_bytes_ = 0;

@@ -107,8 +107,19 @@ void GenerationChanger::observe_witness(const Member& witness) {
   update_witness_boot();
 }
 
+bool GenerationChanger::can_update_witness_boot() const {
+  return witness_ != volume_.get_configuration().witness && pipeline_.is_active() && !is_operation_running_;
+}
+
 void GenerationChanger::update_witness_boot() {
-  if (witness_ == volume_.get_configuration().witness || !pipeline_.is_active() || is_operation_running_) return;
+  if (can_update_witness_boot() && !std::exchange(is_witness_update_queued_, true)) volume_.spawn(run_witness_update());
+}
+
+// The witness votes once it has caught up, and any other generation lists its new boot too, so this is not urgent.
+Task<> GenerationChanger::run_witness_update() {
+  co_await node_.admission.admit_operation(WorkClass::repair, admitted_update_);
+  is_witness_update_queued_ = false;
+  if (!can_update_witness_boot()) co_return admitted_update_.cancel();
   spawn_operation(change_generation(make_provenance(Cause::restart, witness_.name), nullptr));
 }
 

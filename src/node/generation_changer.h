@@ -39,13 +39,17 @@ class GenerationChanger {
 
  private:
   Task<> run_operation(Task<Status> operation, Future<Status> result);
+  bool can_update_witness_boot() const;
+  Task<> run_witness_update();
 
   Volume& volume_;
   NodeContext& node_;
   OwnerPipeline& pipeline_;
   Member witness_;  // In its latest known boot.
   bool is_operation_running_ = false;
+  bool is_witness_update_queued_ = false;
   std::string proposed_witness_name_;
+  TaskScope admitted_update_;
 };
 
 }  // namespace fhv

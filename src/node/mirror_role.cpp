@@ -10,7 +10,9 @@ namespace fhv {
 namespace {
 
 constexpr Duration kOwnerCheckInterval = 1s;
-constexpr int kOwnerCheckCount = 10;
+constexpr int kOwnerCheckCount = 7;
+// An unresponsive owner has been replaced by then, so its failure costs none of these checks.
+constexpr Duration kOwnerCheckDelay = 3s;
 // Three quarters of the room that a full node has for garbage.
 constexpr double kProtectedCapacityFraction = 0.75 / kGrowthMarginDivisor;
 
@@ -96,6 +98,7 @@ bool MirrorRole::can_take_over() const {
 
 // The witness's answer shows that this node's own link is not the one that drops the packets.
 Task<> MirrorRole::run_packet_size_check() {
+  co_await sleep_for(kOwnerCheckDelay);
   const Configuration& configuration = volume_.get_configuration();
   const Result<ProbeReply> owner = co_await node_.monitor.probe_with_padding(configuration.owner.name);
   if (!owner && owner.error().code == ErrorCode::timeout) {
@@ -108,6 +111,7 @@ Task<> MirrorRole::run_packet_size_check() {
 
 // A sealed owner runs ballots, which would seal this copy too. Its replies show that they are not merely delayed.
 Task<> MirrorRole::run_owner_check() {
+  if (is_started_) co_await sleep_for(kOwnerCheckDelay);  // Otherwise the owner may not know the generation.
   for (int sealed_count = 0; volume_.is_active_copy(); co_await sleep_for(kOwnerCheckInterval)) {
     const Result<ExchangeReply> owner = co_await volume_.get_peers().notify_peer(volume_.get_other_copy());
     if (!owner || owner->promise.round == 0) break;

@@ -3,11 +3,11 @@
 #include "base/log.h"
 #include "base/try.h"
 #include "node/bans.h"
+#include "node/copy_watch.h"
 #include "node/feature_gate.h"
 #include "node/handlers.h"
 #include "node/identity.h"
 #include "node/metadata.h"
-#include "node/proposer.h"
 #include "node/scrubber.h"
 #include "node/shared_limits.h"
 #include "protocol/peer_drain.h"
@@ -29,7 +29,8 @@ class StorageNode final : public Node {
                  .self = {metadata.node->id, draw_id<BootId>(), metadata.node->name},
                  .intent = metadata.node->intent,
                  .monitor = {store, transport,
-                             [this](NodeId peer, std::optional<BootId> boot) { handle_probe_result(peer, boot); }},
+                             [this](NodeId peer, std::optional<BootId> boot) { handle_probe_result(peer, boot); },
+                             [this](NodeId peer) { return context_.is_banned(peer); }},
                  .ban_fetcher = {transport, [this](const NodeStatus& status) { adopt_intent(status); }},
                  .transfers = {store, transport, metadata.node->name},
                  .registrar = {store, metadata.name_index, metadata.name_entries}} {
@@ -60,12 +61,8 @@ class StorageNode final : public Node {
   // One probe result covers every volume whose other copy is on `peer`.
   void handle_probe_result(NodeId peer, std::optional<BootId> boot) {
     for (const auto& [id, volume] : volumes_.get_volumes()) {
-      if (!is_copy(volume->get_role()) || volume->get_other_copy().id != peer) continue;
-      if (!boot) {
-        volume->get_proposer()->handle_unresponsive_copy();
-      } else if (*boot != volume->get_other_copy().boot) {
-        volume->get_proposer()->start_recovery();
-      }
+      if (is_copy(volume->get_role()) && volume->get_other_copy().id == peer)
+        volume->get_copy_watch()->handle_verdict(boot);
     }
   }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "node/admission.h"
 #include "node/ban_fetcher.h"
 #include "node/disk_check.h"
 #include "node/keeper.h"
@@ -33,6 +34,7 @@ struct NodeContext {
   TransferEngine transfers;
   Registrar registrar;
   SuccessorSearch successor_search{transport, [this](NodeId node) { return is_banned(node); }};
+  Admission admission;
   std::uint64_t failover_count = 0;
   std::size_t new_mirror_count = 0;  // The mirrors whose backfill started from an empty copy, and has not ended.
   NeighbourTracker neighbours;

@@ -37,7 +37,8 @@ OwnerPipelineEvents OwnerRole::make_pipeline_events() {
           [this] { evacuation_.spawn_unless_running(volume_, [this] { return evacuate_copy(volume_, false); }); },
       .on_charge = [this](std::size_t byte_count) { limit_reporter_.record_request(byte_count); },
       .on_snapshot_work = [this] { snapshot_work_.notify_change(); },
-      .is_node_banned = [this](NodeId id) { return node_.is_banned(id); }};
+      .is_node_banned = [this](NodeId id) { return node_.is_banned(id); },
+      .on_latency = [this](Duration latency) { node_.admission.record_tenant_latency(latency); }};
 }
 
 void OwnerRole::start() {

@@ -3,6 +3,7 @@
 #include "base/try.h"
 #include "node/destination.h"
 #include "node/handlers.h"
+#include "node/indirect_probe.h"
 #include "node/lost_tail.h"
 #include "node/mirror_role.h"
 #include "node/owner_role.h"
@@ -67,6 +68,10 @@ Task<Result<ProbeReply>> handle_probe(HandlerContext& context, ProbeRequest requ
     if (const Result<ProbeReply> relayed = co_await probe) reply.reached_nodes.push_back(relayed->node);
   }
   co_return reply;
+}
+
+Task<Result<CountEchoesReply>> handle_count_echoes(HandlerContext& context, CountEchoesRequest request) {
+  co_return CountEchoesReply{co_await count_echoes(context.node.transport, std::move(request.node_name))};
 }
 
 Task<Result<ExchangeReply>> handle_exchange(HandlerContext& context, ExchangeRequest request) {
@@ -333,6 +338,7 @@ Task<Result<EmptyReply>> handle_release_copy(HandlerContext& context, ReleaseCop
 
 void add_peer_handlers(Dispatcher& dispatcher, HandlerContext& context) {
   add_administrator_handler<ProbeRequest>(dispatcher, context, handle_probe);
+  add_administrator_handler<CountEchoesRequest>(dispatcher, context, handle_count_echoes);
   add_administrator_handler<ExchangeRequest>(dispatcher, context, handle_exchange);
   add_administrator_handler<RelayRecordRequest>(dispatcher, context, handle_relay_record);
   add_administrator_handler<ReportCommitRequest>(dispatcher, context, handle_report_commit);

@@ -1,6 +1,8 @@
 #include "node/peer_monitor.h"
 
 #include "base/log.h"
+#include "base/metrics.h"
+#include "node/indirect_probe.h"
 
 namespace fhv {
 namespace {
@@ -11,8 +13,12 @@ constexpr int kUnresponsiveTickLimit = 35;
 // A probe that is answered sooner costs no echo request. They are sparse at first, since an answer may be on its way.
 constexpr int kEchoTickInterval = 4;
 constexpr int kDenseEchoTick = 16;
-// Where UDP is blocked, a connection that waits for a retransmission must not be the only path.
-constexpr int kDataProbeTick = 12, kBulkProbeTick = 16;
+constexpr int kIndirectProbeTickInterval = 10;
+// Bounds the delay by a third node that hears the peer, so that a partition between two copies still ends.
+constexpr int kCongestedTickLimit = 100;
+constexpr int kSlowPeerTickLimit = kSlowPeerTimeout / kTickInterval;
+constexpr Duration kMinWatchInterval = 50ms, kMaxWatchInterval = 5s;
+constexpr CallOptions kWatchCall{.timeout = 3s};
 constexpr Duration kSyncStallLimit = 3s;
 // An overloaded disk stalls for seconds too. A failover adds to its load, and gains nothing while no client waits.
 constexpr Duration kIdleSyncStallLimit = 10s;
@@ -21,6 +27,19 @@ constexpr std::size_t kPaddingSize = 9216;  // The largest common jumbo frame.
 constexpr Duration kPaddedTickInterval = 1s;
 constexpr int kPaddedTickLimit = 30, kPaddedBulkProbeTick = 5;
 constexpr Duration kPaddedAnswerLifetime = 5s;
+// Between the padded probes to all peers. Overload makes clients report every owner, and each probe costs 18 KiB.
+constexpr Duration kPaddedProbeInterval = 250ms;
+
+int get_silent_tick_limit(IndirectProbe::Finding finding) {
+  // Without the witness no failover could succeed, so sealing would gain nothing.
+  if (finding == IndirectProbe::Finding::unanswered) return kSlowPeerTickLimit;
+  return finding == IndirectProbe::Finding::congested ? kCongestedTickLimit : kUnresponsiveTickLimit;
+}
+
+Task<> run_indirect_probe(Transport& transport, std::string peer_name, std::string third_name, IndirectProbe& latest) {
+  const IndirectProbe probe = co_await probe_indirectly(transport, std::move(peer_name), std::move(third_name));
+  if (probe.finding != IndirectProbe::Finding::unanswered) latest = probe;
+}
 
 Task<> send_probe(Transport& transport, std::string node_name, Channel channel, Future<Result<ProbeReply>> answer,
                   std::size_t padding_size = 0) {
@@ -43,18 +62,52 @@ bool is_transient_failure(const Error& error, Duration call_duration) {
          (error.code == ErrorCode::unreachable && call_duration > kUnresponsiveTickLimit * kTickInterval);
 }
 
-void PeerMonitor::suspect_peer(const Member& peer, bool has_waiting_client) {
-  const auto [entry, is_new] = sync_stall_limits_.try_emplace(peer.id, kIdleSyncStallLimit);
-  if (has_waiting_client) entry->second = kSyncStallLimit;
-  if (is_new) scope_.spawn(run_check(peer));
+void PeerMonitor::suspect_peer(const Member& peer, const Member& witness, bool has_waiting_client) {
+  const auto [entry, is_new] = checks_.try_emplace(peer.id);
+  Check& check = entry->second;
+  check.has_waiting_client |= has_waiting_client;
+  if (std::ranges::count(check.witness_names, witness.name) == 0) check.witness_names.push_back(witness.name);
+  if (is_new) scope_.spawn(run_check(peer, check));
 }
 
-Task<> PeerMonitor::run_check(Member peer) {
+Task<> PeerMonitor::run_check(Member peer, const Check& check) {
   co_await defer_until_idle();
-  const std::optional<BootId> boot = co_await probe_peer(peer);
-  sync_stall_limits_.erase(peer.id);
+  const Future<Result<ProbeReply>> answer;
+  co_await wait_for_probe(peer, check, answer);
+  std::optional<BootId> boot;
+  if (answer.is_ready()) {
+    boot = evaluate_reply(peer, answer.get_value(), check.has_waiting_client ? kSyncStallLimit : kIdleSyncStallLimit);
+  } else {
+    // After a partition, new connections work sooner than the old ones' retransmissions.
+    transport_.disconnect(peer.name);
+  }
+  checks_.erase(peer.id);
+  ++get_metric(MetricType::counter, "fhv_peer_verdicts_total", "Completed checks of a suspected peer.",
+               format_metric_label("verdict", boot ? "responsive" : "unresponsive"));
   if (!boot) log_message(LogLevel::debug, "node {} is unresponsive", peer.name);
   on_result_(peer.id, boot);
+}
+
+Task<std::optional<BootId>> PeerMonitor::wait_for_answer(Member peer, Instant deadline) {
+  const auto [entry, is_new] = watches_.try_emplace(peer.id, std::make_shared<Watch>());
+  const std::shared_ptr<Watch> watch = entry->second;
+  if (is_new) scope_.spawn(run_watch(std::move(peer), entry->second));
+  if (!co_await watch->boot.wait_until(deadline)) co_return std::nullopt;
+  co_return watch->boot.get_value();
+}
+
+Task<> PeerMonitor::run_watch(Member peer, const std::shared_ptr<Watch>& watch) {
+  for (Duration interval = kMinWatchInterval;; interval = std::min(2 * interval, kMaxWatchInterval)) {
+    co_await sleep_for(draw_jitter(interval));
+    if (watch.use_count() == 1 || is_banned_(peer.id)) break;
+    const Result<ProbeReply> reply = co_await transport_.call(peer.name, ProbeRequest{}, kWatchCall);
+    if (reply || !is_connection_failure(reply.error().code)) {
+      watch->boot.set_value(evaluate_reply(peer, reply, kSyncStallLimit));
+      break;
+    }
+  }
+  watch->boot.set_value(std::nullopt);
+  watches_.erase(peer.id);
 }
 
 Task<Result<ProbeReply>> PeerMonitor::probe_with_padding(std::string node_name) {
@@ -68,6 +121,9 @@ Task<Result<ProbeReply>> PeerMonitor::probe_with_padding(std::string node_name) 
 // A dropped packet blocks its connection, so Channel::control, which carries the ballots, is not used. Channel::bulk
 // bypasses a backlog of mutations.
 Task<> PeerMonitor::run_padded_probe(std::string node_name, Future<Result<ProbeReply>> answer) {
+  const Instant start_time = std::max(get_time(), next_padded_probe_time_);
+  next_padded_probe_time_ = start_time + kPaddedProbeInterval;
+  co_await sleep_until(start_time);
   TaskScope data_probe, bulk_probe;
   for (int tick_count = 0; tick_count < kPaddedTickLimit && !answer.is_ready(); ++tick_count) {
     if (data_probe.is_empty()) data_probe.spawn(send_probe(transport_, node_name, Channel::data, answer, kPaddingSize));
@@ -84,42 +140,46 @@ Task<> PeerMonitor::run_padded_probe(std::string node_name, Future<Result<ProbeR
 }
 
 // Only the probe's reply names the peer's boot and the state of its log. An echo merely restarts the timeout.
-Task<> PeerMonitor::wait_for_probe(const Member& peer, Future<Result<ProbeReply>> answer) {
-  TaskScope probes;
-  probes.spawn(send_probe(transport_, peer.name, Channel::control, answer));
+Task<> PeerMonitor::wait_for_probe(const Member& peer, const Check& check, Future<Result<ProbeReply>> answer) {
+  IndirectProbe indirect;
+  std::map<std::string, TaskScope> indirect_probes;  // By the third node.
+  TaskScope probe, fallback_probes;
+  probe.spawn(send_probe(transport_, peer.name, Channel::control, answer));
   Future<Done> echo;
-  int unresponsive_tick_count = 0;
-  for (int tick_count = 0; tick_count < kSlowPeerTimeout / kTickInterval; ++tick_count) {
+  int silent_tick_count = 0;
+  std::size_t indirect_probe_count = 0;
+  for (int tick_count = 0; tick_count < kSlowPeerTickLimit; ++tick_count) {
     if (co_await answer.wait_for(kTickInterval)) break;
     if (echo.is_ready()) {
       echo = {};
-      unresponsive_tick_count = 0;
+      silent_tick_count = 0;
+      indirect_probes.clear();
+      indirect = {};
     }
-    if (++unresponsive_tick_count == kUnresponsiveTickLimit) break;
-    if (unresponsive_tick_count % kEchoTickInterval == 0 || unresponsive_tick_count > kDenseEchoTick) {
-      transport_.send_echo_request(peer.name, echo);
+    const int tick_limit = get_silent_tick_limit(indirect.finding);
+    if (++silent_tick_count >= tick_limit) break;
+    const bool is_dense = silent_tick_count > kDenseEchoTick && silent_tick_count < kUnresponsiveTickLimit;
+    if (is_dense || silent_tick_count % kEchoTickInterval == 0) transport_.send_echo_request(peer.name, echo);
+    if (tick_limit > kUnresponsiveTickLimit && silent_tick_count % kIndirectProbeTickInterval == 0) {
+      const std::string& third_name = check.witness_names[indirect_probe_count++ % check.witness_names.size()];
+      if (TaskScope& scope = indirect_probes[third_name]; scope.is_empty())
+        scope.spawn(run_indirect_probe(transport_, peer.name, third_name, indirect));
     }
-    if (unresponsive_tick_count == kDataProbeTick || unresponsive_tick_count == kBulkProbeTick) {
-      const Channel channel = unresponsive_tick_count == kDataProbeTick ? Channel::data : Channel::bulk;
-      probes.spawn(send_probe(transport_, peer.name, channel, answer));
+    // Without echoes, a connection that waits for a retransmission must not be the only path.
+    if (indirect.is_udp_blocked && fallback_probes.is_empty()) {
+      for (const Channel channel : {Channel::data, Channel::bulk})
+        fallback_probes.spawn(send_probe(transport_, peer.name, channel, answer));
     }
   }
 }
 
-Task<std::optional<BootId>> PeerMonitor::probe_peer(const Member& peer) {
-  const Future<Result<ProbeReply>> answer;
-  co_await wait_for_probe(peer, answer);
-  if (!answer.is_ready()) {
-    // After a partition, new connections work sooner than the old ones' retransmissions.
-    transport_.disconnect(peer.name);
-    co_return std::nullopt;
-  }
-  const Result<ProbeReply>& reply = answer.get_value();
-  if (!reply || reply->node.id != peer.id) co_return std::nullopt;
+std::optional<BootId> PeerMonitor::evaluate_reply(const Member& peer, const Result<ProbeReply>& reply,
+                                                  Duration stall_limit) const {
+  if (!reply || reply->node.id != peer.id) return std::nullopt;
   // If this node's log is stalled as well, a failover cannot help.
-  const bool is_stalled = reply->sync_stall_ms * 1ms > sync_stall_limits_.at(peer.id) &&
-                          store_.get_usage().sync_stall < kSyncStallLimit / 3;
-  co_return is_stalled ? std::nullopt : std::optional(reply->node.boot);
+  const bool is_stalled =
+      reply->sync_stall_ms * 1ms > stall_limit && store_.get_usage().sync_stall < kSyncStallLimit / 3;
+  return is_stalled ? std::nullopt : std::optional(reply->node.boot);
 }
 
 }  // namespace fhv

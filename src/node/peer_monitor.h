@@ -20,27 +20,44 @@ class PeerMonitor {
  public:
   // `on_result(peer, boot)` gets the peer's current boot, or nullopt if it is unresponsive or its log has stopped.
   using ResultHandler = std::function<void(NodeId, std::optional<BootId>)>;
-  PeerMonitor(Store& store, Transport& transport, ResultHandler on_result)
-      : store_(store), transport_(transport), on_result_(std::move(on_result)) {}
+  PeerMonitor(Store& store, Transport& transport, ResultHandler on_result, std::function<bool(NodeId)> is_banned)
+      : store_(store), transport_(transport), on_result_(std::move(on_result)), is_banned_(std::move(is_banned)) {}
 
   // Starts a probe unless one is in progress. The handler is never called before this returns.
-  // `has_waiting_client` shortens the time for which the peer's log may stall.
-  void suspect_peer(const Member& peer, bool has_waiting_client = false);
+  // `witness` is that of the volume, and is asked to probe a silent peer too. `has_waiting_client` shortens the time
+  // for which the peer's log may stall.
+  void suspect_peer(const Member& peer, const Member& witness, bool has_waiting_client);
+
+  // For a peer that has left a call unanswered. Yields once a node answers under its name, with what `on_result` would
+  // get, and with nullopt at `deadline` or the peer's ban. All callers share one series of probes.
+  Task<std::optional<BootId>> wait_for_answer(Member peer, Instant deadline = Instant::max());
 
   // Sends a probe that fills a packet of any MTU. Fails with `timeout` if it stays unanswered for well over
   // kSlowPeerTimeout. Concurrent calls share one probe, and an answer is reused for some seconds.
   Task<Result<ProbeReply>> probe_with_padding(std::string node_name);
 
  private:
+  struct Check {
+    bool has_waiting_client = false;
+    std::vector<std::string> witness_names;
+  };
+  struct Watch {
+    Future<std::optional<BootId>> boot;
+  };
+
   Task<> run_padded_probe(std::string node_name, Future<Result<ProbeReply>> answer);
-  Task<> run_check(Member peer);
-  Task<std::optional<BootId>> probe_peer(const Member& peer);
-  Task<> wait_for_probe(const Member& peer, Future<Result<ProbeReply>> answer);
+  Task<> run_check(Member peer, const Check& check);
+  Task<> wait_for_probe(const Member& peer, const Check& check, Future<Result<ProbeReply>> answer);
+  Task<> run_watch(Member peer, const std::shared_ptr<Watch>& watch);
+  std::optional<BootId> evaluate_reply(const Member& peer, const Result<ProbeReply>& reply, Duration stall_limit) const;
 
   Store& store_;
   Transport& transport_;
   ResultHandler on_result_;
-  std::map<NodeId, Duration> sync_stall_limits_;  // Of the checks in progress.
+  std::function<bool(NodeId)> is_banned_;
+  std::map<NodeId, Check> checks_;
+  std::map<NodeId, std::shared_ptr<Watch>> watches_;  // Each waiting caller holds another reference.
+  Instant next_padded_probe_time_;
   std::map<std::string, Future<Result<ProbeReply>>> padded_probes_;
   TaskScope scope_;
 };

@@ -63,12 +63,17 @@ Task<> Proposer::collect_reply(Round& round, Member peer, ExchangeRequest reques
   // A copy that misses phase 1 is rotated out, for which neither a lost connection nor a slow link is a reason.
   const bool is_decisive = !is_witness && request.action == Action::prepare && !is_other_copy_unresponsive_;
   const Duration timeout = is_decisive ? kSlowPeerTimeout : kBallotTimeout;
-  const Instant send_time = get_time();
-  Result<ExchangeReply> reply = co_await volume_.get_peers().exchange(peer, request, timeout);
-  if (!reply && reply.error().code != ErrorCode::timeout &&
-      (is_decisive || is_transient_failure(reply.error(), get_time() - send_time))) {
+  const Instant deadline = get_time() + timeout;
+  Result<ExchangeReply> reply;
+  for (int attempt = 0;; ++attempt) {
+    const Instant send_time = get_time();
     reply =
         co_await volume_.get_peers().exchange(peer, request, is_other_copy_unresponsive_ ? kBallotTimeout : timeout);
+    if (reply || reply.error().code == ErrorCode::timeout) break;
+    const bool is_transient = is_transient_failure(reply.error(), get_time() - send_time);
+    if (attempt == 0 && (is_decisive || is_transient)) continue;
+    if (!is_decisive || !is_transient || is_other_copy_unresponsive_ || get_time() >= deadline) break;
+    co_await sleep_until(send_time + kSlowReplyTime);
   }
   (is_witness ? round.is_witness_pending : round.is_copy_pending) = false;
   if (reply) {
@@ -100,7 +105,7 @@ Task<> Proposer::run_recovery_ballot() {
   };
   while (must_wait()) {
     const bool is_slow = !co_await retry_.wait_for(kSlowReplyTime);
-    if (is_slow && round.is_copy_pending) node_.monitor.suspect_peer(volume_.get_other_copy());
+    if (is_slow && round.is_copy_pending) volume_.suspect_other_copy(/*has_waiting_client=*/false);
   }
   round.scope.cancel();
   if (!has_majority(round) || highest_ballot_ > ballot) co_return;

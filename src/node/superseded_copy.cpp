@@ -48,7 +48,7 @@ Task<> Destination::run_displacement_watch() {
   }
 }
 
-Task<> Destination::reclaim_role() {
+Task<> Destination::reclaim_role(TaskScope& admitted_return) {
   const Configuration& configuration = volume_.get_configuration();
   if (!is_displaced(configuration, node_.self.id)) co_return;
   const Displacement& displacement = *configuration.displacement;
@@ -75,6 +75,7 @@ Task<> Destination::reclaim_role() {
       break;
     }
   }
+  co_await node_.admission.admit_operation(WorkClass::role_return, admitted_return);
   if (node_.is_cordoned()) co_return;
   begin_move({.id = draw_id<MoveId>(),
               .source = configuration.mirror.id,

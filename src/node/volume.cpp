@@ -5,6 +5,7 @@
 #include "base/log.h"
 #include "base/metrics.h"
 #include "node/copy_release.h"
+#include "node/copy_watch.h"
 #include "node/destination.h"
 #include "node/evacuation.h"
 #include "node/lost_tail.h"
@@ -50,6 +51,7 @@ void Volume::install(const Configuration& next) {
   if (get_limits(next.properties) != get_limits(get_configuration().properties)) limit_debt_ = {};
   owner_.reset();
   mirror_.reset();
+  copy_watch_.reset();
   proposer_.reset();
   destination_->stop();
   backfill_.get_lost_range().reset();
@@ -104,9 +106,7 @@ void Volume::settle_tail(const Configuration& next) {
   }
 }
 
-void Volume::suspect_other_copy(bool has_waiting_client) {
-  node_.monitor.suspect_peer(get_other_copy(), has_waiting_client);
-}
+void Volume::suspect_other_copy(bool has_waiting_client) { copy_watch_->suspect_copy(has_waiting_client); }
 
 bool Volume::join_stream(const StreamStart& start) {
   const bool is_quarantined = fhv::join_stream(node_.store, get_configuration().volume, start);
@@ -135,6 +135,7 @@ void Volume::start_generation() {
   const Configuration& configuration = get_configuration();
   const Role role = get_role();
   if (role != Role::none) proposer_ = std::make_unique<Proposer>(*this);
+  if (is_copy(role)) copy_watch_ = std::make_unique<CopyWatch>(*this);
   if (is_active_copy() && role == Role::owner) owner_ = std::make_unique<OwnerRole>(*this);
   if (is_active_copy() && role == Role::mirror) mirror_ = std::make_unique<MirrorRole>(*this);
 

@@ -12,6 +12,7 @@
 
 namespace fhv {
 
+class CopyWatch;
 class Destination;
 class MirrorRole;
 class OwnerRole;
@@ -80,8 +81,9 @@ class Volume {
     handle_record_change();
   }
 
-  Proposer* get_proposer() const { return proposer_.get(); }  // Null unless this node is a member.
-  OwnerRole* get_owner() const { return owner_.get(); }       // Null unless it is an active copy with that role.
+  Proposer* get_proposer() const { return proposer_.get(); }       // Null unless this node is a member.
+  CopyWatch* get_copy_watch() const { return copy_watch_.get(); }  // Null unless it is a copy.
+  OwnerRole* get_owner() const { return owner_.get(); }            // Null unless it is an active copy with that role.
   MirrorRole* get_mirror() const { return mirror_.get(); }
   Destination& get_destination() const { return *destination_; }
   VolumeExchange& get_peers() { return peers_; }
@@ -134,6 +136,7 @@ class Volume {
   CommitReceiver commit_receiver_{*this};
   std::unique_ptr<Destination> destination_;
   std::unique_ptr<Proposer> proposer_;
+  std::unique_ptr<CopyWatch> copy_watch_;
   std::unique_ptr<OwnerRole> owner_;
   std::unique_ptr<MirrorRole> mirror_;
   TaskScope generation_scope_;

@@ -18,8 +18,8 @@ namespace fhv {
 namespace {
 
 constexpr Duration kNotifyTimeout = 2s;
-// About four minutes of attempts. A node that misses all of them learns from its own catch-up or an orchestrator.
-constexpr int kAnnouncementAttemptCount = 16;
+// A node that is unresponsive for longer learns from its own catch-up or an orchestrator.
+constexpr Duration kAnnouncementTimeout = 4min;
 
 }  // namespace
 
@@ -64,13 +64,15 @@ void VolumeExchange::announce_generation() {
 
 Task<> VolumeExchange::announce_to(Member peer, bool is_persistent) {
   Backoff backoff(50ms, 30s);
-  for (int attempt = 0; (is_persistent || attempt < kAnnouncementAttemptCount) && node_.check_peer(peer); ++attempt) {
+  const Instant deadline = is_persistent ? Instant::max() : get_time() + kAnnouncementTimeout;
+  for (int attempt = 0; get_time() < deadline && node_.check_peer(peer); ++attempt) {
     const Result<ExchangeReply> reply = co_await notify_peer(peer);
     OwnerRole* owner = volume_.get_owner();
     if (reply && owner != nullptr && peer.id == volume_.get_configuration().witness.id)
       owner->confirm_witness(reply->node);
     if (!reply && attempt == 0) co_await copy_deletion_record();
     if (reply || reply.error().code == ErrorCode::wrong_node) co_return;
+    if (is_connection_failure(reply.error().code)) co_await node_.monitor.wait_for_answer(peer, deadline);
     co_await sleep_for(backoff.draw_delay());
   }
 }

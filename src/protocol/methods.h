@@ -60,6 +60,7 @@ enum class Method : std::uint16_t {
   query_hints,
   keep_position,
   announce_keeper,
+  count_echoes,
 };
 
 // Names what a request is meant for. The receiver checks all three fields.

@@ -17,7 +17,8 @@ constexpr Duration kMirrorStallLimit = 30s;
 constexpr std::uint64_t kMaxResumptionCount = 8;  // Without an acknowledgement in between.
 constexpr Duration kMinResendDelay = 5ms, kMaxResendDelay = 1s;
 // An idle mirror learns the last commit after this delay, and can then release its tail's memory.
-constexpr Duration kCommitNoticeDelay = 1s;
+constexpr Duration kMinCommitNoticeDelay = 1s, kMaxCommitNoticeDelay = 10s;
+constexpr std::size_t kMaxUnannouncedBytes = 128 * kKiB;
 constexpr Duration kEmptyBacklogTimeout = 200ms;
 // Behind this many disk reads, a read outlasts a round trip, so confirmations keep an interval and each covers more
 // reads.
@@ -25,10 +26,6 @@ constexpr std::size_t kBusyReadCount = 8;
 constexpr Duration kBusyConfirmationInterval = 70us;
 constexpr CallOptions kConfirmOptions{Channel::control, Duration::max()};
 constexpr CallOptions kReplicateOptions{Channel::data, Duration::max()};
-
-bool is_connection_failure(const Error& error) {
-  return error.code == ErrorCode::unreachable || is_outcome_unknown(error.code);
-}
 
 }  // namespace
 
@@ -151,7 +148,8 @@ Task<> OwnerPipeline::run_confirmation() {
     co_await sleep_until(next_confirmation_time_);
   }
   co_await defer_until_idle();
-  next_confirmation_time_ = get_time() + kBusyConfirmationInterval;
+  const Instant send_time = get_time();
+  next_confirmation_time_ = send_time + kBusyConfirmationInterval;
   is_last_confirmation_unsent_ = false;
   const ConfirmRequest request{get_mirror_target(), get_limit_debt().get_microseconds()};
   while (!is_stopped_) {
@@ -160,6 +158,7 @@ Task<> OwnerPipeline::run_confirmation() {
     if (check_mirror_reply(confirmation_channel_, reply)) break;
     co_await sleep_for(confirmation_channel_.draw_resend_delay());
   }
+  if (!is_stopped_ && events_.on_latency) events_.on_latency(confirmation_channel_.last_reply_time - send_time);
   confirmation->set_value(!is_stopped_);
   confirmations_.erase(confirmation);
 }
@@ -179,11 +178,19 @@ Task<> OwnerPipeline::run_flush() {
   send_mutations();
 }
 
+// The next write carries the notice, so after a small one the owner waits for twice the interval between the writes.
+void OwnerPipeline::schedule_commit_notice(std::size_t committed_bytes) {
+  const Instant now = stream_channel_.last_reply_time;
+  const bool expects_write =
+      committed_bytes <= kMaxUnannouncedBytes && now < last_commit_time_ + kMaxCommitNoticeDelay / 2;
+  const Instant due_time = now + std::max(kMinCommitNoticeDelay, expects_write ? 2 * (now - last_commit_time_) : 0s);
+  if (std::exchange(commit_notice_time_, due_time) > due_time) commit_notice_advanced_.notify_all();
+  last_commit_time_ = now;
+  if (!std::exchange(is_commit_notice_scheduled_, true)) scope_.spawn(run_commit_notice());
+}
+
 Task<> OwnerPipeline::run_commit_notice() {
-  for (Sequence observed = 0; observed != committed_;) {
-    observed = committed_;
-    co_await sleep_for(kCommitNoticeDelay);
-  }
+  while (get_time() < commit_notice_time_) co_await commit_notice_advanced_.wait_until(commit_notice_time_);
   is_commit_notice_scheduled_ = false;
   if (announced_commit_ < committed_) send_mutations();
 }
@@ -224,7 +231,11 @@ Task<> OwnerPipeline::track_replication(Future<Result<Bytes>> reply, Sequence th
   mirror_usage_time_ = get_time();
   progress_.notify_all();
   has_mirror_neighbour_ = mirror->has_active_neighbour;
-  if (through > committed_) shared_window_.record_commit_time(get_time() - send_time);
+  if (through > committed_) {
+    const Duration latency = get_time() - send_time;
+    shared_window_.record_commit_time(latency);
+    if (is_active_ && events_.on_latency) events_.on_latency(latency);
+  }
   commit(through);
   if (committed_ < configuration_.start_sequence || std::exchange(is_active_, true)) co_return;
   if (configuration_.properties.kind == VolumeKind::file) scope_.spawn(run_record_expiry());
@@ -266,7 +277,7 @@ bool OwnerPipeline::check_mirror_reply(MirrorChannel& channel, const Future<Resu
   if (result) {
     channel.last_reply_time = get_time();
     channel.disconnection_time.reset();
-  } else if (is_connection_failure(result.error())) {
+  } else if (is_connection_failure(result.error().code)) {
     if (!channel.disconnection_time) channel.disconnection_time = get_time();
     events_.on_mirror_suspected();
   } else {
@@ -283,6 +294,7 @@ Task<> OwnerPipeline::wait_for_stepped_reads() {
 
 void OwnerPipeline::commit(Sequence through) {
   if (through <= committed_) return;
+  const std::size_t initial_uncommitted_bytes = uncommitted_bytes_;
   for (const Mutation& mutation : get_copy().tail) {
     if (mutation.sequence > through) break;
     pending_keys_.remove_mutation(mutation);
@@ -296,7 +308,7 @@ void OwnerPipeline::commit(Sequence through) {
   }
   progress_.notify_all();
   advance_tombstone_horizon();
-  if (!std::exchange(is_commit_notice_scheduled_, true)) scope_.spawn(run_commit_notice());
+  schedule_commit_notice(initial_uncommitted_bytes - uncommitted_bytes_);
 }
 
 void OwnerPipeline::advance_tombstone_horizon() {

@@ -32,6 +32,7 @@ struct OwnerPipelineEvents {
   std::function<void(std::size_t byte_count)> on_charge;  // For each request that counts towards the limits.
   std::function<void()> on_snapshot_work;  // After the commit of a command for which snapshot::starts_work holds.
   std::function<bool(NodeId)> is_node_banned;
+  std::function<void(Duration)> on_latency;  // How long a commit or a confirmation has taken.
 };
 
 // The owner's read and write path for one generation (R7 to R11). Precondition: the local copy has no gaps.
@@ -143,6 +144,7 @@ class OwnerPipeline {
   Future<bool> wait_for_commit(Sequence sequence);
   void schedule_flush();
   Task<> run_flush();
+  void schedule_commit_notice(std::size_t committed_bytes);
   Task<> run_commit_notice();
   Task<> run_confirmation();
   void start_stream();
@@ -198,6 +200,9 @@ class OwnerPipeline {
   std::uint64_t written_bytes_ = 0;
   bool is_flush_scheduled_ = false;
   bool is_commit_notice_scheduled_ = false;
+  Instant last_commit_time_ = Instant::min();
+  Instant commit_notice_time_;
+  Signal commit_notice_advanced_;
   PendingKeys pending_keys_;
   RecentWrites recent_writes_{{}};
   std::deque<std::pair<Sequence, Future<bool>>> commit_waiters_;

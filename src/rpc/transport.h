@@ -72,6 +72,9 @@ struct ClusterFileDigests {
   std::vector<std::string> root_key_ids;
 };
 
+// True if a call that failed with `code` has got no answer from its node.
+inline bool is_connection_failure(ErrorCode code) { return code == ErrorCode::unreachable || is_outcome_unknown(code); }
+
 // Sends requests to nodes by inventory name. A request type has a `kMethod` number and a `Reply` type.
 //
 // Calls to one node on one channel reach its handlers in the order in which they started, or fail. A call is never

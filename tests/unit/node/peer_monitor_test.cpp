@@ -26,6 +26,33 @@ TEST_F(PeerMonitorTest, EchoesDoNotDelayTheFailoverAcrossAOneWayPartition) {
   EXPECT_TRUE(wait_for_writes(2500ms));
 }
 
+TEST_F(PeerMonitorTest, OwnerThatHearsNoMemberDoesNotSeal) {
+  for (const char* peer : {"n1", "n2"}) cluster_.get_host(peer).get_process().freeze(false);
+  cluster_.simulator.run_for(10s);
+  for (const char* peer : {"n2", "n1"}) {
+    cluster_.get_host(peer).get_process().resume();
+    cluster_.simulator.run_for(300ms);
+  }
+  EXPECT_TRUE(wait_for_writes(1s));
+  EXPECT_EQ(get_configuration("n0").generation, 1);
+}
+
+TEST_F(PeerMonitorTest, WitnessWithLossyPathPostponesTheVerdictWithinABound) {
+  cluster_.network.block_link("n0", "n1");
+  const auto lose_datagrams_for = [&](Duration duration) {
+    for (int step = 0; step < duration / 200ms; ++step) {
+      for (const char* peer : {"n0", "n1"}) cluster_.network.block_link("n2", peer);
+      cluster_.simulator.run_for(100ms);
+      for (const char* peer : {"n0", "n1"}) cluster_.network.unblock_link("n2", peer);
+      cluster_.simulator.run_for(100ms);
+    }
+  };
+  lose_datagrams_for(4s);
+  EXPECT_EQ(get_configuration("n2").generation, 1);
+  lose_datagrams_for(3s);
+  EXPECT_GT(get_configuration("n2").generation, 1);
+}
+
 TEST_F(PeerMonitorTest, StalledLogOfMirrorFailsOverWhileAClientWaits) {
   cluster_.get_host("n1").get_store().set_stalled(true);
   EXPECT_TRUE(wait_for_writes(4s));

@@ -1,0 +1,99 @@
+// The work that one node's fault causes for many volumes.
+
+#include "../orchestrator/simulated_fleet.h"
+#include "protocol/client_messages.h"
+#include "support/function_filter.h"
+
+namespace fhv {
+namespace {
+
+// Every volume has the owner n0, the mirror n1 and the witness n2. A sync takes 10 ms.
+class FaultWork : public SimulatedFleet {
+ protected:
+  static constexpr std::size_t kVolumeCount = 400;
+
+  void SetUp() override {
+    cluster = std::make_unique<SimulatedCluster>(
+        SimulatedCluster::Options{.node_count = 3, .rack_count = 3, .store = {.sync_latency = 10ms}});
+    cluster->start_hosts();
+    caller = cluster->create_caller("operator");
+    data_size = 4096;
+    for (std::size_t index = 0; index < kVolumeCount; ++index)
+      specs.push_back({make_spec(fmt::format("v{}", index)).properties, "n0", "n1"});
+    for (const Status& status : caller->run_task(create_volumes(get_transport(), specs, "test"))) ASSERT_TRUE(status);
+    cluster->simulator.run_for(10s);
+    volumes = list_volumes("n1");
+  }
+
+  std::vector<VolumeStatus> list_volumes(const std::string& node_name) {
+    return caller->call_node(node_name, ScanRequest{.confirms_authority = false}).value().volumes;
+  }
+
+  std::size_t count_unchanged(const std::string& node_name) {
+    return std::ranges::count_if(list_volumes(node_name), [](const VolumeStatus& status) {
+      return status.configuration.generation == 1 && status.state == LocalState::attached;
+    });
+  }
+
+  void report_owner(const VolumeStatus& volume) {
+    const Target mirror{volume.configuration.volume, volume.configuration.mirror.id, 1};
+    ASSERT_TRUE(caller->call_node("n1", ReportUnresponsiveRequest{mirror}));
+  }
+
+  void wait_for_failover(const VolumeStatus& volume) {
+    const LocateRequest request{.volume = volume.configuration.volume, .generation = 2, .wait_ms = 3000};
+    ASSERT_EQ(caller->call_node("n1", request).value().configuration.generation, 2);
+  }
+
+  FunctionFilter filter;
+  std::size_t witness_call_count = 0;
+  std::vector<VolumeStatus> volumes;  // In the order in which a verdict visits them.
+};
+
+TEST_F(FaultWork, VolumesWithWaitingClientsFailOverFirst) {
+  cluster->get_host("n0").crash(false);
+  // The first is reported before the verdict, and the second while it is queued.
+  for (const std::size_t index : {kVolumeCount - 1, kVolumeCount - 2}) {
+    report_owner(volumes[index]);
+    wait_for_failover(volumes[index]);
+  }
+  EXPECT_GT(count_unchanged("n1"), kVolumeCount / 2);
+  cluster->simulator.run_for(3s);
+  for (const VolumeStatus& status : list_volumes("n1")) EXPECT_EQ(status.configuration.owner.name, "n1");
+}
+
+TEST_F(FaultWork, QueuedVolumesKeepTheirGenerationIfTheOwnerReturns) {
+  cluster->get_host("n0").get_process().freeze(false);
+  report_owner(volumes.back());
+  wait_for_failover(volumes.back());
+  cluster->get_host("n0").get_process().resume();
+  cluster->simulator.run_for(1min);
+  EXPECT_GT(count_unchanged("n1"), kVolumeCount / 2);
+}
+
+TEST_F(FaultWork, RestartedWitnessDetachesFewVolumesAtOnce) {
+  cluster->get_host("n2").crash(false);
+  cluster->get_host("n2").start();
+  for (int step = 0; step < 500; ++step) {
+    cluster->simulator.run_for(5ms);
+    ASSERT_LE(std::ranges::count(list_volumes("n0"), LocalState::moving, &VolumeStatus::state), 64);
+  }
+  for (const VolumeStatus& status : list_volumes("n0"))
+    EXPECT_EQ(status.configuration.witness, cluster->get_host("n2").get_member());
+}
+
+TEST_F(FaultWork, UnreachableWitnessIsPolledOnceForAllVolumes) {
+  filter.is_rejected = [this](const ReceivedCall& call) {
+    witness_call_count += call.client_name == "n0" && call.server_name == "n2" ? 1 : 0;
+    return call.server_name == "n2";
+  };
+  cluster->network.set_call_filter(&filter);
+  ASSERT_EQ(caller->run_task(access_volumes(true)), kVolumeCount);
+  cluster->simulator.run_for(2min);
+  witness_call_count = 0;
+  cluster->simulator.run_for(5min);
+  EXPECT_LT(witness_call_count, kVolumeCount);
+}
+
+}  // namespace
+}  // namespace fhv
