@@ -11,7 +11,7 @@ event loop.
 
 **Fix:** A volume's requests execute for 2 ms per pass. `ExtentReader` reads more than 16,384 extents in steps. The owner
 delays commits during such a read, and the store fails it as `busy` if one happens anyway, so a read never mixes two states.
-[Overwriting the extents](bug-fragmented_overwrite_blocks_loop.md) is still one step.
+[Overwriting the extents](bug-fragmented_overwrite_blocks_loop.md) has its own fix.
 
 **Cost:** Two clock reads per request. A volume's writes wait for one of its fragmented reads.
 

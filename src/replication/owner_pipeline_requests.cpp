@@ -19,6 +19,7 @@ constexpr std::size_t kMaxUncommittedBytes = 16 * kMiB;
 constexpr Sequence kMaxUncommittedCount = 4096;
 constexpr std::size_t kMaxReadingBytes = 32 * kMiB;
 constexpr Duration kPunchPollInterval = 1ms;
+constexpr Duration kOverwritePollInterval = 10ms;  // Every queued write polls.
 // After a volume's requests have executed for this long, the others wait for the next pass of the event loop.
 constexpr Duration kTimeSlice = 2ms;
 constexpr Duration kMirrorUsageLifetime = 100ms;
@@ -56,6 +57,8 @@ Task<Result<IoReply>> OwnerPipeline::execute(IoRequest request) {
     } else if (const auto stepped_read = store_.find_stepped_read(configuration_.volume);
                stepped_read && may_wait && !is_mutation && priority == Priority::tenant) {
       co_await *stepped_read;
+    } else if (may_wait && !request.data.empty() && get_copy().is_overwriting) {
+      co_await progress_.wait_until(get_time() + kOverwritePollInterval);
     } else if (may_wait && is_mutation && is_mirror_usage_outdated(arrival_time, write.byte_count)) {
       schedule_flush();
       co_await progress_.wait();

@@ -49,7 +49,7 @@ std::vector<VolumeId> list_quarantined_copies(Store& store, VolumeId volume) {
 
 void quarantine_copy(Store& store, VolumeId volume) {
   const CopyState& copy = store.get_copy(volume);
-  if (copy.applied == 0 || copy.allocated_bytes == 0) return store.drop(volume);
+  if (copy.applied == 0 || (copy.allocated_bytes == 0 && !copy.is_overwriting)) return store.drop(volume);
   const auto get_size = [&](VolumeId id) { return store.get_copy(id).allocated_bytes; };
   const VolumeId target = std::ranges::min(get_quarantine_ids(volume), {}, get_size);
   store.truncate(volume, copy.applied);

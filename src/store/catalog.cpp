@@ -23,11 +23,13 @@ struct StoredCopy {
   std::vector<Extent> deferred_punches;  // Since format 2.
   Sequence snapshot_stamp = 0;
   std::vector<Layer> layers;
+  std::vector<Extent> deferred_writes;  // Apart from the punches, which an earlier release would take them for.
 };
 
 Bytes encode_copy(const Copy& copy) {
-  StoredCopy stored{copy.content, copy.state.applied,           copy.state.tombstone_horizon, copy.state.gaps,
-                    {},           copy.punches.get_tombstones()};
+  StoredCopy stored{copy.content, copy.state.applied, copy.state.tombstone_horizon, copy.state.gaps};
+  for (const Extent& extent : copy.punches.get_extents())
+    (extent.is_allocated() ? stored.deferred_writes : stored.deferred_punches).push_back(extent);
   stored.snapshot_stamp = copy.state.snapshots.stamp;
   stored.layers.assign(copy.layers.get_all().begin(), copy.layers.get_all().end());
   ByteChain data;
@@ -116,7 +118,9 @@ Status Catalog::load_copies() {
     copy.state = {
         stored->applied, {}, std::move(stored->gaps), stored->tombstone_horizon, copy.content.allocated_bytes};
     for (StoredMutation& entry : stored->tail) push_mutation(copy, std::move(entry.mutation), entry.data_position);
-    copy.punches = DeferredPunches(std::move(stored->deferred_punches));
+    for (const auto* extents : {&stored->deferred_writes, &stored->deferred_punches}) {
+      for (const Extent& extent : *extents) copy.punches.defer_extent(index_.get_segment_usage(), extent);
+    }
     copy.layers = Layers(std::move(stored->layers));
     copy.state.snapshots = {stored->snapshot_stamp, copy.layers.get_snapshots()};
     update_state(volume, copy);
@@ -171,6 +175,7 @@ void Catalog::update_snapshots(Copy& copy, const Operation& operation, Sequence 
 void Catalog::update_state(VolumeId volume, Copy& copy) {
   const std::uint64_t old_snapshot_bytes = copy.state.snapshot_bytes;
   copy.update_byte_counts();
+  copy.state.is_overwriting = copy.punches.has_writes();
   copy.state.is_merging_layers = copy.layers.has_deleted_layer();
   if (copy.state.snapshot_bytes != old_snapshot_bytes) layer_checkpoint_number_ = get_next_checkpoint_number();
   if (copy.state.is_punching != copy.punches.is_empty()) return;

@@ -71,8 +71,10 @@ void ContentIndex::prefetch_operation(const ContentSummary& copy, const Layers& 
     return;
   }
   const std::uint64_t length = std::max(operation.length, get_extent_size(operation));
+  const std::size_t allowance =
+      operation.type == Operation::Type::punch_extent ? 0 : DeferredPunches::get_write_allowance(length);
   layers.load_extents(extents_, copy.id, {{operation.object, operation.offset, length}, stamp},
-                      operation.type == Operation::Type::punch_extent ? DeferredPunches::kFirstStepExtents : SIZE_MAX);
+                      DeferredPunches::kFirstStepExtents + allowance);
   std::ignore = extent_table_.take_status();
 }
 
@@ -113,14 +115,12 @@ void ContentIndex::store_operation(ContentSummary& copy, Layers& layers, Deferre
       [[fallthrough]];
     case Operation::Type::lose_extent:
       extent.position = operation.type == Operation::Type::lose_extent ? Extent::kLost : data_position;
-      if (!punches.is_empty()) copy.allocated_bytes += punches.prepare_write(extents_, copy.id, layers, extent);
-      copy.allocated_bytes += layers.store_extent(extents_, copy.id, extent);
       break;
     case Operation::Type::punch_extent:
       queue_tombstone(copy, operation, stamp);
-      copy.allocated_bytes += punches.start_punch(extents_, copy.id, layers, extent);
       break;
   }
+  copy.allocated_bytes += punches.start_change(extents_, copy.id, layers, extent);
 }
 
 void ContentIndex::store_changes(ContentSummary& copy, Layers& layers, DeferredPunches& punches,
@@ -345,17 +345,19 @@ Result<std::vector<ExtentRange>> ContentIndex::list_extents(CopyId copy, const D
     result.push_back(part.range);
     return true;
   };
-  const DeferredPunches selected = punches.select_range(range);
+  ExtentOverlay overlay = punches.select_range(range);
   std::size_t budget = range.length > kMaxCompleteListingLength ? kMaxListedExtents : SIZE_MAX;
+  bool should_continue = true;
   visit_extents(extent_table_, &extents_.get_cache(), copy, range, [&](const Extent& extent) {
     if (budget-- == 0) {
-      result.push_back({range.object, extent.range.offset, 0});
-      return false;
+      if (overlay.visit_hole(extent.range.offset, add_part)) result.push_back({range.object, extent.range.offset, 0});
+      should_continue = false;
+    } else {
+      should_continue = overlay.visit_through(extent, add_part);
     }
-    return !extent.is_allocated() ||
-           std::ranges::all_of(selected.find_visible_parts(extent.clip(range.offset, range.offset + range.length)),
-                               add_part);
+    return should_continue;
   });
+  if (should_continue) overlay.visit_hole(kMaxObjectSize, add_part);
   return make_result(take_status(), std::move(result));
 }
 

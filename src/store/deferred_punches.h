@@ -1,48 +1,53 @@
 #pragma once
 
+#include "store/extent_overlay.h"
 #include "store/layers.h"
 
 namespace fhv::store {
 
-// The parts of one copy's punches that have not reached the extent index, because they cover too many extents for one
-// pass of the event loop. Each hides the extents in its range whose stamps are not higher. Stamps decide between a
-// punch and a later change in either order, so no operation has to wait for a whole punch.
+// The parts of one copy's punches and writes that have not reached the extent index, because they cover too many
+// extents for one pass of the event loop. Each hides the extents in its range that it overrides. Stamps decide between
+// two changes in either order, so no operation has to wait for a deferred one.
 //
-// Each modifying method returns the change in the copy's allocated bytes.
+// Each method that stores extents returns the change in the copy's allocated bytes.
 class DeferredPunches {
  public:
   static constexpr std::size_t kFirstStepExtents = 512;
 
-  DeferredPunches() = default;
-  explicit DeferredPunches(std::vector<Extent> tombstones) : tombstones_(std::move(tombstones)) {}
+  // Returns how many extents start_change replaces for a write of `length` bytes, besides those of the shared budget.
+  static std::size_t get_write_allowance(std::uint64_t length);
 
-  bool is_empty() const { return tombstones_.empty(); }
-  const std::vector<Extent>& get_tombstones() const { return tombstones_; }
-  // Returns the punches that intersect `range`, and that `snapshot` sees.
-  DeferredPunches select_range(ExtentRange range, Sequence snapshot = kHead) const;
-  // Returns the parts of `extent` that no punch hides, in address order.
-  ExtentList find_visible_parts(const Extent& extent) const;
+  bool is_empty() const { return extents_.empty(); }
+  bool has_writes() const { return !written_data_.empty(); }
+  const std::vector<Extent>& get_extents() const { return extents_; }
+  // Returns the changes within `range` that `snapshot` sees.
+  ExtentOverlay select_range(ExtentRange range, Sequence snapshot = kHead) const;
 
   // These load what run_step and complete_prefix will change.
   void prefetch_step(ExtentIndex& index, CopyId copy, const Layers& layers) const;
   void prefetch_prefix(ExtentIndex& index, CopyId copy, const Layers& layers, const ChangeRange& range) const;
 
-  // Renews the number of extents that the following calls of start_punch may remove together.
+  // Renews the number of extents that the following calls of start_change may remove together.
   void renew_budget();
-  // Stores the start of `tombstone`, and defers the rest.
-  std::int64_t start_punch(ExtentIndex& index, CopyId copy, Layers& layers, const Extent& tombstone);
-  // Must precede the storing of `extent`, which overrides a punch of the same stamp.
-  std::int64_t prepare_write(ExtentIndex& index, CopyId copy, Layers& layers, const Extent& extent);
-  // Stores a bounded part of the oldest punch. Precondition: !is_empty().
+  // Stores the start of `extent`, and defers the rest.
+  std::int64_t start_change(ExtentIndex& index, CopyId copy, Layers& layers, Extent extent);
+  // Defers all of `extent`, whose data then stays pinned until no write is deferred.
+  void defer_extent(SegmentUsage& usage, const Extent& extent);
+  // Forgets the deferred writes from `start` on. A gap must cover them.
+  void discard_writes(const Address& start);
+  // Stores a bounded part of the oldest change. Precondition: !is_empty().
   std::int64_t run_step(ExtentIndex& index, CopyId copy, Layers& layers);
-  // Stores a bounded part of the punches in `range`, and shortens it to a nonempty prefix in which none is deferred.
+  // Stores a bounded part of the changes in `range`, and shortens it to a nonempty prefix in which none is deferred.
   std::int64_t complete_prefix(ExtentIndex& index, CopyId copy, Layers& layers, ChangeRange& range);
 
  private:
-  std::int64_t store_prefix(ExtentIndex& index, CopyId copy, Layers& layers, Extent& remainder);
-  void remove_empty_tombstones();
+  std::int64_t store_prefix(ExtentIndex& index, CopyId copy, Layers& layers, Extent& remainder,
+                            std::size_t allowance = 0);
+  void remove_replaced_parts(const Extent& extent);
+  void remove_empty_extents();
 
-  std::vector<Extent> tombstones_;
+  std::vector<Extent> extents_;
+  std::vector<SegmentUsage::DeferredPin> written_data_;
   std::size_t budget_ = 0;
 };
 

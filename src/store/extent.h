@@ -30,6 +30,9 @@ struct Extent {
   ByteAddress get_end_address() const { return {range.object, get_end()}; }
   bool is_allocated() const { return position != kTombstone; }
   bool has_data() const { return position < kLost; }
+  bool overrides_extent(const Extent& existing) const {
+    return stamp > existing.stamp || (stamp == existing.stamp && position != kLost);
+  }
   // Returns the intersection with [start, end), which may be empty.
   Extent clip(std::uint64_t start, std::uint64_t end) const {
     start = std::clamp(start, range.offset, get_end());

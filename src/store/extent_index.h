@@ -34,6 +34,7 @@ class ExtentIndex {
   // Leaves a hole in `range`, without a tombstone. Returns the change in allocated bytes.
   std::int64_t remove_extents(CopyId copy, ExtentRange range);
 
+  SegmentUsage& get_segment_usage() { return usage_; }
   const ExtentCache& get_cache() const { return cache_; }
   // The estimated size of the changed pages that are not in the table yet. A checkpoint needs all of them there.
   std::uint64_t get_unsaved_bytes() const { return cache_.get_dirty_count() * kTypicalPageSize; }

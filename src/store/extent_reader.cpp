@@ -47,20 +47,25 @@ Result<std::vector<ReadPiece>> ExtentReader::plan_step(Read& read) {
                                             kMaxStepExtentCount);
   });
   FHV_TRY(return, index_.take_status());
-  const DeferredPunches punches = copy.punches.select_range(step, read.view.snapshot);
+  ExtentOverlay overlay = copy.punches.select_range(step, read.view.snapshot);
   char* const output = read.output.mutable_data();
   std::vector<ReadPiece> pieces;
   std::uint64_t filled_size = read.planned_size;
-  for (const Extent& stored : extents) {
-    if (!stored.is_allocated()) continue;
-    for (const Extent& extent : punches.find_visible_parts(stored)) {
-      if (!extent.has_data()) return make_lost_extent_error(extent.range);
-      const std::uint64_t offset = extent.range.offset - read.range.offset;
-      std::fill(output + filled_size, output + offset, 0);
-      filled_size = offset + extent.range.length;
-      pieces.push_back({{extent.position, extent.range.length}, offset});
+  Status status;
+  const auto add_piece = [&](const Extent& extent) {
+    if (!extent.has_data()) {
+      status = make_lost_extent_error(extent.range);
+      return false;
     }
-  }
+    const std::uint64_t offset = extent.range.offset - read.range.offset;
+    std::fill(output + filled_size, output + offset, 0);
+    filled_size = offset + extent.range.length;
+    pieces.push_back({{extent.position, extent.range.length}, offset});
+    return true;
+  };
+  if (std::ranges::all_of(extents, [&](const Extent& stored) { return overlay.visit_through(stored, add_piece); }))
+    overlay.visit_hole(kMaxObjectSize, add_piece);
+  FHV_TRY(return, status);
   read.planned_size = step.length == remainder.length ? read.range.length : read.planned_size + step.length;
   std::fill(output + filled_size, output + read.planned_size, 0);
   return pieces;

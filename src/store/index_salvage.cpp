@@ -254,13 +254,15 @@ Result<LostAddresses> load_salvage_result(ContentIndex& index, Catalog& catalog)
 }
 
 Status add_salvage_gaps(const LostAddresses& lost_addresses, Catalog& catalog) {
-  for (const auto& [volume, copy] : catalog.get_copies()) {
+  for (auto& [volume, copy] : catalog.get_copies()) {
     const auto lost = lost_addresses.find(copy.content.id);
     if (lost == lost_addresses.end()) continue;
     ++get_metric(MetricType::counter, "fhv_store_salvaged_copies_total", "Copies that lost index entries to damage.");
     log_message(LogLevel::error, "volume {:016x} has lost index entries, and is incomplete until they are copied again",
                 volume.value);
     FHV_TRY(return, catalog.execute_record(GapsRecord{volume, widen_gaps(copy.state, lost->second)}, 0));
+    // A lost tombstone may have hidden one, and have expired on the other copy.
+    copy.punches.discard_writes(lost->second);
   }
   return {};
 }

@@ -94,9 +94,8 @@ const Layer* Layers::find_layer(Sequence stamp, Sequence newer_stamp) const {
 std::int64_t Layers::store_prefix(ExtentIndex& index, CopyId head, Extent& remainder, std::size_t& budget) {
   if (snapshots_.empty()) return index.store_prefix(head, remainder, budget);
   Extent extent = remainder;
-  // A merged punch can lie below one extent of the head, and above many of its own layer.
-  if (const Layer* layer = find_layer(extent.stamp); layer != nullptr && budget != SIZE_MAX)
-    extent = limit_extent(index, layer->content.id, extent, budget);
+  // A merged change can lie below one extent of the head, and above many of its own layer.
+  if (const Layer* layer = find_layer(extent.stamp)) extent = limit_extent(index, layer->content.id, extent, budget);
   const ExtentList covered = index.find_extents(head, extent.range, budget);
   if (covered.size() == budget) extent = extent.clip(0, covered.back().get_end());
   budget -= extent.range.length < remainder.range.length ? budget : covered.size();
@@ -113,6 +112,7 @@ std::int64_t Layers::store_prefix(ExtentIndex& index, CopyId head, Extent& remai
 
 void Layers::load_extents(ExtentIndex& index, CopyId head, const Extent& extent, std::size_t max_count) const {
   if (snapshots_.empty()) return index.load_extents(head, extent.range, max_count);
+  if (const Layer* layer = find_layer(extent.stamp)) index.load_extents(layer->content.id, extent.range, max_count);
   for (const Extent& existing : index.find_extents(head, extent.range, max_count)) {
     const Extent older = select_older_part(existing, extent);
     if (const Layer* layer = find_layer(older.stamp, std::max(existing.stamp, extent.stamp)))

@@ -52,13 +52,9 @@ class Layers {
     return const_cast<Layer*>(std::as_const(*this).find_layer(stamp, newer_stamp));
   }
 
-  // Like the methods of ExtentIndex for the copy `head`. Where two versions meet, the older one goes to its layer.
+  // Like the method of ExtentIndex for the copy `head`. Where two versions meet, the older one goes to its layer.
   std::int64_t store_prefix(ExtentIndex& index, CopyId head, Extent& remainder, std::size_t& budget);
-  std::int64_t store_extent(ExtentIndex& index, CopyId head, Extent extent) {
-    std::size_t budget = SIZE_MAX;
-    return store_prefix(index, head, extent, budget);
-  }
-  // Loads the pages that those will change with a budget of `max_count`.
+  // Loads the pages that it will change with a budget of `max_count`.
   void load_extents(ExtentIndex& index, CopyId head, const Extent& extent, std::size_t max_count) const;
 
   // Shortens `range` to a prefix that takes about as long as `max_count` extents, and returns what `snapshot`, or

@@ -212,7 +212,8 @@ SpaceSample SegmentFiles::get_sample() {
           .live_bytes = add_trailers(usage_.get_live_bytes()),
           .index_bytes = index_bytes_,
           .buffered_bytes = buffered_bytes_,
-          .relocated_bytes = relocated_bytes_};
+          .relocated_bytes = relocated_bytes_,
+          .deferred_bytes = add_trailers(usage_.get_deferred_bytes())};
 }
 
 std::uint64_t SegmentFiles::get_segment_bytes() const {

@@ -33,6 +33,19 @@ class SegmentUsage {
     SegmentUsage* usage_;
     StreamRange range_;
   };
+  // Also counts the range in get_deferred_bytes. It is for written data that has not all reached the extent index.
+  class DeferredPin {
+   public:
+    DeferredPin(SegmentUsage& usage, StreamRange range) : usage_(&usage), pin_(usage, range) {
+      usage.deferred_bytes_ += range.length;
+    }
+    DeferredPin(DeferredPin&&) noexcept = default;
+    ~DeferredPin() { usage_->deferred_bytes_ -= pin_.get_range().length; }
+
+   private:
+    SegmentUsage* usage_;
+    Pin pin_;
+  };
   // Tells whether nothing more will be appended to a segment.
   using SealedPredicate = std::function<bool(SegmentId)>;
 
@@ -59,6 +72,7 @@ class SegmentUsage {
   void remove_segment(SegmentId segment);
   std::uint64_t get_segment_count() const { return entries_.size(); }
   std::uint64_t get_live_bytes() const { return live_bytes_; }
+  std::uint64_t get_deferred_bytes() const { return deferred_bytes_; }
   // Returns the lowest id from `first` on that is above every known segment below `limit`.
   SegmentId find_unused_id(SegmentId first, SegmentId limit) const;
 
@@ -108,6 +122,7 @@ class SegmentUsage {
   std::unordered_map<SegmentId, Entry> entries_;
   std::set<std::pair<std::uint64_t, SegmentId>> ranking_;  // By get_rank.
   std::uint64_t live_bytes_ = 0;
+  std::uint64_t deferred_bytes_ = 0;
   std::vector<SegmentId> dirty_segments_;  // It may name removed segments.
   std::vector<StreamRange> queued_removals_;
   std::map<SegmentId, std::vector<SummaryEntry>> unsaved_summaries_;

@@ -44,7 +44,7 @@ Space divide_space(const SpaceSample& sample) {
   const std::uint64_t uncollectable_bytes = kStreamCount * segment_size + capacity / SegmentUsage::kRankCount;
   const std::uint64_t collectable_bytes = subtract_saturating(space.slack_bytes, uncollectable_bytes);
   space.overwrite_bytes = std::max(collectable_bytes, space.writable_bytes);
-  space.growth_bytes = subtract_saturating(collectable_bytes, capacity / kGrowthMarginDivisor);
+  space.growth_bytes = subtract_saturating(collectable_bytes, capacity / kGrowthMarginDivisor + sample.deferred_bytes);
 
   const std::uint64_t essential_bytes = sample.get_startup_bytes() + kMinReserveSize / 4;  // With the votes' part.
   const std::uint64_t committed_bytes = sample.segment_bytes + sample.index_bytes + essential_bytes;

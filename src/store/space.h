@@ -28,6 +28,7 @@ struct SpaceSample {
   std::uint64_t index_bytes = 0;
   std::uint64_t buffered_bytes = 0;   // What the next checkpoint adds to the index, at most.
   std::uint64_t relocated_bytes = 0;  // Written by garbage collection, whose victims await a checkpoint.
+  std::uint64_t deferred_bytes = 0;   // What deferred writes will add to live_bytes, at most.
 
   // A compaction writes its output before it deletes its input, which is at most a few hundred MiB.
   std::uint64_t get_working_bytes() const;

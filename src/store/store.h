@@ -137,12 +137,14 @@ struct CopyState {
   std::vector<Gap> gaps;              // In sequence order.
   Sequence tombstone_horizon = 0;     // Tombstones stamped at or below this may be missing.
   std::uint64_t allocated_bytes = 0;  // Live keys, values and extent bytes, of all layers.
-  // A punch of many extents is finishing in the background. Reads see all of it, but allocated_bytes is too high.
+  // A punch or write over many extents is finishing in the background. Reads see all of it, but allocated_bytes lags.
   bool is_punching = false;
   SnapshotSet snapshots;
   std::uint64_t snapshot_bytes = 0;  // The part of allocated_bytes that the head does not see.
   // What only a deleted snapshot saw is being freed in the background. No read sees it, but the byte counts do.
   bool is_merging_layers = false;
+  // is_punching holds for a write. All its bytes count as growth until then, so callers add no data if they can wait.
+  bool is_overwriting = false;
 
   Sequence get_last_sequence() const { return applied + tail.size(); }
 };

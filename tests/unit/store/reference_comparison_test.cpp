@@ -9,6 +9,20 @@ class ReferenceComparisonTest : public RandomWorkloadTest, public testing::WithP
  protected:
   ReferenceComparisonTest() { has_snapshots_ = GetParam() >= kFirstSnapshotSeed; }
 
+  void commit_to_both(const std::vector<Operation>& operations) {
+    commit(operations);
+    reference_->append(kVolume, {store_->get_copy(kVolume).applied, operations});
+    reference_->apply(kVolume, store_->get_copy(kVolume).applied);
+  }
+
+  void change_snapshots() {
+    if (!has_snapshots_ || draw_below(3) != 0) return;
+    std::vector<Sequence> snapshots = store_->get_copy(kVolume).snapshots.sequences;
+    if (draw_below(6) < snapshots.size()) snapshots.erase(snapshots.begin() + draw_below(snapshots.size()));
+    snapshots.push_back(store_->get_copy(kVolume).applied + 1);
+    commit_to_both({make_snapshot_set_operation(snapshots)});
+  }
+
   void compare_keys(ContentView volume) {
     const std::string key = draw_key(), end = draw_key();
     ASSERT_TRUE(store_->get_value(volume, key).value() == reference_->get_value(volume, key).value());
@@ -101,18 +115,6 @@ TEST_P(ReferenceComparisonTest, AgreesWhilePunchesAreDeferred) {
   random_.seed(GetParam());
   open_store();
   constexpr std::uint64_t kExtentCount = 4000, kStride = 128;
-  const auto commit_to_both = [&](const std::vector<Operation>& operations) {
-    commit(operations);
-    reference_->append(kVolume, {store_->get_copy(kVolume).applied, operations});
-    reference_->apply(kVolume, store_->get_copy(kVolume).applied);
-  };
-  const auto change_snapshots = [&] {
-    if (!has_snapshots_ || draw_below(3) != 0) return;
-    std::vector<Sequence> snapshots = store_->get_copy(kVolume).snapshots.sequences;
-    if (draw_below(6) < snapshots.size()) snapshots.erase(snapshots.begin() + draw_below(snapshots.size()));
-    snapshots.push_back(store_->get_copy(kVolume).applied + 1);
-    commit_to_both({make_snapshot_set_operation(snapshots)});
-  };
   for (int round = 0; round < 12; ++round) {
     SCOPED_TRACE(round);
     std::vector<Operation> writes;
@@ -142,6 +144,52 @@ TEST_P(ReferenceComparisonTest, AgreesWhilePunchesAreDeferred) {
     reference_->raise_tombstone_horizon(kVolume, store_->get_copy(kVolume).tombstone_horizon);
     sync_store();
     if (round % 4 == 2) open_store();
+    ASSERT_TRUE(wait_until([&] { return !store_->get_copy(kVolume).is_punching; }));
+    ASSERT_EQ(hash_state(*store_), hash_state(*reference_));
+  }
+}
+
+TEST_P(ReferenceComparisonTest, AgreesWhileWritesAreDeferred) {
+  random_.seed(GetParam());
+  open_store();
+  constexpr std::uint64_t kExtentCount = 4000, kStride = 8, kSpan = kExtentCount * kStride;
+  const auto draw_change = [&] {
+    const ExtentRange range{0, draw_below(kSpan), 1 + draw_below(draw_below(3) == 0 ? kSpan / 2 : 200)};
+    return draw_below(3) == 0 ? make_punch(range) : make_write(range.offset, make_random_bytes(range.length));
+  };
+  for (int round = 0; round < 12; ++round) {
+    SCOPED_TRACE(round);
+    std::vector<Operation> writes;
+    writes.reserve(kExtentCount);
+    for (std::uint64_t index = 0; index < kExtentCount; ++index)
+      writes.push_back(make_write(index * kStride, make_random_bytes(1 + draw_below(kStride))));
+    commit_to_both(writes);
+    change_snapshots();
+    // The first write fills whole segments, to which only its deferred part refers.
+    commit_to_both({make_write(draw_below(1000), make_random_bytes(3 * options_.segment_bytes)), draw_change()});
+    ASSERT_TRUE(store_->get_copy(kVolume).is_overwriting);
+    // The event loop does not run until all reads have started, so no deferred change advances.
+    std::vector<std::pair<Future<Result<Bytes>>, Future<Result<Bytes>>>> reads;
+    for (auto count = draw_below(20); count > 0; --count) {
+      commit_to_both({draw_change(), draw_change()});
+      change_snapshots();
+      const ContentView view = draw_view(kVolume);
+      const ExtentRange range{0, draw_below(kSpan), draw_below(kSpan / 4)};
+      reads.emplace_back(store_->read_extent(view, range), reference_->read_extent(view, range));
+      const std::size_t max_count = draw_below(4);
+      ASSERT_TRUE(encode(store_->list_extents(kVolume, range, max_count).value()) ==
+                  encode(reference_->list_extents(kVolume, range, max_count).value()));
+    }
+    const Future<Done> synced = store_->sync();
+    for (const auto& [actual, expected] : reads)
+      ASSERT_TRUE(wait_for_result(actual).value() == wait_for_result(expected).value());
+    if (round % 3 == 0) compare_changes(kVolume);
+    wait_for_result(synced);
+    // The first start defers the write again as it replays the log, and the second loads it from the checkpoint.
+    for (int count = 0; count < round % 3; ++count) open_store();
+    if (round % 2 == 0)
+      ASSERT_TRUE(collect_changes(*store_, kVolume, {}, kMiB) == collect_changes(*reference_, kVolume, {}, kMiB));
+    wait_for_result(store_->take_checkpoint());
     ASSERT_TRUE(wait_until([&] { return !store_->get_copy(kVolume).is_punching; }));
     ASSERT_EQ(hash_state(*store_), hash_state(*reference_));
   }

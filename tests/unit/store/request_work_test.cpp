@@ -118,6 +118,42 @@ TEST_F(RequestWork, WriteWaitsForOneFragmentedReadAndOvertakesTheOthers) {
   EXPECT_GT(new_count, 0);
 }
 
+TEST_F(RequestWork, OverwriteOfAFragmentedRangeTakesManyPassesOfTheEventLoopAndDelaysTheNextWrite) {
+  const Bytes old_data = make_random_bytes(kFragmentedSize), new_data = make_random_bytes(kFragmentedSize);
+  write_fragments(old_data);
+  const ContentView snapshot{kVolume, add_snapshot()};
+  start_pipeline();
+  const auto write_data = [&](std::uint64_t number, const Bytes& data) {
+    return wait_for_result(start_request({.request_id = RequestId{ClientId{1}, 0, number},
+                                          .command = encode(block::Command(block::Write{})),
+                                          .data = data}));
+  };
+  const std::uint64_t first_pass = pass_count_;
+  ASSERT_TRUE(write_data(1, new_data));
+  const auto head_read = start_read(kFragmentedSize);
+  const auto snapshot_read = store_->read_extent(snapshot, {0, 0, kFragmentedSize});
+  EXPECT_LT(store_->get_copy(kVolume).snapshot_bytes, kFragmentedSize / 8);
+  ASSERT_TRUE(write_data(2, new_data.slice(0, 1)));
+  EXPECT_EQ(store_->get_copy(kVolume).snapshot_bytes, kFragmentedSize);
+  EXPECT_GE(pass_count_ - first_pass, 100);
+  EXPECT_TRUE(Bytes::concatenate(wait_for_result(head_read).value().data) == new_data);
+  EXPECT_TRUE(wait_for_result(snapshot_read).value() == old_data);
+}
+
+TEST_F(RequestWork, DeferredWriteCountsAgainstTheFreeSpaceOnce) {
+  constexpr std::uint64_t kWriteSize = 32 * kMiB;
+  options_.capacity_bytes = 256 * kMiB;
+  store_.reset();
+  open_store();
+  write_fragments(make_random_bytes(kFragmentedSize));
+  const std::uint64_t initial_free_bytes = store_->get_usage().free_bytes;
+  commit({make_write(0, make_random_bytes(kWriteSize))});
+  ASSERT_TRUE(store_->get_copy(kVolume).is_overwriting);
+  EXPECT_NEAR(initial_free_bytes - store_->get_usage().free_bytes, kWriteSize, 0.25 * kWriteSize);
+  ASSERT_TRUE(wait_until([&] { return !store_->get_copy(kVolume).is_overwriting; }));
+  EXPECT_NEAR(initial_free_bytes - store_->get_usage().free_bytes, kWriteSize, 0.25 * kWriteSize);
+}
+
 TEST_F(RequestWork, QueueOfExpensiveRequestsTakesManyPassesOfTheEventLoop) {
   write_fragments(make_random_bytes(kFragmentedSize));
   start_pipeline();
