@@ -74,7 +74,7 @@ message for that. It sends the start of the next reply, of which 6 bytes are kno
 | problem | answer |
 |---|---|
 | Linux delays the ACK of one byte by 40 ms, which had ruled this design out for 0.4 | Two segments of one byte. Linux acknowledges them when the client reads them. With four connections on one block, 0.9 probes per write left the p99 at 9 to 12 ms on a busy machine |
-| 512 refused writes would each take bytes | One mutation holds the right to probe until it ends. The others use its probes and its reply |
+| 512 refused writes would each take bytes | One mutation holds the right to probe until it ends. The others use its probes and any reply, so they can wait for its shard's failover. The first version released that right at a handoff. Others then used up the bytes, which closed one connection in 300 moves; now none in 1,200 |
 | A contended write can be refused any number of times | After one probe it asks for a reservation of 512 ms, so it needs two at most. The first version forgot that request in a new generation, and ran out of bytes in a test with three moves |
 | The parts of a long trim would each need a probe | They run concurrently |
 

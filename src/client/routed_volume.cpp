@@ -76,14 +76,16 @@ Task<Result<IoReply>> RoutedVolume::execute(IoCall call) {
     guard.emplace(*this, request);
   }
 
+  // It outlasts a handoff, during which other mutations would use up the probes for a generation that has ended.
+  LivenessProof::ProbeLock probe_lock;
   bool may_have_executed = false;
   Instant first_failure_time;
   Error error;
   for (int failure_count = 1; !get_configuration().is_deleted; ++failure_count) {
     const std::uint64_t report_count = tracker_.get_report_count();
-    Result<IoReply> reply =
-        co_await (call.is_mutation && call.connection != nullptr ? send_for_connection(request, *call.connection)
-                                                                 : send_attempt(request));
+    Result<IoReply> reply = co_await (call.is_mutation && call.connection != nullptr
+                                          ? send_for_connection(request, *call.connection, probe_lock)
+                                          : send_attempt(request));
     if (reply) {
       if (guard) guard->mark_settled();
       is_access_denied_ = false;
@@ -162,15 +164,14 @@ void RoutedVolume::record_base(CallerConnection& connection) {
 }
 
 // Sends the mutation with a base that was known before `connection` was seen open, until the owner finds no conflict.
-Task<Result<IoReply>> RoutedVolume::send_for_connection(IoRequest& request, CallerConnection& connection) {
+Task<Result<IoReply>> RoutedVolume::send_for_connection(IoRequest& request, CallerConnection& connection,
+                                                        LivenessProof::ProbeLock& probe_lock) {
   static Metric& conflict_count = get_metric(MetricType::counter, "fhv_client_conflicts_total",
                                              "Mutations refused because another connection had just written there.");
   CallerConnection::Base& valid = connection.get_valid_base(get_configuration().volume);
-  bool has_probed = request.base && request.base->refusal_count >= kLongReservationRefusalCount;
   WriteBase& base = request.base.emplace(WriteBase{
       .connection = connection.id, .gateway = shared_entry_.gateway, .number = ++shared_entry_.last_write_number});
   if (valid.known_number + 1 == base.number) ++valid.known_number;  // A connection's own write is no conflict.
-  LivenessProof::ProbeLock probe_lock;
   HistoryPosition refused_at;
   for (std::uint32_t refusal_count = 0;; ++refusal_count) {
     const CallerConnection::Base known{std::max(refused_at, tracker_.get_executed_position()),
@@ -188,8 +189,7 @@ Task<Result<IoReply>> RoutedVolume::send_for_connection(IoRequest& request, Call
       valid.advance_to(known);
     }
     // The connection then has few probes left, so the next refusal must be the last in its generation.
-    has_probed |= probe_lock != nullptr;
-    base.refusal_count = refusal_count + (has_probed ? kLongReservationRefusalCount : 0);
+    base.refusal_count = refusal_count + (probe_lock ? kLongReservationRefusalCount : 0);
     base.position = valid.position;
     base.known_number = valid.known_number;
     if (refused_at.generation != get_configuration().generation) base.first_sequence = 0;

@@ -36,7 +36,8 @@ class RoutedVolume final : public VolumeClient {
   enum class Reaction : std::uint8_t { fail, resend, wait_for_attachment, wait_for_failover, back_off };
 
   Task<Status> locate_shard(VolumeId shard);
-  Task<Result<IoReply>> send_for_connection(IoRequest& request, CallerConnection& connection);
+  Task<Result<IoReply>> send_for_connection(IoRequest& request, CallerConnection& connection,
+                                            LivenessProof::ProbeLock& probe_lock);
   Task<Result<IoReply>> send_attempt(IoRequest& request);
   Reaction classify_failure(const IoRequest& request, const Error& error);
   Task<bool> wait_before_resend(Reaction reaction, std::uint64_t report_count, Instant first_failure_time,

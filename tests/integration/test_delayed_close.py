@@ -124,7 +124,7 @@ def test_open_connections_write_the_same_blocks_without_errors_during_moves(clus
     handles = [connect_export(gateway, "disk", is_structured) for gateway in gateways * 2]
 
     def move_disk():
-        for destination in ["n2", "n0", "n3"]:
+        for destination in ["n2", "n0", "n3"] * 8:
             cluster.run("move", "disk", "--to", destination)
 
     def write_blocks(index):
