@@ -32,7 +32,6 @@ Task<> CommitReporter::run_reports() {
       if (reply) {
         reported_sequence_ = request.committed;
         backoff = initial_backoff;
-        if (!reply->defers_saves) delay = draw_jitter(kSaveInterval);
       } else {
         if (is_connection_failure(reply.error().code)) co_await node.monitor.wait_for_answer(configuration.witness);
         delay = backoff.draw_delay();

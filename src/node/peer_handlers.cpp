@@ -81,13 +81,7 @@ Task<Result<ExchangeReply>> handle_exchange(HandlerContext& context, ExchangeReq
     co_return std::unexpected(std::move(checked.error()));
   }
   Volume& volume = context.volumes.install(request.configuration);
-  const Member sender = request.sender;
-  const bool may_delete_copy = !request.sends_release_requests && request.action == Action::notify &&
-                               !is_copy(find_role(volume.get_configuration(), sender.id));
-  Result<ExchangeReply> reply = co_await volume.get_peers().handle_exchange(std::move(request));
-  if (reply && reply->is_complete && may_delete_copy)
-    reply->is_complete = (co_await context.scrubber.salvage_lost_ranges(volume, sender)).has_value();
-  co_return reply;
+  co_return co_await volume.get_peers().handle_exchange(std::move(request));
 }
 
 // The recorder checks its bans against the owner, exactly as for a direct request.

@@ -1,6 +1,5 @@
 #include "node/spare.h"
 
-#include "ownership/feature_level.h"
 #include "placement/placement.h"
 #include "protocol/admin_messages.h"
 #include "protocol/peer_drain.h"
@@ -59,13 +58,6 @@ const Candidate* choose_spare(Placement& placement, PlacementRequest request, co
   return placement.choose_node(request);
 }
 
-// The configuration does not show snapshots, but an earlier version cannot decode the streams of a volume that had one.
-bool supports_volume(NodeContext& node, const Configuration& current, const NodeStatus& candidate) {
-  const bool had_snapshot = node.store.get_copy(current.volume).snapshots.stamp != 0;
-  return candidate.feature_level >=
-         (had_snapshot ? FeatureLevel::snapshots : get_required_feature_level(current.properties));
-}
-
 }  // namespace
 
 Task<std::optional<Member>> find_spare(NodeContext& node, Configuration current, bool may_use_headroom,
@@ -90,7 +82,6 @@ Task<std::optional<Member>> find_spare(NodeContext& node, Configuration current,
     Result<NodeStatus> status = co_await Transport::decode_reply<NodeStatus>(queries[index]);
     if (!status || node.is_banned(status->node.id) || find_role(current, status->node.id) != Role::none) continue;
     if (status->node.name != nodes[index].entry.name) continue;  // Another node has that address now.
-    if (!supports_volume(node, current, *status)) continue;
     if (is_peer_drained(node.intent, *status) || has_missed_drain(node.intent, witness_drains, *status)) continue;
     nodes[index].status = std::move(*status);
     Placement placement(nodes);
@@ -117,8 +108,6 @@ Task<Status> reserve_role(Volume& volume, Member candidate) {
   const NodeIntent& intent = status->intent;
   if (intent.is_cordoned || intent.is_draining || is_peer_drained(node.intent, *status))
     co_return refuse(ErrorCode::wrong_state, "it is cordoned");
-  if (!supports_volume(node, volume.get_configuration(), *status))
-    co_return refuse(ErrorCode::wrong_state, "its version lacks a feature that the volume uses; upgrade it");
   co_return Status();
 }
 

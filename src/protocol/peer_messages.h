@@ -17,7 +17,7 @@ struct ProbeReply {
   bool is_cordoned = false;
   bool is_drain_paused = false;
   std::uint64_t move_rate_limit = 0;  // Bytes per second for `active_move`; 0 is unlimited.
-  std::uint64_t backlog_ms = 0;       // Only version 0.2 uses it.
+  std::uint64_t backlog_ms = 0;       // Neither set nor read.
   std::vector<Member> reached_nodes;  // Those of ProbeRequest::relayed_names that answered.
   std::string padding;                // That of the request, which thus tests both directions.
 };
@@ -77,7 +77,7 @@ struct ExchangeRequest {
   std::optional<Sequence> tail_after;  // Asks for some unapplied mutations after this one, up to the start sequence.
   std::optional<DetachingMove> detaching_move;  // For detach.
   std::vector<MoveId> started_moves;            // As in Record.
-  // Without it, the sender may delete a former copy on ExchangeReply::is_complete alone, as version 0.2.0 does.
+  // Without it, a receiver of version 0.4 takes its lost sectors from the sender before it answers.
   bool sends_release_requests = false;
 };
 
@@ -90,7 +90,7 @@ struct RelayRecordRequest {
 };
 
 struct ReportCommitReply {
-  bool defers_saves = false;  // Up to version 0.3.0, each report costs a disk write.
+  bool defers_saves = false;  // Without it, an owner of version 0.4 reports only every 5 s.
 };
 
 // From the owner to the witness, which can then tell if both copies lose committed mutations (R18).
@@ -184,7 +184,7 @@ struct ForwardRequest {
   std::vector<Mutation> mutations;
   // The prepare step: succeeds once the destination holds everything up to this sequence on stable storage.
   std::optional<Sequence> final_sequence;
-  std::optional<std::uint64_t> checksum;  // Of `mutations`. Version 0.2 sends none.
+  std::optional<std::uint64_t> checksum;  // Of `mutations`.
 };
 
 struct SplitChangesReply {
@@ -210,7 +210,7 @@ struct PullChangesReply {
   // If not 0, batch.changes is empty, and staged_size bytes from encode_changes wait at the source to be fetched.
   std::uint64_t staged_id = 0;
   std::uint64_t staged_size = 0;
-  std::optional<std::uint64_t> checksum;  // Of the batch with all its changes. Version 0.2 sends none.
+  std::optional<std::uint64_t> checksum;  // Of the batch with all its changes.
   // If present, this is a PackedChanges: batch.changes has the descriptors, and the staged bytes are the payload.
   std::optional<std::uint64_t> payload_checksum;
   // If not 0, the batch ends with the newest versions of the key at batch.next, and omits those up to this stamp.
@@ -230,18 +230,8 @@ struct PullChangesRequest {
   bool accepts_partial_key = false;  // See PullChangesReply::omitted_through.
 };
 
-// Only version 0.2 reads these two. Their further fields are not sent.
-struct TransferFlow {};
-struct Delivery {
-  std::uint64_t byte_count = 0;
-};
-
-// Only version 0.2 reads the fields after the first.
 struct FetchFragmentReply {
   Bytes data;
-  std::int64_t send_time_us = 0;  // On the source's monotonic clock.
-  std::uint64_t backlog_ms = 0;
-  std::uint64_t fragment_size = 0;  // The largest that the receiver may request.
 };
 
 // On Channel::bulk.
@@ -251,8 +241,7 @@ struct FetchFragmentRequest {
   std::uint64_t staged_id = 0;
   std::uint64_t offset = 0;
   std::uint64_t length = 0;
-  TransferFlow flow;
-  Delivery delivery;
+  // Version 0.4 sends further fields, in the reply too, so neither message can be extended.
 };
 
 // A node's incoming transfers. The first three fields are zero if it has none.

@@ -12,7 +12,7 @@ std::uint64_t compute_checksum(const ChangeRange& range, const ChangeBatch& batc
 std::uint64_t compute_checksum(const std::vector<Mutation>& mutations);
 std::uint64_t compute_checksum(const std::vector<Change>& changes);
 
-// Fails with `io_error` if the two differ. A sender of version 0.2 supplies no checksum.
+// Fails with `io_error` if the two differ.
 Status verify_checksum(std::optional<std::uint64_t> expected, std::uint64_t actual, std::string_view sender_name);
 
 }  // namespace fhv

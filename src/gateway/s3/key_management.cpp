@@ -2,7 +2,6 @@
 
 #include "base/log.h"
 #include "client/bucket_client.h"
-#include "fleet/feature_level.h"
 #include "fleet/names.h"
 #include "fleet/scan.h"
 #include "fleet/volumes.h"
@@ -298,9 +297,6 @@ Task<Status> resume_access_key(Transport& transport, Client& client, AccessKey k
 
 Task<Status> set_tenant_quota(Transport& transport, Client& client, std::string tenant, std::uint64_t quota) {
   FHV_TRY_VALUE(co_return, key_volume, co_await open_tenant(client, tenant));
-  // An owner of release 0.2 would drop a bucket's allowance, and its gateway would create buckets without one.
-  const NodeTable nodes = co_await query_nodes(transport, transport.list_nodes());
-  FHV_TRY(co_return, co_await enable_feature(transport, nodes, FeatureLevel::shards, "a tenant's quota"));
   // From here on, a bucket is subjected to the quota before it learns its first key.
   FHV_TRY(co_return, co_await bucket::execute_operation(*key_volume, bucket::SetTenantQuota{quota}));
   if (quota == 0) co_return Status();

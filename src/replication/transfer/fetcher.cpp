@@ -111,8 +111,7 @@ Task<> Fetcher::fetch_fragment(std::shared_ptr<Fetch> fetch, std::size_t fragmen
   const std::size_t unrequested_size = fetch->size - fetch->requested_size;
   const std::size_t length =
       unrequested_size / std::max<std::size_t>((unrequested_size + fragment_size / 2) / fragment_size, 1);
-  // A source of version 0.2 raises its own rate for as long as it hears of deliveries without a delay.
-  const FetchFragmentRequest request{fetch->staged_id, fetch->requested_size, length, {}, {length}};
+  const FetchFragmentRequest request{fetch->staged_id, fetch->requested_size, length};
   const std::size_t index = fetch->fragments.size();
   fetch->fragments.emplace_back();
   fetch->requested_size += length;

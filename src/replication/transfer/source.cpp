@@ -95,7 +95,7 @@ Task<Result<PullChangesReply>> TransferSource::serve_pull(PullChangesRequest req
     stage_payload(reply, Bytes::concatenate(packed->payload));
     co_return reply;
   }
-  // Keys, tiny or damaged extents, and pulls by version 0.2 take this path, which handles the bytes on the event loop.
+  // Keys and tiny or damaged extents take this path, which handles the bytes on the event loop.
   Result<ChangeBatch> batch =
       packed ? Result<ChangeBatch>(unpack_changes(std::move(*packed))) : std::unexpected(packed.error());
   if (!batch && batch.error().code == ErrorCode::corrupt) {
@@ -109,7 +109,7 @@ Task<Result<PullChangesReply>> TransferSource::serve_pull(PullChangesRequest req
     if (request.accepts_lost_extents) {
       batch = std::move(intact);
     } else if (prefix.start < prefix.end) {
-      // A clone, or a receiver of version 0.2, gets what precedes the damage, so that its sources can take turns.
+      // A clone gets what precedes the damage, so that its sources can take turns.
       batch = co_await store_.read_changes(volume, prefix, max_bytes);
     }
     FHV_TRY(co_return, check_copy());
@@ -144,9 +144,7 @@ Task<Result<FetchFragmentReply>> TransferSource::serve_fragment(FetchFragmentReq
                          request.length, request.offset);
   }
   StagedPull& staged = entry->second;
-  FetchFragmentReply reply{.data = staged.payload.slice(request.offset, request.length),
-                           .send_time_us = get_time().time_since_epoch() / 1us,
-                           .fragment_size = kMiB};
+  FetchFragmentReply reply{.data = staged.payload.slice(request.offset, request.length)};
   staged.last_use = get_time();
   staged.unsent_bytes -= std::min<std::size_t>(staged.unsent_bytes, request.length);
   if (staged.unsent_bytes == 0) {

@@ -190,36 +190,6 @@ TEST_F(DoubleDamage, RepairOfAReadEndsWithItsGeneration) {
   cluster->network.set_call_filter(nullptr);
 }
 
-// Makes one node delete its former copy as version 0.2.0 does: once both copies answer that they are complete.
-struct ReleaseRequestRemover final : CallFilter {
-  Result<Bytes> filter_request(const ReceivedCall& call) override {
-    if (call.client_name != node_name) return call.body;
-    if (call.method == std::to_underlying(Method::release_copy)) return make_error(ErrorCode::unsupported, "unknown");
-    if (call.method != std::to_underlying(Method::exchange)) return call.body;
-    ExchangeRequest request = decode<ExchangeRequest>(call.body).value();
-    request.sends_release_requests = false;
-    return encode(request);
-  }
-  Result<Bytes> filter_reply(const ReceivedCall&, Result<Bytes> reply) override { return reply; }
-
-  std::string node_name;
-};
-
-TEST_F(DoubleDamage, ReturningCopyThatSendsNoReleaseRequestSuppliesTheLostBlock) {
-  damage_block(configuration.owner, 3);
-  stop_node(configuration.mirror);
-  const auto orchestrator = start_orchestrator("orchestrator");
-  cluster->simulator.run_for(10min);
-  ASSERT_NE(get_view().damage, "");
-  ReleaseRequestRemover filter;
-  filter.node_name = configuration.mirror.name;
-  cluster->network.set_call_filter(&filter);
-  start_node(configuration.mirror);
-  expect_original_content();
-  EXPECT_FALSE(has_data(configuration.mirror));
-  cluster->network.set_call_filter(nullptr);
-}
-
 TEST_F(DoubleDamage, NewMirrorRecordsALostBlockWhoseOlderVersionIsIntact) {
   ASSERT_TRUE(caller->run_task(snapshot::create_snapshot(get_transport(), {"v0", "s"})));
   write_block(3);

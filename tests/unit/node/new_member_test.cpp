@@ -34,16 +34,6 @@ class NewMember : public VolumeFixture {
     witness_result = co_await get_transport().call("n0", request);
   }
 
-  void create_snapshot_and_downgrade_n3() {
-    ASSERT_TRUE(caller->run_task(snapshot::create_snapshot(get_transport(), {"v0", "s"})));
-    filter.rewrite_reply = [](const ReceivedCall& call, const Bytes& reply) {
-      if (!is_status_query_of_n3(call)) return reply;
-      NodeStatus status = decode<NodeStatus>(reply).value();
-      status.feature_level = FeatureLevel::base;
-      return encode(status);
-    };
-  }
-
   Result<VolumeStatus> witness_result;
 };
 
@@ -79,23 +69,6 @@ TEST_F(NewMember, DrainOfANewWitnessWaitsForItsDelayedAnswer) {
   cluster->network.unblock_link("n3", "n0");
   run_for(5s);
   EXPECT_EQ(format_members(), "n0 n1 n3");
-}
-
-TEST_F(NewMember, EarlierVersionDoesNotBecomeTheWitnessOfAVolumeWithSnapshots) {
-  create_snapshot_and_downgrade_n3();
-  caller->spawn(replace_witness());
-  run_for(5s);
-  ASSERT_FALSE(witness_result);
-  EXPECT_TRUE(witness_result.error().message.contains("upgrade it")) << witness_result.error().message;
-  EXPECT_EQ(format_members(), "n0 n1 n2");
-}
-
-TEST_F(NewMember, EarlierVersionDoesNotBecomeTheMirrorOfAVolumeWithSnapshots) {
-  create_snapshot_and_downgrade_n3();
-  cordon_nodes({"n2", "n4", "n5"});
-  stop_node("n1");
-  EXPECT_TRUE(write_data());
-  EXPECT_EQ(format_members(), "n0 n2 n1");
 }
 
 }  // namespace
