@@ -5,7 +5,7 @@
 An NBD reconnection states only the export name, so its handshake equals that of a new client. Release 0.4 inferred the difference
 from process ids and addresses. One wrong answer and three needless refusals remained, each with two histories that send the same bytes:
 [a reader in the next snapshot](bug-tcp_reader_reads_next_export.md), [a record that no close removes](bug-closed_writer_stays_recorded.md),
-[an unplugged disk](bug-unplugged_disk_keeps_binding.md), and a process that opens the next disk of a name before it has closed the deleted one.
+[an unplugged disk](bug-unplugged_disk_keeps_binding.md), and [a process that has not closed a deleted disk](bug-handshake_overtakes_close.md).
 
 ## Design
 

@@ -26,7 +26,10 @@ def connect_export(gateway, volume_name, is_structured=True):
 
 def connect_raw_export(gateway, volume_name):
     """Returns a socket whose handshake is complete, and on which replies are simple."""
-    client = socket.create_connection((gateway.host, gateway.port), 60)
+    return run_raw_handshake(socket.create_connection((gateway.host, gateway.port), 60), volume_name)
+
+
+def run_raw_handshake(client, volume_name):
     client.sendall(struct.pack(">I8sII", 3, b"IHAVEOPT", 1, len(volume_name)) + volume_name.encode())
     with client.makefile("rb") as reader:
         assert len(reader.read(28)) == 28

@@ -1,13 +1,16 @@
 """NBD export names with an id, and the plain names of snapshots that need one."""
 
+import socket
 import subprocess
+import threading
 
 import nbd
 import pytest
 
 from harness import wait_until
 from harness.gateway import UnixGateway
-from harness.nbd_client import connect_export, get_export_uri
+from harness.nbd_client import (DISCONNECT_REQUEST, connect_export, encode_read_request, get_export_uri,
+                                run_raw_handshake)
 
 REFUSED = 3
 
@@ -156,3 +159,21 @@ def test_process_that_has_closed_a_deleted_disk_opens_the_next_one_by_its_name(c
         if sends_disconnect:
             handle.aio_disconnect(0)
         del handle
+
+
+def test_handshake_waits_for_a_close_that_its_process_has_already_sent(cluster):
+    gateway = UnixGateway(cluster).start()
+    with socket.socket(socket.AF_UNIX) as old_client, old_client.makefile("rb") as replies:
+        old_client.connect(str(gateway.path))
+        run_raw_handshake(old_client, "disk")
+        cluster.run("volume", "delete", "disk", "--force")
+        cluster.create_volume("disk")
+        # The replies exceed the socket's buffer, which delays the gateway's handling of the close until they are read.
+        old_client.sendall(encode_read_request(0, 0, 1) * 16000 + DISCONNECT_REQUEST)
+        old_client.shutdown(socket.SHUT_WR)
+        reader = threading.Timer(0.5, replies.read)
+        reader.start()
+        handle = nbd.NBD()
+        handle.connect_uri(f"nbd+unix:///disk?socket={gateway.path}")
+        reader.join()
+        assert handle.pread(3, 0) == bytes(3)

@@ -41,12 +41,11 @@ Status check_export_id(const block::DiskClient& disk, const ExportName& name) {
                       format_export_name(name), *current_name.id);
   }
   if (!disk.get_description().may_have_outdated_client) return {};
-  return suggest_export_id(disk, make_error(ErrorCode::fenced,
-                                            "volume '{0}' was restored, and a client that opened it under a release "
-                                            "before 0.4 could reconnect; once every "
-                                            "such client has stopped, run `fhv attachment reset {0}`",
-                                            name.path)
-                                     .error());
+  const auto refusal = make_error(ErrorCode::fenced,
+                                  "volume '{0}' was restored, and a client that opened it under a release before 0.4 "
+                                  "could reconnect; once every such client has stopped, run `fhv attachment reset {0}`",
+                                  name.path);
+  return suggest_export_id(disk, refusal.error());
 }
 
 class Handshake {
@@ -252,6 +251,7 @@ class Handshake {
       if (is_reader)
         peer.ids = {.writer = {peer.ids.writer.value ^ kReaderIdMask}, .peer = peer.ids.peer, .is_reader = true};
       const ExportId id{snapshot && !is_reader ? snapshot->id.value : (*disk)->get_volume_id().value};
+      if (peer.process) co_await wait_for_earlier_closes(peer, name, id);
       auto writer = std::make_unique<WriterConnection>(peer, is_reader ? "" : name, id,
                                                        /*has_record=*/is_reader || !negotiation_.is_read_only);
       peer.ids.group = writer->get_group_id();

@@ -69,6 +69,7 @@ Result<PeerIdentity> identify_peer(const Stream& stream) {
     if (status.start_ticks != 0) text += fmt::format(" {}", status.start_ticks);
     identity.ids.process = {derive_id(text)};
     identity.process = {peer.pid, status.start_ticks};
+    identity.descriptor = stream.get_descriptor();
     const auto& path = reinterpret_cast<const sockaddr_un*>(own_address.get_pointer())->sun_path;
     identity.socket_path.assign(path, ::strnlen(path, sizeof path));
   }

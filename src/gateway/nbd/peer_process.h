@@ -15,6 +15,7 @@ struct PeerIdentity {
   block::WriterIdentity ids;            // Without a group.
   std::optional<LocalProcess> process;  // Set with `ids.process`.
   std::string socket_path;              // Of the gateway's Unix socket, if `process` is set.
+  int descriptor = -1;                  // Of the connection, if `process` is set.
 };
 
 // Fails with `busy` if /proc cannot be read for lack of descriptors or memory, since another id would pass a fence.

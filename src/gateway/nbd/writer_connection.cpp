@@ -1,5 +1,7 @@
 #include "gateway/nbd/writer_connection.h"
 
+#include <poll.h>
+
 #include <map>
 #include <mutex>
 
@@ -9,12 +11,12 @@ namespace fhv::nbd {
 
 // It lasts until its close is recorded, so a connection that arrives meanwhile joins it.
 struct ConnectionGroup {
-  bool is_closed() const { return connection_count == 0 && interrupted_count == 0; }
-  void store_count() const { binding.store_connection_count(connection_count + interrupted_count); }
+  bool is_closed() const { return sockets.empty() && interrupted_count == 0; }
+  void store_count() const { binding.store_connection_count(sockets.size() + interrupted_count); }
 
   block::ConnectionGroupId id = draw_id<block::ConnectionGroupId>();
   ExportBinding binding;
-  std::size_t connection_count = 0;
+  std::vector<pollfd> sockets;        // Of the open connections.
   std::size_t interrupted_count = 0;  // Connections that have ended without a close, and have not been replaced.
   std::uint64_t watch_count = 0;      // Only the latest call of watch_process continues.
 };
@@ -25,6 +27,8 @@ constexpr Duration kRemovalTimeout = 10min;
 constexpr Duration kMaxBackoff = 1s;
 constexpr Duration kExitPollInterval = 20ms;
 constexpr Duration kWatchInterval = 500ms;
+constexpr Duration kClosePollInterval = 1ms;
+constexpr Duration kEarlierCloseTimeout = 10s;  // A client that has only half-closed may never take its replies.
 
 struct GroupTable {
   std::mutex mutex;  // Also guards the groups.
@@ -36,11 +40,22 @@ GroupTable& get_table() {
   return table;
 }
 
+bool has_unhandled_close(const PeerIdentity& peer, const std::string& export_name, ExportId id) {
+  GroupTable& table = get_table();
+  const std::lock_guard lock(table.mutex);
+  return std::ranges::any_of(table.groups, [&](const auto& entry) {
+    const auto& [name, bound_id, writer] = entry.first;
+    if (writer != peer.ids.writer || bound_id == id || name != export_name) return false;
+    const std::shared_ptr<ConnectionGroup> group = entry.second.lock();
+    return group && ::poll(group->sockets.data(), group->sockets.size(), 0) > 0;
+  });
+}
+
 }  // namespace
 
 WriterConnection::WriterConnection(const PeerIdentity& peer, const std::string& export_name, ExportId id,
                                    bool has_record)
-    : process_(peer.process), has_record_(has_record) {
+    : process_(peer.process), descriptor_(peer.descriptor), has_record_(has_record) {
   GroupTable& table = get_table();
   const std::lock_guard lock(table.mutex);
   std::erase_if(table.groups, [](const auto& entry) { return entry.second.expired(); });
@@ -51,7 +66,7 @@ WriterConnection::WriterConnection(const PeerIdentity& peer, const std::string& 
     entry = group_ = std::make_shared<ConnectionGroup>(ConnectionGroup{.binding = std::move(binding)});
     group_->interrupted_count = group_->binding.get_inherited_count();
   }
-  ++group_->connection_count;
+  group_->sockets.push_back({.fd = descriptor_, .events = POLLRDHUP});
   // A connection from an address can be that of another client. With a plain name, it must therefore replace none.
   if ((process_ || peer.ids.states_export_id) && group_->interrupted_count > 0) --group_->interrupted_count;
   group_->store_count();
@@ -62,9 +77,13 @@ WriterConnection::~WriterConnection() { leave_group(/*is_interrupted=*/true); }
 void WriterConnection::leave_group(bool is_interrupted) {
   if (std::exchange(has_left_group_, true)) return;
   const std::lock_guard lock(get_table().mutex);
-  --group_->connection_count;
+  group_->sockets.erase(std::ranges::find(group_->sockets, descriptor_, &pollfd::fd));
   if (is_interrupted) ++group_->interrupted_count;
-  group_->store_count();
+  if (group_->is_closed()) {
+    group_->binding.remove_link();
+  } else {
+    group_->store_count();
+  }
 }
 
 block::ConnectionGroupId WriterConnection::get_group_id() const { return group_->id; }
@@ -81,6 +100,7 @@ Task<bool> WriterConnection::wait_for_exit(Duration timeout) {
   }
   const std::lock_guard lock(get_table().mutex);
   group_->interrupted_count = 0;
+  if (group_->is_closed()) group_->binding.remove_link();
   co_return true;
 }
 
@@ -102,16 +122,11 @@ Task<bool> WriterConnection::watch_process() {
 
 Task<> WriterConnection::close(block::DiskClient& disk) {
   leave_group(/*is_interrupted=*/false);
-  {
-    const std::lock_guard lock(get_table().mutex);
-    if (!group_->is_closed()) co_return;
-    group_->binding.remove_link();
-  }
-  if (!has_record_) co_return;
   const auto is_group_closed = [this] {
     const std::lock_guard lock(get_table().mutex);
     return group_->is_closed();
   };
+  if (!has_record_ || !is_group_closed()) co_return;
   const Instant deadline = get_time() + kRemovalTimeout;
   for (Duration backoff = 10ms;; backoff = std::min(2 * backoff, kMaxBackoff)) {
     const Status status = co_await disk.remove_writer(is_group_closed);
@@ -121,6 +136,11 @@ Task<> WriterConnection::close(block::DiskClient& disk) {
     }
     co_await sleep_for(backoff);
   }
+}
+
+Task<> wait_for_earlier_closes(const PeerIdentity& peer, std::string export_name, ExportId id) {
+  const Instant deadline = get_time() + kEarlierCloseTimeout;
+  while (has_unhandled_close(peer, export_name, id) && get_time() < deadline) co_await sleep_for(kClosePollInterval);
 }
 
 }  // namespace fhv::nbd

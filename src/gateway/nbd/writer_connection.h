@@ -10,6 +10,7 @@ struct ConnectionGroup;
 // a read-only export has a binding, but no record.
 class WriterConnection {
  public:
+  // `peer.descriptor` must stay open until wait_for_exit, close or the destructor is called.
   WriterConnection(const PeerIdentity& peer, const std::string& export_name, ExportId id, bool has_record);
   WriterConnection(const WriterConnection&) = delete;
   WriterConnection& operator=(const WriterConnection&) = delete;
@@ -34,9 +35,14 @@ class WriterConnection {
   void leave_group(bool is_interrupted);
 
   const std::optional<LocalProcess> process_;
+  const int descriptor_;
   const bool has_record_;
   std::shared_ptr<ConnectionGroup> group_;
   bool has_left_group_ = false;
 };
+
+// Yields once the gateway has handled the end of each connection that `peer`, if it is a local process, has already
+// ended to an earlier export of that name. Another thread may do so, and a close must precede the next handshake.
+Task<> wait_for_earlier_closes(const PeerIdentity& peer, std::string export_name, ExportId id);
 
 }  // namespace fhv::nbd
