@@ -67,3 +67,18 @@ published to the former set. Dead keepers are found only by asking, which ends t
 - A volume asks the fleet if a member is rolled back or has no keepers. Asking whenever one is unconfirmed would bring the storm back while hosts boot at different times.
 - The simulator required a copy to recover every vote that a second member had granted. Six of 1,400 seeds then failed, where a reverted copy
   skipped the witness that held its undeclared vote. The model shows that to be safe, so for such a vote the check now begins with the declaration.
+- Keeping every keeper that answers made the set depend on the order in which the hosts first started, with two in one rack where five racks exist.
+  Each review now returns to the best-ranked nodes that run. A probe that needed no sync also chose a keeper with a hung disk again at once.
+- With three racks and one of them drained, no fifth keeper exists, and each review asked that whole rack. It now stops after 12 refusals.
+
+## Results
+
+Each figure is one run, on 8 or 9 CPUs of a loaded 32-vCPU VM.
+
+| case | 0.4.0 | with keepers |
+|---|---|---|
+| 23 of 24 nodes return from a power loss: volumes of 1,800 without I/O | 225 | 158, exactly those with a copy on the missing node. The others resumed within 0.2 s of the last start |
+| 100 nodes restart under 1,000 gateways with 6,800 open disks | None recovered in 75 s | All in 18.8 s. The gateways had stopped sweeping too, so this is not the gain of the keepers alone |
+
+A confirmed copy and a confirmed witness do not fail over without the other copy. The confirmed disk can lack its last second of writes, so one
+reverted machine and one missing host would lose them.

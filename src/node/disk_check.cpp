@@ -13,8 +13,8 @@ namespace {
 
 constexpr Duration kInitialCheckTimeout = 1s;
 constexpr Duration kPublicationInterval = 1s;
-// An idle node finds a dead keeper, or a new host in the inventory, within this time.
-constexpr Duration kRefreshInterval = 30s;
+constexpr Duration kRefreshInterval = 30s;  // An idle node finds a dead keeper within this time.
+constexpr Duration kReviewInterval = 2min;  // The same for a change of the inventory.
 constexpr Duration kMinRetryDelay = 100ms, kMaxRetryDelay = 5s;
 constexpr Duration kAwaitedRetryInterval = 250ms;  // While a ballot waits for the keeper.
 constexpr Duration kRelayDelay = 1s;
@@ -164,7 +164,11 @@ Task<bool> DiskCheck::send_position(Link& link, std::string relay_name) {
                                     relay_name.empty() ? "" : link.keeper.name};
   const Result<KeepPositionReply> reply =
       co_await node_.transport.call(relay_name.empty() ? link.keeper.name : relay_name, request);
-  if (!reply || reply->node.name != link.keeper.name) co_return false;
+  if (!reply || reply->node.name != link.keeper.name) {
+    link.is_erased |= needs_replacement(link) &&
+                      std::ranges::count(node_.transport.list_nodes(), link.keeper.name, &NodeEntry::name) == 0;
+    co_return false;
+  }
   link.is_erased = reply->node.id != link.keeper.id;
   if (is_lost(link)) co_return false;
   // A relayed reply can be overtaken.
@@ -222,7 +226,7 @@ Task<> DiskCheck::run_periodic_publications() {
 
 Task<> DiskCheck::run_keeper_reviews() {
   co_await initial_check_;
-  for (Backoff backoff(kMinRetryDelay, kRefreshInterval); !node_.is_self_banned();) {
+  for (Backoff backoff(kMinRetryDelay, kReviewInterval); !node_.is_self_banned();) {
     if (record_.previous_keepers.keepers.empty()) co_await review_keepers();
     if (record_.previous_keepers.keepers.empty()) {
       if (!is_review_due_) co_await review_due_.wait_for(backoff.draw_delay());
@@ -249,9 +253,9 @@ bool DiskCheck::can_change_keepers() const {
 Task<> DiskCheck::review_keepers() {
   is_review_due_ = false;
   if (!can_change_keepers()) co_return;
-  std::vector<Member> retained = record_.keepers.keepers;
-  std::erase_if(retained, [&](const Member& keeper) { return needs_replacement(links_.at(keeper.id)); });
-  KeeperSet chosen = co_await choose_keepers(node_, std::move(retained));
+  std::vector<Member> fit_keepers = record_.keepers.keepers;
+  std::erase_if(fit_keepers, [&](const Member& keeper) { return needs_replacement(links_.at(keeper.id)); });
+  KeeperSet chosen = co_await choose_keepers(node_, std::move(fit_keepers));
   if (chosen == record_.keepers) co_return;
   const auto get_names = [](const KeeperSet& set) { return std::views::transform(set.keepers, &Member::name); };
   log_message(LogLevel::info, "the keepers change from [{}] to [{}]", fmt::join(get_names(record_.keepers), ", "),

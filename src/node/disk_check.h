@@ -53,7 +53,7 @@ class DiskCheck {
     Member keeper;
     std::optional<LogPosition> stored;    // From its last answer.
     std::optional<Instant> failure_time;  // Of the first request that has failed since then.
-    bool is_erased = false;               // A node with another id answers under its name.
+    bool is_erased = false;  // Another id answers under its name, or it is silent and has left the inventory.
     bool is_request_due = false;
     Instant relay_time = Instant::min();
     Signal request_due;

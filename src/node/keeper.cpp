@@ -18,7 +18,10 @@ Task<Result<KeepPositionReply>> Keeper::handle_keep(KeepPositionRequest request)
   if (const std::string name = std::exchange(request.relayed_name, {}); !name.empty())
     co_return co_await node_.transport.call(name, request);
   KeepPositionReply reply{.node = node_.self, .is_draining = node_.intent.is_draining};
-  if (request.receiver != node_.self.id) co_return reply;
+  if (request.receiver != node_.self.id) {
+    co_await node_.store.sync();  // A node with a hung disk must not be chosen.
+    co_return reply;
+  }
   KeptPosition& kept = positions_[request.sender.id];
   const bool is_later = kept.position.boot == request.position.boot ? request.position.offset > kept.position.offset
                                                                     : kept.position == request.replaced;

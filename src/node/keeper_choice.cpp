@@ -8,42 +8,34 @@ namespace {
 
 constexpr std::size_t kMaxKeepersPerRack = 2;
 constexpr std::size_t kMaxFailedProbeCount = 12;
+// With this many, one keeper is neither a volume's other copy nor in its witness's rack, and so can be its recorder.
+constexpr std::size_t kKeeperCountWithRecorder = kMaxKeepersPerRack + 2;
 constexpr CallOptions kProbeCall{.timeout = 1s};
 
 class KeeperChoice {
  public:
-  explicit KeeperChoice(NodeContext& node) : node_(node), entries_(node.transport.list_nodes()), topology_(entries_) {}
-
-  void retain_keeper(Member keeper) {
-    if (!topology_.find_location(keeper.name) || !can_add_name(keeper.name, kMaxKeepersPerRack)) return;
-    names_.push_back(keeper.name);
-    keepers_.push_back(std::move(keeper));
-  }
+  KeeperChoice(NodeContext& node, std::vector<Member> fit_keepers)
+      : node_(node), entries_(node.transport.list_nodes()), topology_(entries_), fit_keepers_(std::move(fit_keepers)) {}
 
   Task<> add_keepers() {
-    if (keepers_.size() == node_.options.max_keeper_count) co_return;
     std::vector<std::string> candidates = list_candidates();
-    for (std::size_t failed_count = 0; failed_count < kMaxFailedProbeCount;) {
-      std::vector<std::pair<std::string, Task<Result<KeepPositionReply>>>> probes;
+    while (true) {
+      std::vector<Task<std::optional<Member>>> probes;
       for (std::size_t rack_limit = 1; rack_limit <= kMaxKeepersPerRack; ++rack_limit) {
         std::erase_if(candidates, [&](const std::string& name) {
           if (!can_add_name(name, rack_limit)) return false;
+          if (failed_count_ >= kMaxFailedProbeCount && !find_fit_keeper(name)) return true;
           names_.push_back(name);
-          probes.emplace_back(name, node_.transport.call(name, KeepPositionRequest{.sender = node_.self}, kProbeCall));
+          probes.push_back(probe_candidate(name));
           return true;
         });
       }
       if (probes.empty()) co_return;
-      for (auto& [name, probe] : probes) {
-        const Result<KeepPositionReply> reply = co_await probe;
-        const bool has_answered = reply && reply->node.name == name && !node_.is_banned(reply->node.id);
-        if (has_answered) node_.disk_check.record_drain_state(name, reply->is_draining);
-        failed_count += has_answered ? 0 : 1;
-        if (has_answered && !reply->is_draining) {
-          keepers_.push_back({.id = reply->node.id, .name = name});
-        } else {
-          std::erase(names_, name);
-        }
+      names_.resize(keepers_.size());
+      for (std::optional<Member>& keeper : co_await await_all(std::move(probes))) {
+        if (!keeper) continue;
+        names_.push_back(keeper->name);
+        keepers_.push_back(std::move(*keeper));
       }
     }
   }
@@ -60,12 +52,35 @@ class KeeperChoice {
   }
 
  private:
-  // The order differs between nodes, so that each is the keeper of only a few others.
+  std::optional<Member> find_fit_keeper(const std::string& name) const {
+    const auto keeper = std::ranges::find(fit_keepers_, name, &Member::name);
+    return keeper == fit_keepers_.end() ? std::nullopt : std::optional(*keeper);
+  }
+
+  Task<std::optional<Member>> probe_candidate(std::string name) {
+    if (std::optional<Member> keeper = find_fit_keeper(name)) co_return keeper;
+    const Result<KeepPositionReply> reply =
+        co_await node_.transport.call(name, KeepPositionRequest{.sender = node_.self}, kProbeCall);
+    const bool has_answered = reply && reply->node.name == name && !node_.is_banned(reply->node.id);
+    const bool is_discovery = has_answered && needs_every_drain() && !node_.disk_check.is_drained(name);
+    if (has_answered) node_.disk_check.record_drain_state(name, reply->is_draining);
+    if (has_answered && !reply->is_draining) co_return Member{.id = reply->node.id, .name = std::move(name)};
+    failed_count_ += is_discovery ? 0 : 1;
+    co_return std::nullopt;
+  }
+
+  // A failover skips its recorder only if it knows that every possible one is drained.
+  bool needs_every_drain() const { return std::max(keepers_.size(), fit_keepers_.size()) < kKeeperCountWithRecorder; }
+
+  // The order differs between nodes, so that each is the keeper of only a few others. Of two racks, the node's own is
+  // first, so that its failovers outlast the other.
   std::vector<std::string> list_candidates() const {
-    std::vector<std::tuple<bool, std::size_t, std::string_view>> ranks;
+    std::vector<std::tuple<bool, bool, std::size_t, std::string_view>> ranks;
     ranks.reserve(entries_.size());
     for (const NodeEntry& entry : entries_) {
-      ranks.emplace_back(node_.disk_check.is_drained(entry.name),
+      const bool is_in_second_rack = topology_.get_rack_count() == 2 &&
+                                     topology_.get_proximity(entry.name, node_.self.name) == Proximity::different_racks;
+      ranks.emplace_back(needs_every_drain() && node_.disk_check.is_drained(entry.name), is_in_second_rack,
                          std::hash<std::string>{}(node_.self.name + "/" + entry.name), entry.name);
     }
     std::ranges::sort(ranks);
@@ -89,15 +104,16 @@ class KeeperChoice {
   NodeContext& node_;
   const std::vector<NodeEntry> entries_;
   const Topology topology_;
+  const std::vector<Member> fit_keepers_;
+  std::size_t failed_count_ = 0;
   std::vector<Member> keepers_;
   std::vector<std::string> names_;  // Of `keepers_`, and of the candidates that are being probed.
 };
 
 }  // namespace
 
-Task<KeeperSet> choose_keepers(NodeContext& node, std::vector<Member> retained) {
-  KeeperChoice choice(node);
-  for (Member& keeper : retained) choice.retain_keeper(std::move(keeper));
+Task<KeeperSet> choose_keepers(NodeContext& node, std::vector<Member> fit_keepers) {
+  KeeperChoice choice(node, std::move(fit_keepers));
   co_await choice.add_keepers();
   co_return choice.make_set();
 }

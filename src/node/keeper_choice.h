@@ -19,7 +19,8 @@ struct KeeperSet {
 };
 
 // Yields the keepers for `node`: at most one per other host, and with three racks or more at most two per rack.
-// It keeps those of `retained` that the inventory allows, and asks a bounded number of unresponsive candidates.
-Task<KeeperSet> choose_keepers(NodeContext& node, std::vector<Member> retained);
+// The result depends on which nodes run, and not on the order in which they started. `fit_keepers` need no probe, and
+// only a bounded number of probes may fail.
+Task<KeeperSet> choose_keepers(NodeContext& node, std::vector<Member> fit_keepers);
 
 }  // namespace fhv

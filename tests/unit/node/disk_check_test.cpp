@@ -194,6 +194,35 @@ TEST_F(DiskChecks, DeadKeepersAreReplacedOneAfterAnother) {
   }
 }
 
+TEST_F(DiskChecks, KeepersThatWereRemovedDuringAnOutageOfTheNodeAreReplaced) {
+  Names removed_names = list_keepers("n8");
+  removed_names.resize(3);
+  stop_node("n8");
+  std::vector<NodeEntry> entries = cluster->network.get_inventory();
+  for (const std::string& name : removed_names) {
+    stop_node(name);
+    std::erase_if(entries, [&](const NodeEntry& entry) { return entry.name == name; });
+  }
+  start_node("n8");
+  run_for(10min);
+  ASSERT_TRUE(std::ranges::includes(list_keepers("n8"), removed_names));
+  cluster->network.set_inventory("n8", entries);
+  run_for(1min);
+  for (const std::string& name : removed_names) EXPECT_EQ(std::ranges::count(list_keepers("n8"), name), 0);
+  EXPECT_EQ(list_keepers("n8").size(), kKeeperCount);
+}
+
+TEST_F(DiskChecks, KeeperWithAHungDiskIsReplacedUntilItRecovers) {
+  const Names initial_keepers = list_keepers("n8");
+  MemoryStore& store = cluster->get_host(initial_keepers.front()).get_store();
+  store.set_stalled(true);
+  run_for(70s);
+  EXPECT_EQ(std::ranges::count(list_keepers("n8"), initial_keepers.front()), 0);
+  store.set_stalled(false);
+  run_for(3min);
+  EXPECT_EQ(list_keepers("n8"), initial_keepers);
+}
+
 TEST_F(DiskChecks, DrainedKeeperIsReplacedAtOnce) {
   const std::string name = list_keepers("n8").front();
   set_node_intent(name, {.is_draining = true});
@@ -244,6 +273,25 @@ TEST_F(DiskChecksInFleet, RestartedNodeContactsFewOthers) {
   filter.is_rejected = nullptr;
   for (const auto& [name, servers] : servers_by_client) EXPECT_LT(servers.size(), 40) << name;
   EXPECT_TRUE(has_expected_data());
+}
+
+TEST_F(DiskChecksInFleet, SearchForAFifthKeeperAsksFewNodesOfADrainedRack) {
+  start_volume({.node_count = 90, .rack_count = 3});
+  std::set<std::string> server_names;
+  filter.is_rejected = [&](const ReceivedCall& call) {
+    if (call.client_name == "n1" && is_keeper_request(call)) server_names.insert(call.server_name);
+    return false;
+  };
+  caller->run_task(set_intent(get_transport(), get_rack("r0"), {.is_draining = true}));
+  run_for(10min);
+  filter.is_rejected = nullptr;
+  EXPECT_EQ(list_keepers("n1").size(), 4);
+  EXPECT_LE(server_names.size(), 20);
+}
+
+TEST_F(DiskChecksInFleet, NodeInOneOfTwoRacksHasItsKeepersThere) {
+  start_volume({.node_count = 12, .rack_count = 2});
+  EXPECT_EQ(list_keepers("n1"), (Names{"n11", "n3", "n5", "n7", "n9"}));
 }
 
 TEST_F(DiskChecksInFleet, WriteQuorumOutlastsAnyOtherRack) {
