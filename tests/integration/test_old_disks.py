@@ -2,6 +2,7 @@
 
 import shutil
 
+import nbd
 import pytest
 
 from harness import wait_until
@@ -113,6 +114,24 @@ def test_two_old_disks_wait_for_the_node_with_the_later_generation(create_cluste
     assert cluster.get_volume("disk")["authoritative"] == []
     cluster.start(new_witness)
     wait_for_reported_loss(cluster)
+
+
+def test_witness_takes_the_number_of_lost_writes_from_an_authenticated_position(create_cluster):
+    cluster = create_cluster(3)
+    cluster.create_volume("disk", owner="n0", mirror="n1")
+    handle = connect_nbd(cluster.start_gateway("nbd", "--retry-timeout", "5s"), "disk")
+    handle.pwrite(b"a" * BLOCK_SIZE, 0)
+    save_images(cluster)
+    cluster.kill("n2")
+    for _ in range(5):
+        handle.pwrite(b"b" * BLOCK_SIZE, 0)
+    kill_nodes(cluster, COPY_NAMES)
+    cluster.start("n2")
+    with pytest.raises(nbd.Error):
+        handle.pread(BLOCK_SIZE, 0)
+    start_from_images(cluster)
+    wait_for_reported_loss(cluster)
+    assert cluster.get_volume("disk")["lost_writes"] >= 5
 
 
 def test_invalid_position_file_is_named(create_cluster):
