@@ -11,7 +11,8 @@ an orderly restart of the owner, the volume stopped with lost writes.
 copy that had not restarted.
 
 **Fix:** The owner adds a MAC of the volume, the generation and the sequence under a root key, and the witness and later owners
-ignore a position without it. That costs 8 bytes per request and reply, and one HMAC per commit. A read needs none unless its client is behind.
+ignore a position without it. That costs 8 bytes per request and reply, and one HMAC of about 2 µs per commit.
+A read needs none unless its client is behind.
 The positions of gateways and owners of 0.4 are ignored, as are those from before a finished key rotation.
 
 A key per generation would need a field in the configuration, which 0.4 cannot decode and tenants can read.
