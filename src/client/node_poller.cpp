@@ -36,10 +36,8 @@ bool NodePoller::is_unresponsive(const std::string& node_name) const {
   if (entry == nodes_.end()) return false;
   const NodeState& node = entry->second;
   if (node.failure_backoff != Duration()) return true;
-  const Instant now = get_time();
-  const Duration congestion = now < peak_latency_expiry_ ? 4 * peak_latency_ : Duration();
   return !node.call_deadlines.empty() &&
-         now - *node.call_deadlines.begin() > std::min(kMinOverdueLimit + congestion, kMaxOverdueLimit);
+         get_time() - *node.call_deadlines.begin() > std::min(kMinOverdueLimit + 4 * get_peak_latency(), kMaxOverdueLimit);
 }
 
 Task<std::shared_ptr<void>> NodePoller::acquire_relay_slot(std::string owner_name) {

@@ -22,6 +22,8 @@ class NodePoller {
   Future<Result<VolumeStatus>> start_poll(const std::string& node_name, VolumePoll poll, Instant deadline);
   // True if the node's latest call has failed, or one is overdue by more than the recent congestion explains.
   bool is_unresponsive(const std::string& node_name) const;
+  // The longest recent delay of a reply from any node.
+  Duration get_peak_latency() const { return get_time() < peak_latency_expiry_ ? peak_latency_ : Duration(); }
   // Limits the concurrent searches for a relay to one owner. The slot is held until the result is destroyed.
   Task<std::shared_ptr<void>> acquire_relay_slot(std::string owner_name);
 

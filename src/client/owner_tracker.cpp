@@ -11,6 +11,8 @@ constexpr int kPollCountPerInterval = 8;
 constexpr Duration kPollBackoff = 50ms;  // After a poll that failed or brought no progress.
 // A poll of the owner that is unanswered for this long is repeated through the other members.
 constexpr Duration kRelayDelay = kMinPollInterval + 2 * kUnresponsiveTimeout;
+// Of late requests. It is below the time after which a node closes a connection whose authentication was dropped.
+constexpr Duration kPathProbeDelay = 3s;
 constexpr Duration kDirectPollInterval = 2s;  // While a member relays.
 constexpr Duration kFleetSearchDelay = 3s;    // Longer than a failover, which the members resolve by themselves.
 // Members and hint holders normally learn of a successor by themselves. After this long they may have missed one.
@@ -61,6 +63,7 @@ Future<Result<Bytes>> OwnerTracker::start_io(const IoRequest& request, Channel c
   if (relay_name_.empty()) return transport_.start_request(configuration_.owner.name, request, options);
   if (get_time() >= next_direct_poll_time_) {
     next_direct_poll_time_ = get_time() + kDirectPollInterval;
+    if (are_large_packets_dropped()) path_prober_.start_probe(configuration_.owner.name);
     start_poll(configuration_.owner.name, configuration_.generation, PollKind::periodic);
   }
   return transport_.start_request(get_route_name(), RelayIoRequest{request}, options);
@@ -116,12 +119,7 @@ void OwnerTracker::start_polls(bool has_waiting_request) {
   if (is_reported || may_have_successor)
     start_poll(configuration_.mirror.name, generation + 1, is_reported ? PollKind::report : PollKind::periodic);
   if (may_have_successor) start_poll(configuration_.witness.name, generation + 1, PollKind::periodic);
-
-  const bool is_unanswered = unanswered_since_ && now - *unanswered_since_ > kRelayDelay;
-  if (!relay_name_.empty() || (is_unanswered && poller_.is_unresponsive(owner_name))) {
-    start_relayed_poll(configuration_.mirror.name);
-    start_relayed_poll(configuration_.witness.name);
-  }
+  start_relayed_polls();
   if (stalled_since_) start_search_if_due(*stalled_since_);
 }
 
@@ -194,7 +192,7 @@ Task<> OwnerTracker::run_poll(PollKey key, Instant deadline) {
       locator_.admit_report(status->node, status->banned_nodes)) {
     observe_status(*status);
     failed_nodes_.erase(node_name);
-    if (node_name == configuration_.owner.name) {
+    if (node_name == configuration_.owner.name && !are_large_packets_dropped()) {
       unanswered_since_.reset();
       relay_name_.clear();
     }
@@ -219,9 +217,26 @@ Task<> OwnerTracker::run_poll(PollKey key, Instant deadline) {
   changed_.notify_all();
 }
 
-void OwnerTracker::start_relayed_poll(const std::string& relay_name) {
-  if (relay_name != relay_name_ && poller_.is_unresponsive(relay_name)) return;
-  if (relayed_poll_start_times_.try_emplace(relay_name, get_time()).second) scope_.spawn(run_relayed_poll(relay_name));
+bool OwnerTracker::are_large_packets_dropped() const {
+  return path_prober_.get_verdict(configuration_.owner.name) == PathProber::Verdict::drops_large_packets;
+}
+
+void OwnerTracker::start_relayed_polls() {
+  const Instant now = get_time();
+  const bool is_unresponsive = poller_.is_unresponsive(configuration_.owner.name);
+  const bool is_congested = poller_.get_peak_latency() > kUnresponsiveTimeout;
+  if (!is_unresponsive && !is_congested && late_since_ && now - *late_since_ >= kPathProbeDelay)
+    path_prober_.start_probe(configuration_.owner.name);
+  const bool is_unreachable = is_unresponsive && unanswered_since_ && now - *unanswered_since_ > kRelayDelay;
+  if (relay_name_.empty() && !is_unreachable && !are_large_packets_dropped()) return;
+  for (const std::string& name : {configuration_.mirror.name, configuration_.witness.name}) {
+    if (name != relay_name_ && poller_.is_unresponsive(name)) continue;
+    if (name != relay_name_ && !is_unreachable && are_large_packets_dropped()) {
+      path_prober_.start_probe(name);
+      if (path_prober_.get_verdict(name) != PathProber::Verdict::passes_large_packets) continue;
+    }
+    if (relayed_poll_start_times_.try_emplace(name, now).second) scope_.spawn(run_relayed_poll(name));
+  }
 }
 
 Task<> OwnerTracker::run_relayed_poll(std::string relay_name) {

@@ -25,6 +25,7 @@ class OwnerTracker {
       : transport_(context.transport),
         locator_(context.locator),
         poller_(context.poller),
+        path_prober_(context.path_prober),
         configuration_(std::move(configuration)),
         ban_count_(locator_.get_ban_count()),
         handle_advance_(std::move(handle_advance)),
@@ -100,7 +101,8 @@ class OwnerTracker {
   Task<> run_poll(PollKey key, Instant deadline);
   Task<Result<VolumeStatus>> send_poll(const PollKey& key, Instant deadline);
   LocateRequest make_poll_request(Generation generation);
-  void start_relayed_poll(const std::string& relay_name);
+  bool are_large_packets_dropped() const;
+  void start_relayed_polls();
   Task<> run_relayed_poll(std::string relay_name);
   // Yields true if the owner has answered.
   Task<bool> poll_through_relay(const std::string& relay_name);
@@ -114,6 +116,7 @@ class OwnerTracker {
   Transport& transport_;
   Locator& locator_;
   NodePoller& poller_;
+  PathProber& path_prober_;
   Configuration configuration_;
   std::size_t ban_count_;  // The number of bans that were known when configuration_ was last reported.
   std::function<void()> handle_advance_;

@@ -4,6 +4,7 @@
 #include "client/limited_traffic.h"
 #include "client/locator.h"
 #include "client/node_poller.h"
+#include "client/path_prober.h"
 
 namespace fhv {
 
@@ -12,6 +13,7 @@ struct RoutingContext {
   Transport& transport;
   Locator locator{transport};
   NodePoller poller{transport};
+  PathProber path_prober{transport};
   LeaseSessions leases{transport};
   LimitedTraffic limited_traffic{};
 };

@@ -169,18 +169,19 @@ Task<> run_poll(HandlerContext& context, VolumePoll poll, std::uint32_t index, c
 
 Task<Result<PollVolumesReply>> handle_polls(HandlerContext& context, PollVolumesRequest request,
                                             const Identity& identity) {
-  if (request.polls.empty() || request.polls.size() > kMaxPollBatchSize) {
-    co_return make_error(ErrorCode::invalid_argument, "a batch has 1 to {} polls, not {}", kMaxPollBatchSize,
+  if (request.polls.size() > kMaxPollBatchSize) {
+    co_return make_error(ErrorCode::invalid_argument, "a batch has at most {} polls, not {}", kMaxPollBatchSize,
                          request.polls.size());
   }
   PollBatch batch;
   TaskScope polls;
   for (std::uint32_t index = 0; index < request.polls.size(); ++index)
     polls.spawn(run_poll(context, request.polls[index], index, identity, batch));
-  if (batch.answers.empty()) co_await batch.answered.wait();
+  if (batch.answers.empty() && !request.polls.empty()) co_await batch.answered.wait();
   co_await defer_until_idle();
   co_return PollVolumesReply{std::move(batch.answers),
-                             static_cast<std::uint32_t>((get_time() - batch.start_time) / 1ms)};
+                             static_cast<std::uint32_t>((get_time() - batch.start_time) / 1ms),
+                             std::move(request.padding)};
 }
 
 // The owner sees this node's credential, so the caller's is checked here.

@@ -34,6 +34,7 @@ struct PollAnswer {
 struct PollVolumesReply {
   std::vector<PollAnswer> answers;
   std::uint32_t waited_ms = 0;  // The rest of the call's duration shows congestion.
+  std::string padding;
 };
 
 // Answered once any poll has ended. The others are dropped, and the client repeats them. Version 0.4 lacks the method.
@@ -41,6 +42,7 @@ struct PollVolumesRequest {
   static constexpr Method kMethod = Method::poll_volumes;
   using Reply = PollVolumesReply;
   std::vector<VolumePoll> polls;
+  std::string padding;  // Returned in the reply. A request without polls is answered at once.
 };
 
 }  // namespace fhv

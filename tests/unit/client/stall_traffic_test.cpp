@@ -55,6 +55,33 @@ TEST_F(StallTrafficTest, AllVolumesOfAnUnreachableOwnerFindARelay) {
   EXPECT_EQ(disks.back()->get_configuration().owner.name, "n0");
 }
 
+class DroppedLargePacketTest : public GatewayFixture {
+ protected:
+  DroppedLargePacketTest() : GatewayFixture(4) { open_disks(1); }
+};
+
+TEST_F(DroppedLargePacketTest, MemberWithAnIntactPathRelaysUntilTheDirectOneIsRepaired) {
+  for (const char* name : {"n0", "n1"}) cluster.network.limit_message_size("gateway", name, 1500);
+  start_writes();
+  EXPECT_LT(wait_for_writes(), 20s);
+  const auto write_for_two_minutes = [&] {
+    for (int count = 0; count < 120 && !HasFailure(); ++count) {
+      cluster.simulator.run_for(1s);
+      transport.reset_counts();
+      start_writes();
+      EXPECT_LT(wait_for_writes(), 10ms);
+    }
+  };
+  write_for_two_minutes();
+  EXPECT_EQ(transport.call_counts[Method::relay_io], 1);
+
+  cluster.network.limit_message_size("gateway", "n0", SIZE_MAX);
+  transport.disconnect("n0");  // The simulated connections do not retransmit.
+  write_for_two_minutes();
+  EXPECT_EQ(transport.call_counts[Method::relay_io], 0);
+  EXPECT_EQ(disks[0]->get_configuration().generation, 1);
+}
+
 // The parameter is true if the nodes accept batches.
 class FailoverTrafficTest : public StallTrafficTest, public testing::WithParamInterface<bool> {
  protected:
