@@ -8,9 +8,11 @@
 #include "protocol/admin_messages.h"
 #include "protocol/claim_messages.h"
 #include "protocol/client_messages.h"
+#include "protocol/echo_messages.h"
 #include "protocol/hint_messages.h"
 #include "protocol/identity_messages.h"
 #include "protocol/io_sample_messages.h"
+#include "protocol/keeper_messages.h"
 #include "protocol/lease_messages.h"
 #include "protocol/limit_messages.h"
 #include "protocol/name_index_messages.h"
@@ -50,7 +52,7 @@ constexpr auto kChecks =
                 RenewOpenLeaseRequest, CheckOpenLeasesRequest, SampleIoRequest, ChargeLimitsRequest, RenewClaimsRequest,
                 PullClaimRequest, WriteClaimRequest, QueryNamesRequest, RebuildNamesRequest, ExchangeIdentitiesRequest,
                 RelayRecordRequest, PollVolumesRequest, UpdateLeasesRequest, WatchLeasesRequest, PublishHintsRequest,
-                QueryHintsRequest>();
+                QueryHintsRequest, KeepPositionRequest, AnnounceKeeperRequest, CountEchoesRequest>();
 
 }  // namespace
 }  // namespace fhv
