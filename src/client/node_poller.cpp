@@ -36,8 +36,13 @@ bool NodePoller::is_unresponsive(const std::string& node_name) const {
   if (entry == nodes_.end()) return false;
   const NodeState& node = entry->second;
   if (node.failure_backoff != Duration()) return true;
-  return !node.call_deadlines.empty() &&
-         get_time() - *node.call_deadlines.begin() > std::min(kMinOverdueLimit + 4 * get_peak_latency(), kMaxOverdueLimit);
+  return !node.call_deadlines.empty() && get_time() - *node.call_deadlines.begin() >
+                                             std::min(kMinOverdueLimit + 4 * get_peak_latency(), kMaxOverdueLimit);
+}
+
+Duration NodePoller::get_latency(const std::string& node_name) const {
+  const auto entry = nodes_.find(node_name);
+  return entry == nodes_.end() ? Duration() : entry->second.latency;
 }
 
 Task<std::shared_ptr<void>> NodePoller::acquire_relay_slot(std::string owner_name) {
@@ -132,8 +137,9 @@ Task<Result<PollVolumesReply>> NodePoller::send_unbatched_poll(std::string node_
 
 void NodePoller::record_latency(NodeState& node, Duration latency) {
   const Instant now = get_time();
+  node.latency = std::max(latency, Duration());
   if (latency >= peak_latency_ || now >= peak_latency_expiry_) {
-    peak_latency_ = std::max(latency, Duration());
+    peak_latency_ = node.latency;
     peak_latency_expiry_ = now + kPeakLatencyLifetime;
   }
   if (latency > kMinCallInterval)

@@ -22,6 +22,8 @@ class NodePoller {
   Future<Result<VolumeStatus>> start_poll(const std::string& node_name, VolumePoll poll, Instant deadline);
   // True if the node's latest call has failed, or one is overdue by more than the recent congestion explains.
   bool is_unresponsive(const std::string& node_name) const;
+  // The delay of the node's latest reply, if that is recent.
+  Duration get_latency(const std::string& node_name) const;
   // The longest recent delay of a reply from any node.
   Duration get_peak_latency() const { return get_time() < peak_latency_expiry_ ? peak_latency_ : Duration(); }
   // Limits the concurrent searches for a relay to one owner. The slot is held until the result is destroyed.
@@ -37,6 +39,7 @@ class NodePoller {
     std::deque<QueuedPoll> queue;
     std::multiset<Instant> call_deadlines;  // When the replies to the calls in progress are due.
     Instant next_call_time;
+    Duration latency{};
     Duration failure_backoff{};  // Not 0 if the latest call has failed.
     bool accepts_batches = true;
     Signal changed;

@@ -8,7 +8,9 @@ namespace {
 // The interval doubles as a stall lasts. Its maximum leaves a slow owner time to answer before a request times out.
 constexpr Duration kMinPollInterval = 400ms, kMaxPollInterval = 1600ms;
 constexpr int kPollCountPerInterval = 8;
-constexpr Duration kPollBackoff = 50ms;  // After a poll that failed or brought no progress.
+constexpr Duration kUncongestedLatency = 50ms;
+constexpr Duration kMaxReportDelay = 500ms;  // A congested owner that then freezes is still replaced within 3 s.
+constexpr Duration kPollBackoff = 50ms;      // After a poll that failed or brought no progress.
 // A poll of the owner that is unanswered for this long is repeated through the other members.
 constexpr Duration kRelayDelay = kMinPollInterval + 2 * kUnresponsiveTimeout;
 // Of late requests. It is below the time after which a node closes a connection whose authentication was dropped.
@@ -71,10 +73,17 @@ Future<Result<Bytes>> OwnerTracker::start_io(const IoRequest& request, Channel c
 
 Duration OwnerTracker::get_stall_duration() const { return stalled_since_ ? get_time() - *stalled_since_ : Duration(); }
 
+// A request crosses more queues than a poll. Within this time, congestion at the owner explains its delay.
+Duration OwnerTracker::get_congestion_allowance() const {
+  const Duration excess_latency = poller_.get_latency(configuration_.owner.name) - kUncongestedLatency;
+  return std::clamp(4 * excess_latency, Duration(), kMaxPollInterval);
+}
+
 Duration OwnerTracker::get_poll_interval() const {
   const Duration age = std::max(get_stall_duration(), late_since_ ? get_time() - *late_since_ : Duration());
   Duration interval = kMinPollInterval;
-  while (interval < kMaxPollInterval && age >= 2 * kPollCountPerInterval * interval) interval *= 2;
+  const Duration target = std::max(age / kPollCountPerInterval, get_congestion_allowance());
+  while (interval < kMaxPollInterval && 2 * interval <= target) interval *= 2;
   return interval;
 }
 
@@ -92,7 +101,8 @@ std::unique_ptr<ScopedAmount> OwnerTracker::watch_late_request() {
 Task<> OwnerTracker::run_late_request_polls() {
   late_since_ = get_time();
   while (late_request_count_ > 0) {
-    start_polls(/*has_waiting_request=*/false);
+    if (get_time() >= *late_since_ + std::min(get_congestion_allowance(), kMaxReportDelay))
+      start_polls(/*has_waiting_request=*/false);
     co_await changed_.wait_for(get_recheck_interval());
   }
   late_since_.reset();

@@ -92,6 +92,7 @@ class OwnerTracker {
     if (shared_position_ != nullptr) observed_ = shared_position_->merge_position(observed_);
   }
   Duration get_stall_duration() const;
+  Duration get_congestion_allowance() const;
   Duration get_poll_interval() const;
   Duration get_recheck_interval() const;
   Task<> run_late_request_polls();

@@ -1,6 +1,7 @@
 // What a gateway sends while many of its volumes are stalled.
 
 #include "gateway_fixture.h"
+#include "protocol/poll_messages.h"
 
 namespace fhv {
 namespace {
@@ -46,6 +47,25 @@ TEST_F(StallTrafficTest, FrozenMembersGetNoCallWhileOneIsOverdue) {
   cluster.simulator.run_for(2s);
   count_control_calls(2s);
   EXPECT_EQ(transport.call_counts[Method::poll_volumes] + transport.call_counts[Method::report_unresponsive], 0);
+}
+
+TEST_F(StallTrafficTest, CongestionThatDelaysEveryWriteCausesFewPolls) {
+  cluster.network.set_link_rate("n0", kGiB);  // Without any rate, the latency limits the throughput too.
+  cluster.network.set_options({.min_latency = 150ms, .max_latency = 200ms});
+  std::size_t poll_count = 0;
+  cluster.network.set_call_observer([&](const ReceivedCall& call) {
+    if (call.method == std::to_underlying(Method::poll_volumes))
+      poll_count += decode<PollVolumesRequest>(call.body)->polls.size();
+    return nullptr;
+  });
+  for (int second = 0; second < 30; ++second) {
+    start_writes(1s);
+    cluster.simulator.run_for(1s);
+  }
+  wait_for_writes();
+  EXPECT_EQ(transport.call_counts[Method::io], 30 * kDiskCount);
+  EXPECT_LT(transport.count_control_calls(), 3 * kDiskCount);
+  EXPECT_LT(poll_count, 10 * kDiskCount);
 }
 
 TEST_F(StallTrafficTest, AllVolumesOfAnUnreachableOwnerFindARelay) {
