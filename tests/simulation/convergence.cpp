@@ -4,6 +4,7 @@
 #include "fleet/scan.h"
 #include "fleet/volumes.h"
 #include "replication/quarantine.h"
+#include "simulation/drains.h"
 #include "simulation/frozen_retirement.h"
 #include "simulation/operators.h"
 #include "simulation/reconciler.h"
@@ -286,6 +287,7 @@ void check_convergence(SimulatedCluster& cluster, const Scenario& scenario, Orac
   }
   check_quiescence(cluster, report);
   check_scan(cluster, oracle, report);
+  if (scenario.erases_drained_nodes) return check_names(cluster, oracle, report);
   if (!report.violation.empty()) return;
   if (cluster.simulator.draw_chance(0.25))
     return check_double_rollback(cluster, scenario, oracle, report, workload, disk_loss);

@@ -87,6 +87,7 @@ void DiskLoss::restore_old_disk(SimulatedHost& host) {
       cluster_.simulator.draw_chance(0.5) ? snapshots.back() : cluster_.simulator.draw_element(snapshots);
   oracle_.damaged_host = &host;
   cluster_.simulator.draw_chance(0.75) ? host.replace_disk(snapshot) : host.replace_data_disk(snapshot);
+  lost_disk_names_.push_back(host.get_name());
   report_.increment_counter("disk_loss.old_disk");
 }
 
@@ -95,7 +96,16 @@ void DiskLoss::record_erasure(SimulatedHost& host) {
   if (const LoadedMetadata metadata = load_node_metadata(store).value(); metadata.node)
     erased_ids_.push_back(metadata.node->id);
   oracle_.damaged_host = &host;
+  lost_disk_names_.push_back(host.get_name());
   snapshots_.erase(host.get_name());
+}
+
+void DiskLoss::erase_drained_disk(SimulatedHost& host) {
+  const bool was_running = host.is_running();
+  if (was_running) host.crash(false);
+  host.replace_disk({});
+  snapshots_.erase(host.get_name());
+  if (was_running) host.start();
 }
 
 void DiskLoss::erase_disk(SimulatedHost& host) {
@@ -112,7 +122,7 @@ void DiskLoss::abandon_disk(SimulatedHost& host) {
 
 void DiskLoss::erase_abandoned_disk() {
   if (abandoned_host_ == nullptr) return;
-  abandoned_host_->crash(false);
+  if (abandoned_host_->is_running()) abandoned_host_->crash(false);
   abandoned_host_->replace_disk({});
   snapshots_.erase(abandoned_host_->get_name());
   std::exchange(abandoned_host_, nullptr)->start();

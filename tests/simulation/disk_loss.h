@@ -21,6 +21,11 @@ class DiskLoss {
   void abandon_disk(SimulatedHost& host);
   // Replaces the disk that abandon_disk left, if any, and restarts its host.
   void erase_abandoned_disk();
+  // For a node whose drain has succeeded, so it needs no budget and no retirement. A running host restarts.
+  void erase_drained_disk(SimulatedHost& host);
+  bool can_erase_drained_disk(const SimulatedHost& host) const {
+    return &host != abandoned_host_ && !host.is_crashing();
+  }
   // Has no effect unless redundancy is complete and the running `host` stores an extent. It can also damage other
   // sectors of the other copy.
   void inject_corruption(SimulatedHost& host);
@@ -28,6 +33,8 @@ class DiskLoss {
   bool has_corruption() const;
   // The ids that ended with their disks.
   const std::vector<NodeId>& get_erased_ids() const { return erased_ids_; }
+  // The host of each old, erased or abandoned disk so far, other than the drained ones.
+  const std::vector<std::string>& get_lost_disk_names() const { return lost_disk_names_; }
 
  private:
   bool is_redundant(const VolumeHistory& history);
@@ -41,6 +48,7 @@ class DiskLoss {
   Report& report_;
   std::map<std::string, std::vector<StoreImage>> snapshots_;
   std::vector<NodeId> erased_ids_;
+  std::vector<std::string> lost_disk_names_;
   SimulatedHost* abandoned_host_ = nullptr;
 };
 

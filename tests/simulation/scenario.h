@@ -73,6 +73,7 @@ struct Scenario {
   std::size_t operator_count = 0;
   Duration action_interval{};
   std::vector<unsigned> action_weights;
+  bool erases_drained_nodes = false;
   bool runs_reconciler = false;  // During the faults. It always runs after them.
 
   std::vector<VolumeProperties> volumes;

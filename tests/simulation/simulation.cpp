@@ -4,6 +4,7 @@
 #include "fleet/volumes.h"
 #include "simulation/call_checker.h"
 #include "simulation/convergence.h"
+#include "simulation/drains.h"
 #include "simulation/fault_injector.h"
 #include "simulation/name_faults.h"
 #include "simulation/released_nodes.h"
@@ -12,6 +13,8 @@
 
 namespace fhv::simulation {
 namespace {
+
+constexpr std::uint64_t kDrainSeedStep = 7;  // Coprime to the steps that select shards and snapshots.
 
 void create_initial_volumes(SimulatedCluster& cluster, const Scenario& scenario, Report& report) {
   std::vector<VolumeSpec> specs;
@@ -32,16 +35,7 @@ std::int64_t count_detected_differences() {
   return count;
 }
 
-}  // namespace
-
-Report run_simulation(std::uint64_t seed) {
-  Scenario scenario = draw_scenario(seed);
-  add_sharded_disks(scenario, seed);
-  add_sharded_buckets(scenario, seed);
-  enable_snapshots(scenario, seed);
-  Report report;
-  if (seed % 8 == 0) run_name_faults(seed, report);
-  if (!report.violation.empty()) return report;
+void run_scenario(const Scenario& scenario, Report& report) {
   const std::int64_t difference_count = count_detected_differences();
   SimulatedCluster cluster(scenario.cluster);
   cluster.simulator.set_wall_clock_skew(scenario.wall_clock_skew);
@@ -51,6 +45,7 @@ Report run_simulation(std::uint64_t seed) {
   Workload workload(cluster, scenario, oracle, report);
   Operators operators(cluster, scenario, oracle, report);
   FaultInjector injector(cluster, scenario, oracle, report, workload, operators);
+  DrainOperator drains(cluster, scenario, oracle, report, injector.get_disk_loss());
   cluster.start_hosts();
   create_initial_volumes(cluster, scenario, report);
 
@@ -58,11 +53,13 @@ Report run_simulation(std::uint64_t seed) {
     for (std::size_t index = 0; index < scenario.client_count; ++index) workload.restart_client(index);
     for (std::size_t index = 0; index < scenario.operator_count; ++index) operators.restart_operator(index);
     injector.start();
+    if (scenario.erases_drained_nodes) drains.start_drains();
     cluster.simulator.run_until([&] { return !report.violation.empty(); }, scenario.fault_phase_duration);
   }
   if (report.violation.empty()) {
     injector.stop();
     operators.stop_operators();
+    if (scenario.erases_drained_nodes) drains.stop_drains();
     cluster.simulator.run_for(scenario.think_time);
     workload.stop_clients();
     check_convergence(cluster, scenario, oracle, report, workload, injector.get_disk_loss());
@@ -77,6 +74,29 @@ Report run_simulation(std::uint64_t seed) {
   for (SimulatedHost& host : cluster.hosts) {
     if (host.is_running()) host.crash(false);
   }
+}
+
+}  // namespace
+
+Report run_simulation(std::uint64_t seed) {
+  Scenario scenario = draw_scenario(seed);
+  add_sharded_disks(scenario, seed);
+  add_sharded_buckets(scenario, seed);
+  enable_snapshots(scenario, seed);
+  Report report;
+  if (seed % 8 == 0) run_name_faults(seed, report);
+  if (!report.violation.empty()) return report;
+  run_scenario(scenario, report);
+  if (!report.violation.empty() || seed % kDrainSeedStep != 1) return report;
+  log_message(LogLevel::info, "PHASE second fleet, with drains");
+  enable_drains(scenario, seed);
+  Report drain_report;
+  run_scenario(scenario, drain_report);
+  report.violation = drain_report.violation;
+  report.trace_hash ^= drain_report.trace_hash;
+  std::erase_if(drain_report.counters, [](const auto& counter) { return !counter.first.starts_with("drains."); });
+  report.counters.merge(drain_report.counters);
+  report.increment_counter("drains.runs");
   return report;
 }
 

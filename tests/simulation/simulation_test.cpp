@@ -56,6 +56,11 @@ TEST_F(Simulation, FixedSeedsKeepEveryPromise) {
                               "names.creations_with_dead_hosts",
                               "names.forced_rebuilds",
                               "names.listings",
+                              "drains.erasures_by_command",
+                              "drains.erasures_by_api",
+                              "drains.erased_running_nodes",
+                              "drains.erased_stopped_nodes",
+                              "drains.erased_deletion_records",
                               "upgrades"}) {
     EXPECT_TRUE(result.counters.contains(counter)) << counter;
   }
