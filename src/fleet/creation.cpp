@@ -1,6 +1,7 @@
-// Creates volumes in batches: place, claim on all three members, register the names (R24) and ask the fleet for them,
-// then activate (R16). The shards of a volume are created just before its activation, which adopts them (R22). Initial
-// content is written while the root and the shards are still claims.
+// Creates volumes in batches: place, claim on all three members, register the names (R24), then activate (R16). A large
+// fleet is asked about the names only if the name index cannot show that they are free. The shards of a volume are
+// created just before its activation, which adopts them (R22). Initial content is written while the root and the shards
+// are still claims.
 
 #include <fmt/ranges.h>
 
@@ -10,9 +11,11 @@
 #include <unordered_set>
 
 #include "base/try.h"
+#include "fleet/activation.h"
 #include "fleet/initial_content.h"
 #include "fleet/name_index_builder.h"
 #include "fleet/names.h"
+#include "fleet/node_sample.h"
 #include "fleet/record_audit.h"
 #include "fleet/scan.h"
 #include "fleet/shards.h"
@@ -30,6 +33,9 @@ namespace {
 constexpr std::size_t kBatchSizePerNode = 500;
 constexpr std::size_t kMaxBatchSize = 25'000;
 constexpr std::size_t kMaxItemsPerRequest = 1000;
+constexpr std::size_t kBaseSampleSize = 12;
+constexpr std::size_t kSampleSizePerClaim = 4;
+constexpr std::size_t kSampleGrowthFactor = 4;
 constexpr CallOptions kBatchCall{.timeout = 40s};
 constexpr Duration kRetryTimeout = 15s;  // From the end of the first attempt.
 constexpr Duration kMaxBackoff = 2s;
@@ -68,6 +74,33 @@ void make_failures_retryable(const Items& items) {
   }
 }
 
+// Adds the names of `items`, and the nodes that they request.
+ScanOptions add_names(const Items& items, ScanOptions options) {
+  for (const Item* item : items) {
+    options.names.push_back(item->spec->properties.name);
+    options.required_nodes.insert({item->spec->owner_name, item->spec->mirror_name});
+    for (const RequestedNodes& requested : item->spec->shard_nodes)
+      options.required_nodes.insert({requested.owner_name, requested.mirror_name});
+  }
+  return options;
+}
+
+std::set<std::string_view> list_member_racks(const Configuration& claim, const NodeTable& nodes) {
+  std::set<std::string_view> racks;
+  for (const Member* member : {&claim.owner, &claim.mirror, &claim.witness})
+    racks.insert(nodes.find_node(member->name)->entry.rack);
+  return racks;
+}
+
+// True if each of `items` is placed, in three racks or in all that the inventory has.
+bool are_spread_over_racks(const Items& items, const NodeTable& nodes) {
+  std::set<std::string_view> racks;
+  for (const NodeView& node : nodes) racks.insert(node.entry.rack);
+  return std::ranges::all_of(items, [&](const Item* item) {
+    return *item->result && list_member_racks(item->claim, nodes).size() >= std::min<std::size_t>(3, racks.size());
+  });
+}
+
 using NodesByRack = std::map<std::string_view, std::vector<const NodeView*>>;
 
 NodesByRack group_answering_nodes(const NodeTable& nodes) {
@@ -87,9 +120,7 @@ VolumeId draw_volume_id(const VolumeSpec& spec) {
 // Returns one node in each of enough further racks that the records of `claim` span three, as far as racks answer.
 std::vector<std::string> choose_record_holders(const Configuration& claim, const NodeTable& nodes,
                                                const NodesByRack& nodes_by_rack) {
-  std::set<std::string_view> racks;
-  for (const Member* member : {&claim.owner, &claim.mirror, &claim.witness})
-    racks.insert(nodes.find_node(member->name)->entry.rack);
+  std::set<std::string_view> racks = list_member_racks(claim, nodes);
   std::vector<std::string> names;
   for (auto rack = nodes_by_rack.begin(); rack != nodes_by_rack.end() && racks.size() < 3; ++rack) {
     if (racks.insert(rack->first).second)
@@ -272,17 +303,49 @@ class BatchCreator {
  private:
   using ShardsByRoot = std::map<VolumeId, NewShards>;
 
-  Task<> run_attempt(Items items) {
+  // Places `items` on a sample of the nodes, which grows until their members span as many racks as they can. Yields
+  // nullopt, with no item changed, if they need the whole fleet.
+  Task<std::optional<NodeTable>> place_on_sample(const Items& items, ShardsByRoot& shards_by_root) {
+    std::size_t node_count = kBaseSampleSize;
+    for (const Item* item : items) node_count += kSampleSizePerClaim * count_requested_shards(*item->spec);
+    const ScanOptions options = add_names(items, {.includes_rack_shares = true, .relies_on_name_index = true});
+    for (;; node_count *= kSampleGrowthFactor) {
+      Result<std::optional<NodeSample>> sample = co_await query_node_sample(transport_, node_count, options);
+      if (!sample) {
+        fail_items(items, sample.error());
+        co_return NodeTable();
+      }
+      if (!*sample) co_return std::nullopt;
+      NodeTable& nodes = (*sample)->nodes;
+      roster_ = std::move((*sample)->roster);
+      shards_by_root = place_items(items, nodes);
+      if (are_spread_over_racks(items, nodes) &&
+          std::ranges::all_of(std::views::values(shards_by_root),
+                              [&](NewShards& shards) { return are_spread_over_racks(shards.list_items(), nodes); }))
+        co_return std::move(nodes);
+      for (Item* item : items) *item->result = {};
+    }
+  }
+
+  // Also fails the items whose names are in use, and maintains the name index.
+  Task<NodeTable> place_on_fleet(const Items& items, ShardsByRoot& shards_by_root) {
     FleetView view = co_await find_conflicts(items, {.includes_rack_shares = true, .relies_on_name_index = true});
     co_await displace_buckets(items, view);
-    const NodeTable nodes = std::move(view.nodes);
-    if (!std::exchange(has_audited_, true)) co_await audit_records(transport_, nodes);
-    co_await open_name_index(select_items(items, true), nodes);
-    ShardsByRoot shards_by_root = place_items(items, nodes);
+    if (!std::exchange(has_audited_, true)) co_await audit_records(transport_, view.nodes);
+    co_await open_name_index(select_items(items, true), view.nodes);
+    shards_by_root = place_items(items, view.nodes);
+    co_return std::move(view.nodes);
+  }
+
+  Task<> run_attempt(Items items) {
+    ShardsByRoot shards_by_root;
+    std::optional<NodeTable> sample = co_await place_on_sample(items, shards_by_root);
+    const bool is_sampled = sample.has_value();
+    const NodeTable nodes = is_sampled ? std::move(*sample) : co_await place_on_fleet(items, shards_by_root);
     items = select_items(items, true);
     co_await send_claims(items);
     co_await spread_claims(select_items(items, true), nodes);
-    co_await check_claims(select_items(items, true));
+    co_await check_claims(select_items(items, true), is_sampled);
     Items sharded_items = select_items(items, true);
     std::erase_if(sharded_items, [&](const Item* item) { return !shards_by_root.contains(item->claim.volume); });
     const auto get_shards = [&](const Item* item) -> NewShards& { return shards_by_root.at(item->claim.volume); };
@@ -300,6 +363,7 @@ class BatchCreator {
     Items failed_items = select_items(items, false);
     const Items claimed_items = select_items(items, true);
     co_await resolve_claims(claimed_items, true);
+    co_await settle_activations(claimed_items, nodes);
     // Safe to retry: the activation was not sent, or a competing creator or the members cancelled the claim first.
     for (Item* item : select_items(claimed_items, false)) {
       ErrorCode& code = item->result->error().code;
@@ -310,6 +374,24 @@ class BatchCreator {
     co_await record_outcomes(items, failed_items);
     for (const Item* item : select_items(sharded_items, false))
       std::ignore = co_await correct_shards(transport_, item->spec->properties.name, initiator_);
+  }
+
+  // Replaces each unknown outcome by the members' decision.
+  Task<> settle_activations(const Items& items, const NodeTable& nodes) {
+    std::vector<Configuration> claims;
+    for (const Item* item : select_items(items, false)) {
+      if (is_outcome_unknown(item->result->error().code)) claims.push_back(item->claim);
+    }
+    const std::map<VolumeId, bool> outcomes =
+        co_await await_activations(transport_, nodes, std::move(claims), initiator_);
+    for (Item* item : items) {
+      const auto outcome = outcomes.find(item->claim.volume);
+      if (outcome == outcomes.end()) continue;
+      *item->result = {};
+      if (outcome->second) continue;
+      *item->result = make_error(ErrorCode::busy, "the claim of name '{}' was cancelled", item->claim.properties.name);
+      name_updates_.push_back(make_name_entry(item->claim, NameState::deleted));
+    }
   }
 
   Task<> fill_claims(Items items, const ShardsByRoot& shards_by_root) {
@@ -447,13 +529,19 @@ class BatchCreator {
   }
 
   // Of two creators of a name, at least one finds the other's entry, or without an index its claim.
-  Task<> check_claims(Items items) {
+  Task<> check_claims(Items items, bool is_sampled) {
     if (items.empty()) co_return;
     TaskScope scope;
     const Future<Result<NameEntries>> registration = start_task(scope, register_names(items));
     ScanOptions options{.relies_on_name_index = roster_.epoch != 0};
     for (const Item* item : items)
       options.required_nodes.insert({item->claim.owner.name, item->claim.mirror.name, item->claim.witness.name});
+    if (is_sampled) {
+      co_await registration.wait_until(Instant::max());
+      const Result<NameEntries>& entries = registration.get_value();
+      if (!entries || std::ranges::all_of(std::views::values(*entries), &NameEntry::is_reservation))
+        options.skipped_nodes = list_other_names(transport_, add_names(items, options).required_nodes);
+    }
     FleetView view = co_await find_conflicts(items, options);
     Result<NameEntries> others = co_await registration;
     if (!others) co_return fail_items(select_items(items, true), {ErrorCode::busy, others.error().message});
@@ -533,15 +621,9 @@ class BatchCreator {
   // Fails each item whose name a node reports for another volume or claim.
   Task<FleetView> find_conflicts(Items items, ScanOptions options) {
     std::unordered_map<std::string_view, Item*> items_by_name;
-    for (Item* item : items) {
-      options.names.push_back(item->spec->properties.name);
-      options.required_nodes.insert({item->spec->owner_name, item->spec->mirror_name});
-      for (const RequestedNodes& requested : item->spec->shard_nodes)
-        options.required_nodes.insert({requested.owner_name, requested.mirror_name});
-      items_by_name.emplace(item->spec->properties.name, item);
-    }
+    for (Item* item : items) items_by_name.emplace(item->spec->properties.name, item);
     const bool may_use_index = options.relies_on_name_index || roster_.epoch != 0;
-    FleetView view = co_await scan_fleet(transport_, std::move(options));
+    FleetView view = co_await scan_fleet(transport_, add_names(items, std::move(options)));
     // Former members do not hear of a deletion, so the index decides whether such a volume still exists.
     if (may_use_index && view.nodes.get_name_index_status().chosen_epoch != 0)
       std::erase_if(view.volumes, [](const auto& entry) { return has_only_former_members(entry.second); });

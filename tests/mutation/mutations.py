@@ -116,7 +116,7 @@ MUTATIONS = [
     Mutation("R15-unconfirmed-authority", "replication/owner_pipeline.cpp", "co_return reply.has_value();",
              "co_return true;"),
     Mutation("R16-no-query-after-claim", "fleet/creation.cpp",
-             "co_await check_claims(select_items(items, true));", ""),
+             "co_await check_claims(select_items(items, true), is_sampled);", ""),
     Mutation("R16-timeout-is-absence", "fleet/creation.cpp", "nodes.can_prove_absence()", "true", "fleet_test"),
     force_false("R16-minority-of-racks-creates", "fleet/view.cpp", "2 * unresponsive_racks.size() >= racks.size()",
                 "fleet_test"),

@@ -19,10 +19,11 @@ constexpr std::size_t kDeadHostCount = 6;
 constexpr int kRoundCount = 12;
 constexpr const char* kTenant = "tenant";
 
-SimulatedCluster::Options draw_fleet(std::uint64_t seed) {
+SimulatedCluster::Options draw_fleet(std::uint64_t seed, std::size_t min_host_count) {
   Simulator random(seed);
-  SimulatedCluster::Options options{
-      .seed = random.draw_random(), .node_count = 14 + random.draw_below(11), .rack_count = 6 + random.draw_below(3)};
+  SimulatedCluster::Options options{.seed = random.draw_random(),
+                                    .node_count = min_host_count + random.draw_below(11),
+                                    .rack_count = 6 + random.draw_below(3)};
   options.network.min_latency = random.draw_duration(20us, 5ms);
   options.network.max_latency = 10 * options.network.min_latency;
   options.network.duplicate_probability = random.draw_chance(0.5) ? 0.02 : 0;
@@ -35,8 +36,8 @@ VolumeSpec make_bucket_spec(std::string name) { return {{std::move(name), Volume
 
 class NameFaults {
  public:
-  NameFaults(std::uint64_t seed, Report& report)
-      : options_(draw_fleet(seed)), cluster_(options_), report_(report), oracle_(cluster_, report) {}
+  NameFaults(std::uint64_t seed, std::size_t min_host_count, Report& report)
+      : options_(draw_fleet(seed, min_host_count)), cluster_(options_), report_(report), oracle_(cluster_, report) {}
   ~NameFaults() {
     stop_callers();
     for (SimulatedHost& host : cluster_.hosts) {
@@ -234,8 +235,8 @@ class NameFaults {
 
 }  // namespace
 
-void run_name_faults(std::uint64_t seed, Report& report) {
-  NameFaults faults(seed, report);
+void run_name_faults(std::uint64_t seed, std::size_t min_host_count, Report& report) {
+  NameFaults faults(seed, min_host_count, report);
   faults.run_rounds();
   if (report.violation.empty()) faults.check_dead_hosts();
 }

@@ -84,7 +84,8 @@ Report run_simulation(std::uint64_t seed) {
   add_sharded_buckets(scenario, seed);
   enable_snapshots(scenario, seed);
   Report report;
-  if (seed % 8 == 0) run_name_faults(seed, report);
+  if (seed % 8 == 0) run_name_faults(seed, 14, report);
+  if (seed % 32 == 4) run_name_faults(seed, 48, report);  // Creators then query only a sample of the nodes.
   if (!report.violation.empty()) return report;
   run_scenario(scenario, report);
   if (!report.violation.empty() || seed % kDrainSeedStep != 1) return report;
