@@ -98,8 +98,9 @@ class IndexBuilder {
     if (!has_quorums()) {
       uses_fleet_ = true;
       FHV_TRY(co_return, check_participants());
-      std::ranges::move(co_await scan_entries(), std::back_inserter(scanned_entries));
     }
+    if (uses_fleet_ || !has_majority_in_listed_boots())
+      std::ranges::move(co_await scan_entries(), std::back_inserter(scanned_entries));
     FHV_TRY(co_return, check_participants());
     std::uint64_t role_count = scanned_entries.size();
     for (const NodeView& node : nodes_) role_count += node.status ? count_roles(*node.status) : 0;
@@ -211,6 +212,13 @@ class IndexBuilder {
     return blocking_names.empty() ? Status() : make_unreachable_error(blocking_names);
   }
 
+  // Otherwise each registrar that had an entry may have returned with an old disk, one after the other.
+  bool has_majority_in_listed_boots() const {
+    const std::size_t count = std::ranges::count_if(
+        chosen_.registrars, [&](const Member& registrar) { return std::ranges::count(participants_, registrar) > 0; });
+    return 2 * count > chosen_.registrars.size();
+  }
+
   Task<std::vector<NameEntry>> scan_entries() {
     const std::vector<std::string> skipped_names = nodes_.list_unreachable();
     FleetView view = co_await scan_fleet(
@@ -220,7 +228,7 @@ class IndexBuilder {
       const NodeStatus* status = nodes_.find_status(participant);
       return status == nullptr || status->node != participant;
     });
-    co_return list_name_entries(view, /*includes_unknown=*/true);
+    co_return list_name_entries(view, /*includes_unknown=*/uses_fleet_);
   }
 
   // Most registrars have the same entries, so only one of those sends them, and none of those receives them.

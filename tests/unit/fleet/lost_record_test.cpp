@@ -1,5 +1,6 @@
 // Names and deletions, when nodes lose their records with their disks.
 
+#include "fleet/names.h"
 #include "lost_disk_fixture.h"
 #include "node/metadata.h"
 #include "protocol/peer_messages.h"
@@ -182,6 +183,19 @@ TEST_F(LostRecord, SuccessiveOldDisksDoNotReviveAGenerationThatItsWitnessNeverLe
   const LocateRequest request{.volume = latest.volume};
   EXPECT_EQ(caller->call_node(missed.owner.name, request).value().configuration.owner.id, latest.owner.id);
   EXPECT_EQ(caller->call_node(missed.mirror.name, request).value().configuration.owner.id, latest.owner.id);
+}
+
+TEST_F(LostRecord, RebuildRestoresANameThatSuccessiveOldDisksHaveRemovedFromEveryRegistrar) {
+  for (SimulatedHost& host : cluster->hosts) {
+    StoreImage disk = host.get_durable_image();
+    std::erase_if(disk.metadata, [](const auto& entry) { return entry.first.starts_with("names/"); });
+    restart_with_disk(*host.get_member(), std::move(disk));
+    cluster->simulator.run_for(10s);
+  }
+  ASSERT_TRUE(caller->run_task(create_volume(get_transport(), make_spec("other"), "test")));
+
+  const Result<NameEntries> entries = caller->run_task(query_current_index(get_transport(), {.names = {"v0"}}));
+  EXPECT_TRUE(entries.value().contains(configuration.volume));
 }
 
 }  // namespace
