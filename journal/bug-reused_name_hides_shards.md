@@ -1,6 +1,6 @@
 # A new volume hides the remaining shards of a lost one of its name
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by:** model-run testing of [the deletion of lost roots](bug-rootless_shard_outlives_name.md).
 
@@ -9,11 +9,11 @@
 
 **Cause:** The shards' deletion needs an answer from each node of the inventory, and the release of a name only from those that are not retired.
 
-**Fix:** None. The error says to remove the nodes and to repeat the deletion before the name's reuse.
+**Fix:** The shards' deletion skips a retired name under which no node knows another id, as a drain does. The name is freed only afterwards.
 
-**Failed attempts:** Keeping the name until the shards are deleted. `remove-node` refuses the retired nodes while the name is registered, so
-each command waited for the other. Not tried: deleting shards without those answers, since new nodes under the retired names can hold the root.
+**Failed attempts:** Keeping the name without that change. `remove-node` refuses the retired nodes while the name is registered, so
+each command waited for the other.
 
 **Cost:** None.
 
-**Test:** tests/known_bugs/scripts/reused_name_hides_shards.py, as an expected failure.
+**Test:** `LostRoot.DeletionLetsItsRetiredNodesLeaveTheInventory`.

@@ -180,6 +180,10 @@ Task<Result<bool>> delete_rootless_shards(Transport& transport, std::string name
   const FleetView first_view = co_await scan_fleet(transport, options);
   if (list_live_volumes(first_view).empty()) co_return false;
   const FleetView view = co_await scan_fleet(transport, options);
+  std::vector<std::string> missing_names = view.nodes.list_unreachable();
+  const std::set<std::string> unreachable_names(missing_names.begin(), missing_names.end());
+  for (const std::string& node_name : co_await select_retired_names(transport, view, unreachable_names))
+    std::erase(missing_names, node_name);
   std::vector<Task<Status>> deletions;
   bool is_name_reserved = false;
   for (const auto& [id, volume] : view.volumes) {
@@ -187,11 +191,10 @@ Task<Result<bool>> delete_rootless_shards(Transport& transport, std::string name
     if (!is_live(volume) || !first_view.volumes.contains(id) || view.volumes.contains(get_root_id(shard))) continue;
     if (shard.properties.name != name) continue;  // The query also returns the bucket that was displaced from `name`.
     FHV_TRY(co_return, check_inventories(view));
-    if (const std::vector<std::string> node_names = view.nodes.list_unreachable(); !node_names.empty()) {
+    if (!missing_names.empty()) {
       co_return make_error(ErrorCode::unreachable,
-                           "the root of volume '{}' may exist on the unreachable nodes {}: start them, or retire them "
-                           "and remove them from the inventory",
-                           name, fmt::join(node_names, ", "));
+                           "the root of volume '{}' may exist on the unreachable nodes {}: start them, or retire them",
+                           name, fmt::join(missing_names, ", "));
     }
     // The records of the TCP clients are lost with the root, and a rebuilt index has no entry for release_lost_name.
     if (shard.properties.kind == VolumeKind::block && !std::exchange(is_name_reserved, true)) {
@@ -451,25 +454,15 @@ Task<Result<Configuration>> fetch_history(Transport& transport, const VolumeView
 bool is_lost(const LocatedVolume& located) { return find_lost_volume_record(located) != nullptr; }
 
 Task<Status> delete_unreported_volume(Transport& transport, std::string name, std::string initiator, Error absence) {
-  // The name is freed last: once a new volume has it, no command can select the remaining shards. The exception is
-  // `unreachable`, since retired nodes can leave the inventory only once the name is free.
-  const Result<bool> deletion = co_await delete_rootless_shards(transport, name, initiator);
-  if (!deletion && deletion.error().code != ErrorCode::unreachable) co_return std::unexpected(deletion.error());
-  const bool has_deleted_shards = deletion.value_or(false);
+  // The name is freed last: once a new volume has it, no command can select the remaining shards.
+  FHV_TRY_VALUE(co_return, has_deleted_shards, co_await delete_rootless_shards(transport, name, initiator));
   const Result<bool> release = co_await release_lost_name(transport, name);
   if (!release && has_deleted_shards) {
     co_return make_partial_failure(release.error(),
                                    fmt::format("the shards are deleted, but the name '{}' may not be free", name));
   }
   if (!release) co_return std::unexpected(release.error());
-  const bool is_released = *release;
-  if (!deletion && is_released) {
-    co_return make_partial_failure(
-        deletion.error(),
-        fmt::format("the name '{}' is free, but shards remain, so repeat the deletion before you reuse it", name));
-  }
-  if (!deletion) co_return std::unexpected(deletion.error());
-  if (!is_released && !has_deleted_shards) co_return std::unexpected(std::move(absence));
+  if (!*release && !has_deleted_shards) co_return std::unexpected(std::move(absence));
   co_return Status();
 }
 

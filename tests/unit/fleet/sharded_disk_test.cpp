@@ -376,11 +376,14 @@ TEST_F(LostRoot, KeepsItsNameUntilAShardWithOneMemberIsDeleted) {
 TEST_F(LostRoot, DeletionLetsItsRetiredNodesLeaveTheInventory) {
   const std::vector<std::string> node_names = select_placement(/*is_shard_dependent=*/false);
   retire_nodes(node_names);
-  expect_failure("remove them from the inventory");
-  EXPECT_TRUE(check_unreported_volumes(caller->run_task(scan_fleet(get_transport(), {.proves_absence = true}))));
-  for (const std::string& name : node_names) cluster->get_host(name).replace_disk({});
-  cluster->start_hosts();
   expect_deletion();
+  EXPECT_TRUE(check_unreported_volumes(caller->run_task(scan_fleet(get_transport(), {.proves_absence = true}))));
+}
+
+TEST_F(LostRoot, KeepsItsShardsWhileItsNodesAreOnlyStopped) {
+  crash_nodes(select_placement(/*is_shard_dependent=*/false));
+  expect_failure("may exist on the unreachable nodes");
+  EXPECT_EQ(count_live_shards(), 2);
 }
 
 class RewoundRoot : public ShardedDisk {
