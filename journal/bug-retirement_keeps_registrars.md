@@ -1,6 +1,6 @@
 # A retirement that cannot rebuild the name index leaves it less tolerant of failures
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by:** review of the [rebuild after a retirement](bug-retired_registrars_block_creation.md).
 
@@ -10,11 +10,11 @@
 **Cause:** `fhv node retire` keeps the roster if the other registrars lack a quorum, or if one of them is unreachable and no
 host can replace it.
 
-**Fix:** None was tried; `retire` warns instead. The first case needs a rebuild from a scan. That would register lone copies
-and make the answering nodes the registrars, so a later `retire` would no longer ask for `--not-deleted` or
-`--current-inventory`. The second would shrink the roster during an outage, which a creator does not do either.
+**Fix:** Without a quorum, `retire` rebuilds the index from a scan, as the next creation or an orchestrator would. Every node that is not
+retired must answer that scan. While another registrar is unreachable and no host can replace it, `retire` still warns instead, since
+an outage must not shrink the roster.
 
-**Cost:** None.
+**Cost:** The answering nodes become the registrars, so a later `retire` does not ask for `--current-inventory`. That was already so
+wherever an orchestrator runs.
 
-**Test:** `retirement_keeps_registrars.py` in `tests/known_bugs` shows the first case.
-`test_retire_warns_of_a_retired_majority_of_registrars` checks the warning and its remedy.
+**Test:** `test_retire_replaces_a_retired_majority_of_registrars`.

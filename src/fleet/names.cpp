@@ -297,8 +297,6 @@ Task<Status> replace_retired_registrars(Transport& transport) {
     const std::set<std::string> retired_names = list_retired_registrars(roster, nodes);
     if (retired_names.empty() || choose_registrars({nodes.begin(), nodes.end()}, roster.registrars).empty())
       co_return Status();
-    if (!has_quorum(roster, list_remaining_registrars(roster, retired_names, nodes)))
-      co_return make_error(ErrorCode::unreachable, "those that answer and are not draining lack a majority");
     const Result<NameRoster> updated = co_await update_name_index(transport, nodes);
     if (updated && !list_retired_registrars(*updated, nodes).empty())
       co_return make_error(ErrorCode::unreachable, "another registrar is unreachable, and no host can replace it");

@@ -53,8 +53,7 @@ Task<Result<bool>> needs_registrars(Transport& transport, std::set<std::string> 
 Task<Status> release_registrars(Transport& transport, std::set<std::string> node_names, NodeTable nodes);
 
 // Rebuilds the name index without its retired registrars, which count as failed ones until then. It does nothing if
-// fewer than three hosts remain, and otherwise fails if one stays a registrar. It needs a quorum of the others: a
-// rebuild from a scan would trust the inventory and the lone copies, which a later retirement must still check (R21).
+// fewer than three hosts remain, and otherwise fails if one stays a registrar.
 Task<Status> replace_retired_registrars(Transport& transport);
 
 // Yields the buckets of `tenant`, sorted by their names in S3. It includes each that may exist, and fails rather than

@@ -138,11 +138,19 @@ Status check_assertions(const FleetView& view, const NameRoster& roster, bool ha
 Status check_lost_volumes(const Retirement& retirement, const RetirementAssertions& assertions) {
   if (assertions.are_nodes_powered_off) return {};
   for (const AffectedVolume& volume : retirement.volumes) {
-    if (!volume.surviving_copies.empty() && !volume.may_lose_backfill) continue;
+    if (!volume.surviving_copies.empty()) continue;
     return make_error(ErrorCode::unreachable,
                       "no complete copy of volume '{}' is known to survive, but its copies may only be behind a "
                       "partition: reconnect them, or accept its loss, stop them for good, and pass --powered-off",
                       volume.name);
+  }
+  for (const AffectedVolume& volume : retirement.volumes) {
+    if (!volume.may_lose_backfill) continue;
+    return make_error(ErrorCode::unreachable,
+                      "the copy of volume '{}' on {} has restarted or was being filled, so it is not known to be "
+                      "complete, and the other nodes may only be behind a partition: reconnect them, or stop them for "
+                      "good and pass --powered-off; the volume then resumes by itself if that copy has every write",
+                      volume.name, volume.surviving_copies.front());
   }
   if (!retirement.may_omit_volumes) return {};
   return make_error(ErrorCode::unreachable,

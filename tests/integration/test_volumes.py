@@ -148,15 +148,15 @@ def test_retire_replaces_the_registrars(create_cluster):
     assert "exists" in cluster.run("volume", "create", "first", "--kind", "file", expected_status=3).stderr
 
 
-def test_retire_warns_of_a_retired_majority_of_registrars(create_cluster):
-    cluster = create_cluster(7, racks=7)
-    cluster.create_volume("first", owner="n5", mirror="n6")
-    names = ("n0", "n1", "n2", "n3")
+def test_retire_replaces_a_retired_majority_of_registrars(create_cluster):
+    cluster = create_cluster(9, racks=9)
+    cluster.create_volume("first", owner="n7", mirror="n8")
+    names = ("n0", "n1", "n2", "n3", "n4")
     for name in names:
         cluster.kill(name)
-    assert "keeps retired registrars" in cluster.run("node", "retire", *names, "--powered-off").stderr
-    cluster.create_volume("second")
     assert "keeps retired registrars" not in cluster.run("node", "retire", *names, "--powered-off").stderr
+    cluster.kill("n5")
+    cluster.create_volume("second")
 
 
 def test_retire_does_not_count_an_erased_copy_as_a_survivor(cluster):
