@@ -4,6 +4,7 @@
 #include "fleet/intent.h"
 #include "orchestrator/drain_admission.h"
 #include "orchestrator/planners.h"
+#include "orchestrator/separation.h"
 
 namespace fhv {
 namespace {
@@ -14,6 +15,7 @@ constexpr Duration kWitnessTimeout = 1500ms;
 constexpr Duration kIneffectiveReportTimeout = 8s;
 // Longer than the nodes take for any verdict on a peer.
 constexpr Duration kUnreachableCopyTimeout = 30s;
+constexpr std::uint32_t kMaxSeparationAttemptCount = 3;  // A shared rack does not block a drain.
 
 bool has_uninformed_copy(const Planner& planner, const VolumeView& volume) {
   return std::ranges::any_of(
@@ -160,6 +162,24 @@ void plan_volume(Planner& planner, const VolumeView& volume) {
   plan_confirmation(planner, volume);
 }
 
+// Another drain or a failover can change one member while a move replaces another, so that both end in one rack.
+// Returns true while the drain corrects that.
+bool plan_separation(Planner& planner, const VolumeView& volume) {
+  if (!can_separate_members(volume) || planner.get_separation_limits(volume).max_sharing_cost == 0) return false;
+  if (volume.move) {
+    if (volume.move->plan.initiator != kRepairInitiator) return false;
+    planner.add_pending(volume, planner.supervise_move(volume));
+    return true;
+  }
+  std::optional<Relocation> relocation = choose_separate_mirror(planner, volume);
+  if (!relocation) relocation = choose_separate_witness(planner, volume);
+  const AttemptHistory& attempts = planner.get_attempts(volume);
+  if (!relocation || attempts.count >= kMaxSeparationAttemptCount) return false;
+  if (!attempts.is_waiting) planner.add_relocation(volume, relocation, kRepairInitiator);
+  planner.add_pending(volume);
+  return true;
+}
+
 }  // namespace
 
 void plan_drain(Planner& planner, std::set<VolumeId>& tracked) {
@@ -170,7 +190,10 @@ void plan_drain(Planner& planner, std::set<VolumeId>& tracked) {
   for (const auto& [id, volume] : view.volumes) {
     const bool is_unconfirmed = previous.contains(id) && !volume.configuration.is_deleted && !is_redundant(volume) &&
                                 !is_stranded_orphan(view, volume);
-    if (!is_unconfirmed && !depends_on_nodes(view, volume, planner.get_input().draining_nodes)) continue;
+    if (!is_unconfirmed && !depends_on_nodes(view, volume, planner.get_input().draining_nodes)) {
+      if (previous.contains(id) && is_live(volume) && plan_separation(planner, volume)) tracked.insert(id);
+      continue;
+    }
     tracked.insert(id);
     if (volume.configuration.generation > 0) {
       volumes.push_back(&volume);

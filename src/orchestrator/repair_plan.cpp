@@ -1,6 +1,7 @@
 #include <algorithm>
 
 #include "orchestrator/planners.h"
+#include "orchestrator/separation.h"
 
 namespace fhv {
 namespace {
@@ -52,13 +53,10 @@ class RepairPlanner {
     if (planner_.add_informs(volume) || !is_repairable) return;
     if (volume.move) return planner_.add_pending(volume, planner_.supervise_move(volume));
     if (planner_.add_backfill_relocation(volume, kRepairInitiator, {})) return;
-    if (is_mass_failure_ || !is_redundant(volume) || volume.state != VolumeState::attached ||
-        is_witness_displaced(volume.configuration)) {
-      return;
-    }
+    if (is_mass_failure_ || !can_separate_members(volume)) return;
     const bool is_due = copy_proximity == Proximity::same_host || overdue_.contains(configuration.volume);
-    if (shares_rack && is_due && separate_mirror(volume, copy_proximity)) return;
-    separate_witness(volume);
+    if (is_due && separate_mirror(volume)) return;
+    planner_.add_relocation(volume, choose_separate_witness(planner_, volume), kRepairInitiator);
   }
 
   std::set<VolumeId> shared_rack_volumes;
@@ -91,28 +89,13 @@ class RepairPlanner {
                                              : attempts.count >= kMaxInformCount;
   }
 
-  bool separate_mirror(const VolumeView& volume, Proximity copy_proximity) {
+  bool separate_mirror(const VolumeView& volume) {
     const std::string& mirror_name = volume.configuration.mirror.name;
     if (transfer_counts_[mirror_name] >= kMaxTransfersPerNode) return false;
-    const std::optional<Relocation> relocation = planner_.choose_relocation(
-        volume, Role::mirror, {.max_sharing_cost = kSharedCopyFactor * get_sharing_cost(copy_proximity) - 1});
+    const std::optional<Relocation> relocation = choose_separate_mirror(planner_, volume);
     if (!relocation || transfer_counts_[relocation->destination->get_name()] >= kMaxTransfersPerNode) return false;
     count_transfer(mirror_name, relocation->destination->get_name());
     return planner_.add_relocation(volume, relocation, kRepairInitiator);
-  }
-
-  void separate_witness(const VolumeView& volume) {
-    const Configuration& configuration = volume.configuration;
-    const Topology& topology = planner_.get_topology();
-    const Proximity proximity = std::max(topology.get_proximity(configuration.witness.name, configuration.owner.name),
-                                         topology.get_proximity(configuration.witness.name, configuration.mirror.name));
-    if (proximity == Proximity::different_racks || planner_.is_in_maintenance(configuration.witness)) return;
-    // With two usable racks no witness can be separated, and each search would cost a pass over all nodes.
-    const std::size_t copy_rack_count = shared_rack_volumes.contains(configuration.volume) ? 1 : 2;
-    if (proximity == Proximity::same_rack && planner_.get_placement().get_rack_count() <= copy_rack_count) return;
-    PlacementLimits limits = planner_.get_separation_limits(volume);
-    --limits.max_sharing_cost;
-    planner_.add_witness_change(volume, kRepairInitiator, limits);
   }
 
   Planner& planner_;
