@@ -52,7 +52,7 @@ std::size_t add_deletion_copies(const VolumeView& volume, const NodeTable& nodes
     copies.emplace_back(node.entry.name, InformRequest{deletion.volume, *source});
   };
   for (const Member* member : {&deletion.owner, &deletion.mirror, &deletion.witness}) {
-    if (const NodeView* node = nodes.find_node(member->name)) add_holder(*node, /*needs_new_rack=*/false);
+    if (nodes.find_status(*member) != nullptr) add_holder(*nodes.find_node(member->name), /*needs_new_rack=*/false);
   }
   for (const bool needs_new_rack : {true, false}) {
     for (std::size_t offset = 0; offset < nodes.size() && hosts.size() < kRecordCount; ++offset) {
