@@ -9,14 +9,14 @@ placement put two members into the real rack.
 
 **Cause:** The inventory refused only the spaces and control characters of ASCII.
 
-**Fix:** Racks and hosts group nodes by equal names, so a name that only looks equal does harm without any error. They must be
-printable ASCII, which also excludes typographic dashes, Cyrillic letters and the two encodings of an accent. Node names, addresses,
-and the tenants, holders and credential names that a user types may have any letter, but no character that fmt's debug format
-escapes. Names of volumes, snapshots, buckets and tokens were ASCII already.
+**Fix:** The inventory's names and addresses, and new tenants, holders and credential names, must have no character that fmt's debug
+format escapes. Racks and hosts group nodes by equal names, so there a name that only looks equal does harm without any error. Two of
+them must therefore not differ only in dashes or in Cyrillic and Greek lookalikes, and none may have a combining accent. Names of
+volumes, snapshots, buckets and tokens were ASCII already.
 
-**Options that lost:** ASCII for node names too: a data directory stores its name, so such a node could not have been upgraded.
-ICU's confusable check would allow other scripts in rack names, for a dependency that is larger than the program.
+**Failed attempts:** ASCII for racks and hosts excluded every lookalike, but also a valid inventory of 0.4.0 with the rack `Zürich-1`.
+Checking holders on the owner locked out a stored one. ICU's confusable check was not tried, since it is a large dependency.
 
-**Cost:** A rack or host with other characters must be renamed in cluster.toml before the upgrade.
+**Cost:** A name with an invisible character must be corrected in cluster.toml before the upgrade.
 
 **Test:** The table of invalid files in tests/unit/rpc/inventory_test.cpp, and `test_name_with_an_invisible_character_is_refused`.

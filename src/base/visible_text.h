@@ -8,12 +8,15 @@
 
 namespace fhv {
 
-// Fails with `invalid_argument` if `text` is not UTF-8, begins or ends with a space, or has a control, format or
-// separator character other than the space. `subject`, such as "tenant", is for the message.
+// Fails with `invalid_argument` if `text` is not UTF-8, ends with a space, or has a control, format or separator
+// character other than the space. `subject`, such as "tenant", is for the message.
 Status validate_visible_text(std::string_view subject, std::string_view text);
 
-// Fails with `invalid_argument` unless `text` is printable ASCII without spaces. That also excludes the dashes and
-// letters that only resemble those of ASCII.
-Status validate_ascii_word(std::string_view subject, std::string_view text);
+// True if `text` has one of U+0300 to U+036F, with which an accented letter has a second encoding.
+bool has_combining_accent(std::string_view text);
+
+// Returns equal texts for names that differ only in the case of ASCII letters, in dashes, or in Greek or Cyrillic
+// letters that look like Latin ones.
+std::string fold_lookalikes(std::string_view text);
 
 }  // namespace fhv

@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/try.h"
+#include "base/visible_text.h"
 #include "cli/command.h"
 #include "cli/output.h"
 #include "client/block_client.h"
@@ -47,6 +48,11 @@ Task<Status> report_attachment(const Arguments& arguments, Transport& transport,
   const std::unique_ptr<Client> client = create_client(transport, {.retry_timeout = kRetryTimeout});
   FHV_TRY_VALUE(co_return, disk, co_await block::DiskClient::open_disk(*client, name, holder, kRetryTimeout));
   if (change != nullptr) {
+    // A new holder that only looks like a gateway's would fence that gateway.
+    const block::Attachment& current = disk->get_description().attachment;
+    if (holder != current.holder && holder != current.second_holder &&
+        std::ranges::count(current.fenced_holders, holder) == 0)
+      FHV_TRY(co_return, validate_visible_text("holder name", holder));
     FHV_TRY(co_return, co_await (disk.get()->*change)());
   }
   const Result<nbd::ExportName> export_name = nbd::get_export_name(*disk);

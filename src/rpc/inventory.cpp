@@ -23,17 +23,19 @@ Status validate_name(std::string_view key, const std::string& name) {
                     key, name, kMaxNameLength);
 }
 
-std::string fold_case(std::string_view text) {
-  std::string folded(text);
-  for (char& character : folded) character = static_cast<char>(std::tolower(static_cast<unsigned char>(character)));
-  return folded;
+// Racks and hosts group nodes by equal names, so a second encoding of a name would split its group without any error.
+Status validate_domain_name(std::string_view key, const std::string& name) {
+  if (!has_combining_accent(name)) return validate_name(key, name);
+  return make_error(ErrorCode::invalid_argument, "{} '{}' has a combining accent; use the precomposed letter", key,
+                    name);
 }
 
 // Returns nullopt if `address` identifies no machine.
 std::optional<std::string> find_address_host(std::string_view address) {
   const std::size_t colon = address.rfind(':');
   if (colon == std::string_view::npos || address.starts_with("unix:")) return std::nullopt;
-  std::string host = fold_case(address.starts_with('[') ? address.substr(1, colon - 2) : address.substr(0, colon));
+  std::string host =
+      fold_lookalikes(address.starts_with('[') ? address.substr(1, colon - 2) : address.substr(0, colon));
   if (host.starts_with("127.") || host == "localhost" || host == "::1") return std::nullopt;
   return host;
 }
@@ -42,7 +44,7 @@ std::optional<std::string> find_address_host(std::string_view address) {
 class NodeValidator {
  public:
   Status validate_node(const NodeEntry& node) {
-    for (const Status& status : {validate_name("name", node.name), validate_name("rack", node.rack),
+    for (const Status& status : {validate_name("name", node.name), validate_domain_name("rack", node.rack),
                                  validate_address(node.address), validate_visible_text("address", node.address)}) {
       if (!status) return status;
     }
@@ -52,10 +54,11 @@ class NodeValidator {
                         node.name);
     }
     // A misspelled rack would let two copies share a real one, and hide the node from that rack's drain.
-    FHV_TRY(return, validate_ascii_word("rack", node.rack));
-    if (const std::string& rack = racks_by_folded_name_.emplace(fold_case(node.rack), node.rack).first->second;
+    if (const std::string& rack = racks_by_folded_name_.emplace(fold_lookalikes(node.rack), node.rack).first->second;
         rack != node.rack) {
-      return make_error(ErrorCode::invalid_argument, "racks '{}' and '{}' differ only in letter case", rack, node.rack);
+      return make_error(ErrorCode::invalid_argument,
+                        "racks '{}' and '{}' differ only in letter case or in characters that look alike", rack,
+                        node.rack);
     }
     if (!names_.insert(node.name).second) {
       return make_error(ErrorCode::invalid_argument, "node name '{}' is listed twice", node.name);
@@ -70,13 +73,13 @@ class NodeValidator {
  private:
   // Refuses the entries that probably split one machine into two hosts, or merge two machines.
   Status validate_host(const NodeEntry& node) {
-    if (!node.host.empty()) FHV_TRY(return, validate_name("host", node.host));
-    FHV_TRY(return, validate_ascii_word("host", node.host));
+    if (!node.host.empty()) FHV_TRY(return, validate_domain_name("host", node.host));
     const std::string host = get_host_name(node);
-    const NodeEntry& sibling = first_nodes_by_folded_host_.emplace(fold_case(host), node).first->second;
+    const NodeEntry& sibling = first_nodes_by_folded_host_.emplace(fold_lookalikes(host), node).first->second;
     if (!node.host.empty() || !sibling.host.empty()) {
       if (get_host_name(sibling) != host) {
-        return make_error(ErrorCode::invalid_argument, "hosts '{}' and '{}' differ only in letter case",
+        return make_error(ErrorCode::invalid_argument,
+                          "hosts '{}' and '{}' differ only in letter case or in characters that look alike",
                           get_host_name(sibling), host);
       }
       if (sibling.rack != node.rack) {

@@ -193,7 +193,9 @@ def test_status_warns_when_unreachable_nodes_may_hide_volumes(cluster):
 
 @pytest.mark.parametrize("name", ["acme\u00a0", "ac\u200bme", "\ufeffacme", "acme "])
 def test_name_with_an_invisible_character_is_refused(shared_cluster, tmp_path, name):
+    disk_name = f"disk-{name.encode().hex()}"
+    shared_cluster.create_volume(disk_name)
     for words in (["volume", "create", "invisible", "--kind", "bucket", "--tenant", name],
-                  ["attachment", "take", "invisible", "--holder", name],
+                  ["attachment", "take", disk_name, "--holder", name],
                   ["credential", "create", name, "--volume-name", "invisible", "--output", tmp_path / "credential"]):
         assert "no invisible character" in shared_cluster.run(*words, expected_status=2).stderr

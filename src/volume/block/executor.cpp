@@ -2,7 +2,6 @@
 
 #include "base/codec.h"
 #include "base/try.h"
-#include "base/visible_text.h"
 #include "ownership/shards.h"
 #include "protocol/client_messages.h"
 #include "volume/block/snapshot_names.h"
@@ -487,7 +486,7 @@ bool admits_writer(const Attachment& attachment, const std::string& holder, Proc
 }
 
 Status validate_holder(std::string_view holder) {
-  if (!holder.empty() && holder.size() <= kMaxHolderLength) return validate_visible_text("holder name", holder);
+  if (!holder.empty() && holder.size() <= kMaxHolderLength) return {};
   return make_error(ErrorCode::invalid_argument, "holder name has {} bytes, expected 1 to {}", holder.size(),
                     kMaxHolderLength);
 }

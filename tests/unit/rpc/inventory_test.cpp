@@ -15,7 +15,7 @@ TEST_F(InventoryTest, RoundTripsAThousandNodesInOrder) {
   Inventory saved{.orchestrator_address = "[::1]:80", .encrypt = false};
   for (int index = 999; index >= 0; --index) {
     saved.nodes.push_back(
-        {fmt::format("n\"{}\\é", index), fmt::format("host{}:7000", index), "r#0", index % 2 == 0 ? "" : "h\"0"});
+        {fmt::format("n\"{}\\é", index), fmt::format("host{}:7000", index), "Zürich#0", index % 2 == 0 ? "" : "h\"0"});
   }
   ASSERT_TRUE(save_inventory(root_, saved));
   EXPECT_EQ(encode(load_inventory(root_).value()), encode(saved));
@@ -38,10 +38,15 @@ TEST_F(InventoryTest, NamesTheLineAndTheCause) {
       {"[[node]]\nname = 'n0'\naddress = 'a:1'\nrack = 7", ":4: 'rack' must be a quoted string"},
       {"[node]\nname = 'n0'", ":1: 'node' must be written [[node]]"},
       {"[[node]]\nname = 'n0'\naddress = 'a:1'\nrack = 'r0\u00a0'", R"(:1: rack "r0\xa0" must have no invisible)"},
-      {"[[node]]\nname = 'n0'\naddress = 'a:1'\nrack = 'r\u20130'", ":1: rack \"r\u20130\" must be printable ASCII"},
       {"[[node]]\nname = 'n\u200b0'\naddress = 'a:1'\nrack = 'r'", R"(:1: name "n\u200b0" must have no invisible)"},
       {"[[node]]\nname = 'n0'\naddress = 'a\ufeff:1'\nrack = 'r'", R"(:1: address "a\ufeff:1" must have no invisible)"},
-      {node + "host = 'h\u043est'", ":1: host \"h\u043est\" must be printable ASCII"},
+      {"[[node]]\nname = 'n0'\naddress = 'a:1'\nrack = 'Zu\u0308rich'",
+       ":1: rack 'Zu\u0308rich' has a combining accent"},
+      {"[[node]]\nname = 'n0'\naddress = 'a:1'\nrack = 'r-0'\n[[node]]\nname = 'n1'\naddress = 'b:1'\nrack = "
+       "'r\u20130'",
+       ":5: racks 'r-0' and 'r\u20130' differ only in"},
+      {node + "host = 'host'\n[[node]]\nname = 'n1'\naddress = 'b:1'\nrack = 'r0'\nhost = 'h\u043est'",
+       ":6: hosts 'host' and 'h\u043est' differ only in"},
       {node + "host = 'h 0'", ":1: host 'h 0' must have"},
       {node + "host = 'h'\n[[node]]\nname = 'n1'\naddress = 'b:1'\nrack = 'r0'\nhost = 'H'",
        ":6: hosts 'h' and 'H' differ only in letter case"},
