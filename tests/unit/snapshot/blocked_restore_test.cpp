@@ -77,6 +77,17 @@ class BlockedRestore : public SnapshotFixture {
     ASSERT_TRUE(pending && pending->failure);
     EXPECT_TRUE(pending->failure->message.contains("fhv node retire " + node.name)) << pending->failure->message;
   }
+
+  void start_with_quarantined_copy(const Member& node) {
+    SimulatedHost& host = cluster->get_host(node.name);
+    MemoryStore disk({}, host.get_image());
+    quarantine_copy(disk, get_shard(0).volume);
+    host.replace_disk(disk.get_image());
+    cluster->network.set_call_filter(&filter);
+    host.start();
+  }
+
+  FunctionFilter filter;
 };
 
 TEST_F(BlockedRestore, WaitsForTheSectorOfAFormerCopyThatIsDown) {
@@ -101,16 +112,24 @@ TEST_F(BlockedRestore, WaitsForTheSectorOfAFormerCopyWhoseDiskIsNotMounted) {
   EXPECT_EQ(read_text(open_disk(), 0, 3), "old");
 }
 
+TEST_F(BlockedRestore, ReadsTheSectorOfAQuarantinedCopyThatSendsNoRequest) {
+  const Member mirror = damage_owner_without_mirror();
+  filter.is_rejected = [&](const ReceivedCall& call) { return call.client_name == mirror.name; };
+  start_with_quarantined_copy(mirror);
+  ASSERT_TRUE(restore("base"));
+  cluster->get_host(mirror.name).crash(false);
+  EXPECT_EQ(read_text(open_disk(), 0, 3), "old");
+  cluster->network.set_call_filter(nullptr);
+}
+
 TEST_F(BlockedRestore, WaitsForTheSectorOfAQuarantinedCopy) {
   const Member mirror = damage_owner_without_mirror();
-  SimulatedHost& host = cluster->get_host(mirror.name);
-  MemoryStore disk({}, host.get_image());
-  quarantine_copy(disk, get_shard(0).volume);
-  host.replace_disk(disk.get_image());
-  FunctionFilter filter;
-  filter.is_rejected = [&](const ReceivedCall& call) { return call.client_name == mirror.name; };
-  cluster->network.set_call_filter(&filter);
-  host.start();
+  filter.is_rejected = [&](const ReceivedCall& call) {
+    const bool is_from_peer = call.server_name == mirror.name && call.client_name != "operator";
+    return call.client_name == mirror.name ||
+           (is_from_peer && call.method != std::to_underlying(LocateRequest::kMethod));
+  };
+  start_with_quarantined_copy(mirror);
   expect_restore_to_wait_for(mirror);
   filter.is_rejected = nullptr;
   cluster->simulator.run_for(2min);
