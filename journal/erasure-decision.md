@@ -34,3 +34,17 @@ after one restart and one crash. What erases data no longer uses it.
 
 A drain also rebuilds the index unless the remaining registrars are a quorum even after restarts. That differs from a plain majority
 only for an odd number, and keeps a fleet of three hosts able to rebuild after a disk's replacement and one more failure.
+
+## What the simulator found
+
+Its drain step erases nodes up to 10 s after a success. In its first 700 runs, with 10,408 erasures, no write was lost and no deleted
+volume returned. Four runs failed a check at the erasure, and four more in a later campaign of 1,500:
+
+| case | verdict |
+|---|---|
+| After the drain, the mirror returned with an old disk and the owner crashed. The drained node's undeleted copy took over (R12) | Kept and documented. Without it the volume stops, and had the node been erased at once, the same data would be missing. Waiting for each former copy's deletion would cost up to 10 s, and cover no stopped node |
+| All three holders of a deletion were stopped, cut off or rolled back (two runs) | No drain can see such a record, and the name index refutes the residual ones. In one run, a member's new disk had put two holders into one rack, so a replacement now gets no preference |
+| A stopped node whose disk was already empty started after its drain, and became a witness | Correct: it is a new node |
+| A configuration listed an earlier disk under the drained name (two runs) | The check compared names instead of ids |
+| The node was a member of an orphaned shard whose state was unknown | Intended: no volume needs that shard |
+| A creator with an outdated view claimed a name on an erased node. The claim's witness stopped, and was drained while the mirror was cut off | Open, in one of 1,500 runs. The drain cannot see a claim that is not registered. No data is involved, but the mirror lists the claim as `unknown`, and keeps the name, until `fhv node retire` names the two erased nodes. The step now leaves such a node unerased |
