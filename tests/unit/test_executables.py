@@ -1,6 +1,7 @@
 """Runs each GoogleTest executable of the build directory, in shards, so that one worker pool schedules every test."""
 
 import os
+import re
 import subprocess
 
 import pytest
@@ -28,4 +29,7 @@ def test_executable(name, shard_index):
     result = subprocess.run([BUILD_DIRECTORY / name, "--gtest_brief=1"], env=environment, cwd=REPOSITORY, text=True,
                             errors="replace", stdout=subprocess.PIPE, stderr=subprocess.STDOUT)
     if result.returncode != 0:
-        pytest.fail(f"{name} exited with {result.returncode}:\n{result.stdout[-20000:]}", pytrace=False)
+        # Later tests' log messages can displace a failure from the end of the output.
+        failures = "\n".join(re.findall(r"^.*: Failure$(?:\n.*){0,5}|^\[  FAILED  \].*", result.stdout, re.MULTILINE))
+        pytest.fail(f"{name} exited with {result.returncode}:\n{result.stdout[-10000:]}\n{failures[:10000]}",
+                    pytrace=False)
