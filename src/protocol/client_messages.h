@@ -98,6 +98,8 @@ struct LocateRequest {
   bool includes_history = false;
   HistoryPosition observed;  // As in IoRequest. A witness stores it, as it does the owner's reports.
   PositionMac observed_mac;
+
+  bool is_query() const { return wait_ms == 0; }
 };
 
 // For a client that cannot reach the owner. The receiver passes the request on to the owner in its own record of the
@@ -119,6 +121,7 @@ struct RelayLocateRequest {
 struct ReportUnresponsiveRequest {
   static constexpr Method kMethod = Method::report_unresponsive;
   using Reply = VolumeStatus;
+  static bool is_query() { return true; }
   Target target;
 };
 

@@ -8,9 +8,13 @@ namespace {
 
 MethodNameFunction method_name_function = [](std::uint16_t) { return std::string_view("unknown"); };
 
+std::string format_side_label(CallSide side) {
+  return format_metric_label("side", side == CallSide::client ? "client" : "server");
+}
+
 CallMetrics register_call_metrics(CallSide side, std::uint16_t method) {
-  const std::string labels = format_metric_label("method", method_name_function(method)) + "," +
-                             format_metric_label("side", side == CallSide::client ? "client" : "server");
+  const std::string labels =
+      format_metric_label("method", method_name_function(method)) + "," + format_side_label(side);
   const auto get_counter = [&](std::string_view name, std::string_view help) -> Metric& {
     return get_metric(MetricType::counter, name, help, labels);
   };
@@ -27,6 +31,11 @@ const CallMetrics& get_call_metrics(CallSide side, std::uint16_t method) {
   const std::uint32_t key = 2U * method + std::to_underlying(side);
   if (const auto entry = metrics_by_key.find(key); entry != metrics_by_key.end()) return entry->second;
   return metrics_by_key.emplace(key, register_call_metrics(side, method)).first->second;
+}
+
+void count_dropped_query(CallSide side) {
+  ++get_metric(MetricType::counter, "fhv_rpc_dropped_queries_total", "Queries that expired while they were queued",
+               format_side_label(side));
 }
 
 void set_method_name_function(MethodNameFunction function) { method_name_function = function; }

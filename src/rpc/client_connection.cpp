@@ -4,6 +4,9 @@
 
 #include "base/log.h"
 #include "rpc/handshake_refusal.h"
+#include "rpc/path_check.h"
+#include "rpc/query_limiter.h"
+#include "rpc/query_timeout.h"
 
 namespace fhv {
 namespace {
@@ -23,6 +26,8 @@ constexpr int kMaxRepeatedAttemptCount = 256;
 constexpr Duration kRepeatedAttemptPollInterval = 200ms;
 // Each expiry scans all pending calls, so expiries that are closer together than this share one scan.
 constexpr Duration kTimeoutResolution = 1ms;
+constexpr Duration kPathCheckDelay = 1s;
+constexpr Duration kPathCheckResolution = 500ms;  // The checks of all connections share one wake-up per this period.
 constexpr std::size_t kMaxBacklogSize = 512 * kMiB;
 
 // Callers that ask many nodes treat a refusing node as an unresponsive one, so the cause would otherwise be lost.
@@ -61,14 +66,16 @@ class AttemptQuota {
   int own_count_ = 0;
 };
 
-// The kernel resends a lost SYN only after a second, so further attempts run beside a slow one.
+// The kernel resends a lost SYN only after a second, so further attempts run beside a slow one, unless the
+// previous connection has timed out.
 Task<Result<std::unique_ptr<Stream>>> connect_with_retries(std::string address, bool follows_timeout) {
   AttemptQuota<kMaxRepeatedAttemptCount> repeat_quota;
   while (follows_timeout && !repeat_quota.try_acquire()) co_await sleep_for(draw_jitter(kRepeatedAttemptPollInterval));
   const Future<Result<std::unique_ptr<Stream>>> first_result;
   AttemptQuota<kMaxExtraAttemptCount> quota;
   TaskScope attempts;
-  for (int index = 0; index < kMaxConnectAttemptCount && !first_result.is_ready(); ++index) {
+  const int attempt_count = follows_timeout ? 1 : kMaxConnectAttemptCount;
+  for (int index = 0; index < attempt_count && !first_result.is_ready(); ++index) {
     if (index == 0 || quota.try_acquire()) attempts.spawn(run_connect_attempt(address, first_result));
     // In a busy process, the attempt may have completed in the same pass as the timer.
     if (!co_await first_result.wait_for(kFirstConnectRetryDelay * (1 << index))) co_await defer_until_idle();
@@ -93,7 +100,7 @@ ClientConnection::ClientConnection(std::string node_name, Channel channel, NodeD
   if (predecessor != nullptr && first_use_time_ < predecessor->last_use_time_ + kMaxIdleTimeout) {
     first_use_time_ = predecessor->first_use_time_;
   }
-  follows_timeout_ = predecessor != nullptr && first_use_time_ < predecessor->backoff_end_time_;
+  if (predecessor != nullptr) backoff_ = predecessor->backoff_;
 }
 
 ClientConnection::~ClientConnection() { close_connection("the transport was closed"); }
@@ -113,18 +120,19 @@ Future<Result<Bytes>> ClientConnection::start_call(std::uint16_t method, ByteCha
         make_error(ErrorCode::busy, "more than {} bytes wait to be sent to node {}", kMaxBacklogSize, node_.name));
     return result;
   }
-  const std::uint64_t call_id = ++last_call_id_;
+  const std::uint64_t call_id = options.is_query ? add_query_timeout(++last_call_id_, timeout) : ++last_call_id_;
   const Instant deadline = timeout < Instant::max() - now ? now + timeout : Instant::max();
   const CallMetrics& metrics = get_call_metrics(CallSide::client, method);
   ++metrics.call_count;
   metrics.request_bytes += static_cast<std::int64_t>(get_total_size(body));
-  pending_.emplace(call_id, PendingCall{result, deadline, &metrics});
+  pending_.emplace(call_id, PendingCall{result, deadline, &metrics, options.is_query});
   if (deadline < timer_.get_deadline()) timer_.set_deadline(deadline);
   report_frame(options.channel, MessageEvent::request_sent);
   ByteChain frame = make_frame(
       {.kind = FrameKind::request, .channel = options.channel, .method = method, .call_id = call_id}, std::move(body));
   if (link_ != nullptr) {
     send_frame(std::move(frame));
+    if (path_check_time_ == Instant::max()) schedule_path_check(now);
   } else {
     unsent_.push_back({call_id, std::move(frame)});
   }
@@ -140,28 +148,39 @@ void ClientConnection::send_wakeup(Instant now) {
 
 void ClientConnection::close_connection(const std::string& reason) {
   scope_.cancel();
-  fail_calls({ErrorCode::unreachable, reason});
+  fail_calls({ErrorCode::unreachable, reason}, ReconnectBackoff::Failure::timeout);
 }
 
-Task<> ClientConnection::run_connection() { fail_calls(co_await exchange_frames()); }
+Task<> ClientConnection::run_connection() {
+  fail_calls(co_await exchange_frames(), ReconnectBackoff::Failure::refusal);
+}
 
 Task<Error> ClientConnection::exchange_frames() {
-  setup_deadline_ = get_time() + kConnectTimeout;
+  const Instant attempt_time = std::max(get_time(), backoff_.get_next_attempt_time());
+  setup_deadline_ = attempt_time + kConnectTimeout;
   timer_.set_deadline(std::min(timer_.get_deadline(), setup_deadline_));
   co_await lookup_.wait_until(Instant::max());
   if (!lookup_.get_value())
     co_return Error{ErrorCode::unreachable, fmt::format("'{}' is not listed in {}", node_.name, kInventoryFileName)};
   node_ = *lookup_.get_value();
-  Result<std::unique_ptr<Stream>> socket = co_await connect_with_retries(node_.address, follows_timeout_);
+  if (get_time() < attempt_time) co_await sleep_until(attempt_time);
+  attempt_time_ = get_time();
+  Result<std::unique_ptr<Stream>> socket = co_await connect_with_retries(node_.address, backoff_.follows_timeout());
   if (!socket) co_return socket.error();
-  set_tcp_timeouts(**socket);
+  set_tcp_timeouts(**socket, CallSide::client);
 
   setup_deadline_ = get_time() + kHandshakeTimeout;
   const std::shared_ptr<const Credential> credential = files_.get_credential();
-  Result<Session> session =
-      co_await start_client_session(**socket, *credential, files_.requires_encryption(is_peer_local(**socket)));
+  Result<Session> session = co_await start_client_session(
+      **socket, *credential, files_.requires_encryption(is_peer_local(**socket)), channel_);
   if (!session) co_return session.error();
   setup_deadline_ = Instant::max();
+  attempt_time_.reset();
+  backoff_.record_success();
+
+  TaskScope path_checks;
+  // The socket of a bulk connection belongs to another thread. A transfer continues from its other source.
+  if (channel_ != Channel::bulk) path_checks.spawn(run_path_checks(**socket));
 
   const std::unique_ptr<FrameLink> link = channel_ == Channel::bulk
                                               ? create_bulk_link(std::move(*socket), *session)
@@ -179,6 +198,18 @@ Task<Error> ClientConnection::exchange_frames() {
   }
 }
 
+Task<> ClientConnection::run_path_checks(Stream& socket) {
+  for (bool is_dropped = false; !is_dropped; is_dropped = co_await is_connection_dropped(socket, node_.address))
+    co_await path_check_due_.wait();
+  log_message(LogLevel::info, "replacing a connection to node {}, whose packets the network drops", node_.name);
+  socket.shut_down();
+}
+
+void ClientConnection::schedule_path_check(Instant now) {
+  path_check_time_ = now - now.time_since_epoch() % kPathCheckResolution + kPathCheckResolution + kPathCheckDelay;
+  if (path_check_time_ < timer_.get_deadline()) timer_.set_deadline(path_check_time_);
+}
+
 void ClientConnection::send_frame(ByteChain frame) {
   if (presented_credential_ != files_.get_credential()) {
     presented_credential_ = files_.get_credential();
@@ -191,6 +222,7 @@ void ClientConnection::complete_call(const Frame& response) {
   report_frame(response.header.channel, MessageEvent::reply_received);
   if (response.header.kind == FrameKind::rejection) presented_credential_.reset();
   get_call_metrics(CallSide::client, response.header.method).reply_bytes += response.header.body_size;
+  has_timed_out_call_ = false;
   const auto call = pending_.find(response.header.call_id);
   if (call == pending_.end()) return;  // It has timed out.
   if (response.header.kind == FrameKind::reply) {
@@ -211,20 +243,29 @@ Duration ClientConnection::get_idle_timeout() const {
 
 void ClientConnection::handle_deadline() {
   const Instant now = get_time();
-  Instant next_deadline = setup_deadline_;
+  if (path_check_time_ <= now) {
+    path_check_time_ = Instant::max();
+    if (!pending_.empty() || has_timed_out_call_) {
+      path_check_due_.notify_one();
+      // The latest request has had no time for retransmissions yet.
+      if (now < last_use_time_ + kPathCheckDelay) schedule_path_check(last_use_time_);
+    }
+  }
+  Instant next_deadline = std::min(setup_deadline_, path_check_time_);
   boost::unordered::erase_if(pending_, [&](const auto& entry) {
     const PendingCall& call = entry.second;
-    if (call.deadline > now) {
-      next_deadline = std::min(next_deadline, call.deadline);
+    const Instant deadline = call.is_query && link_ != nullptr ? call.deadline + kOverdueQueryTimeout : call.deadline;
+    if (deadline > now) {
+      next_deadline = std::min(next_deadline, deadline);
       return false;
     }
+    has_timed_out_call_ = true;
     call.set_error(
         {ErrorCode::timeout, fmt::format("node {} at {} did not answer in time", node_.name, node_.address)});
     return true;
   });
   std::erase_if(unsent_, [this](const UnsentCall& call) { return !pending_.contains(call.call_id); });
   const Instant idle_deadline = (pending_.empty() ? last_use_time_ : now) + get_idle_timeout();
-  if (setup_deadline_ <= now) backoff_end_time_ = now + kConnectTimeout;
   if (setup_deadline_ <= now || idle_deadline <= now) {
     close_connection("the connection attempt timed out");  // An idle connection has no call to report this to.
   } else {
@@ -232,7 +273,8 @@ void ClientConnection::handle_deadline() {
   }
 }
 
-void ClientConnection::fail_calls(const Error& cause) {
+void ClientConnection::fail_calls(const Error& cause, ReconnectBackoff::Failure failure) {
+  if (attempt_time_) backoff_.record_failure(failure, *std::exchange(attempt_time_, {}));
   Error error{ErrorCode::unknown, fmt::format("lost the connection to node {}: {}", node_.name, cause.message)};
   if (link_ == nullptr) {
     const bool is_denied = cause.code == ErrorCode::permission_denied;

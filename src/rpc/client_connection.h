@@ -5,6 +5,7 @@
 #include "rpc/call_metrics.h"
 #include "rpc/frame_link.h"
 #include "rpc/node_directory.h"
+#include "rpc/reconnect_backoff.h"
 
 namespace fhv {
 
@@ -35,6 +36,7 @@ class ClientConnection {
     Future<Result<Bytes>> result;
     Instant deadline;
     const CallMetrics* metrics = nullptr;
+    bool is_query = false;
 
     void set_error(Error error) const;
   };
@@ -46,11 +48,13 @@ class ClientConnection {
   Task<> run_connection();
   // Yields the error that ended the connection.
   Task<Error> exchange_frames();
+  Task<> run_path_checks(Stream& socket);
+  void schedule_path_check(Instant now);
   void send_frame(ByteChain frame);
   void complete_call(const Frame& response);
   Duration get_idle_timeout() const;
   void handle_deadline();
-  void fail_calls(const Error& cause);
+  void fail_calls(const Error& cause, ReconnectBackoff::Failure failure);
 
   NodeEntry node_;
   Channel channel_;
@@ -58,6 +62,7 @@ class ClientConnection {
   const ClusterFiles& files_;
   bool is_started_ = false;
   bool is_closed_ = false;
+  bool has_timed_out_call_ = false;  // Since the last response.
   std::uint64_t last_call_id_ = 0;
   boost::unordered_flat_map<std::uint64_t, PendingCall> pending_;
   std::vector<UnsentCall> unsent_;  // Until the handshake is complete.
@@ -65,16 +70,17 @@ class ClientConnection {
   Instant last_use_time_;
   Future<Done> setup_ended_;
   Instant setup_deadline_;
-  // Set if the set-up timed out. A successor that is created before this time counts as a repeated attempt.
-  Instant backoff_end_time_ = Instant::min();
-  bool follows_timeout_ = false;
+  ReconnectBackoff backoff_;             // Inherited from the predecessor.
+  std::optional<Instant> attempt_time_;  // Set from the end of the backoff until the end of the set-up.
+  Instant path_check_time_ = Instant::max();
 
   // Set while the connection is established. The objects live in exchange_frames.
   const Session* session_ = nullptr;
   FrameLink* link_ = nullptr;
+  Signal path_check_due_;
   std::shared_ptr<const Credential> presented_credential_;
 
-  // One timer serves every call's timeout, the set-up timeout and the idle timeout.
+  // One timer serves every call's timeout, the set-up timeout, the path check and the idle timeout.
   DeadlineTimer timer_{[this] { handle_deadline(); }};
   TaskScope scope_;
 };

@@ -11,7 +11,8 @@
 namespace fhv {
 namespace {
 
-constexpr int kKeepAliveIdleSeconds = 15;
+// A client's probes restart the server's idle time, so an idle connection carries those of one end only.
+constexpr int kClientKeepAliveIdleSeconds = 24, kServerKeepAliveIdleSeconds = 60;
 constexpr int kKeepAliveIntervalSeconds = 3;
 constexpr int kUnacknowledgedLimitMs = 25'000;
 // The last packet of a message is resent only by timeout, which is 200 ms at least by default and doubles up to 2 min.
@@ -198,11 +199,12 @@ Status check_validity(const Authentication& authentication, const Credential& se
   return make_error(ErrorCode::permission_denied, "the root key of credential '{}' is retired", identity.name);
 }
 
-void set_tcp_timeouts(const Stream& socket) {
+void set_tcp_timeouts(const Stream& socket, CallSide side) {
   const auto set_option = [&socket](int level, int option, int value) {
     ::setsockopt(socket.get_descriptor(), level, option, &value, sizeof value);
   };
-  set_option(IPPROTO_TCP, TCP_KEEPIDLE, kKeepAliveIdleSeconds);
+  set_option(IPPROTO_TCP, TCP_KEEPIDLE,
+             side == CallSide::client ? kClientKeepAliveIdleSeconds : kServerKeepAliveIdleSeconds);
   set_option(IPPROTO_TCP, TCP_KEEPINTVL, kKeepAliveIntervalSeconds);
   set_option(IPPROTO_TCP, TCP_USER_TIMEOUT, kUnacknowledgedLimitMs);
   set_option(SOL_SOCKET, SO_KEEPALIVE, 1);

@@ -6,6 +6,7 @@
 //   server   ServerHello, which proves that it holds the client's key [, TLS ServerHello and Finished]
 //   client   [TLS Finished,] an authenticate frame with its own proof and its grant, then requests
 
+#include "rpc/call_metrics.h"
 #include "rpc/cluster_files.h"
 #include "rpc/tls_stream.h"
 
@@ -63,6 +64,6 @@ Result<Authentication> verify_authentication(const Session& session, const Crede
 Status check_validity(const Authentication& authentication, const Credential& server_credential);
 
 // Makes the kernel resend lost packets soon, and end the connection when the peer's machine stops responding.
-void set_tcp_timeouts(const Stream& socket);
+void set_tcp_timeouts(const Stream& socket, CallSide side);
 
 }  // namespace fhv

@@ -3,10 +3,12 @@
 #include <netinet/in.h>
 
 #include "base/log.h"
+#include "io/time_slice_queue.h"
 #include "rpc/call_metrics.h"
 #include "rpc/echo.h"
 #include "rpc/frame_link.h"
 #include "rpc/outdated_callers.h"
+#include "rpc/query_timeout.h"
 
 namespace fhv {
 namespace {
@@ -35,10 +37,12 @@ void mark_as_bulk_traffic(const Stream& socket) {
 
 class ServerConnection {
  public:
-  ServerConnection(Session& session, DeadlineTimer& stall_timer, ClusterFiles& files, const Dispatcher& dispatcher)
+  ServerConnection(Session& session, DeadlineTimer& stall_timer, ClusterFiles& files, const Dispatcher& dispatcher,
+                   TimeSliceQueue& queries)
       : session_(session),
         files_(files),
         dispatcher_(dispatcher),
+        queries_(queries),
         direct_link_(std::in_place, session.get_stream(), &stall_timer) {}
 
   Task<Status> read_authentication() {
@@ -76,6 +80,7 @@ class ServerConnection {
     }
     outdated_caller.reset();
     authentication_->identity.connection_closed.set_value({});
+    is_closed_ = true;
     link_->shut_down();
     co_await handlers_.join();
   }
@@ -124,8 +129,11 @@ class ServerConnection {
   Task<> run_request(Frame request, std::shared_ptr<const Authentication> authentication) {
     ++running_count_;
     running_bytes_ += request.header.body_size;
-    Result<ByteChain> reply =
-        co_await dispatcher_.dispatch(request.header.method, std::move(request.body), authentication->identity);
+    Task<Result<ByteChain>> handler =
+        get_query_timeout(request.header.call_id) > 0s
+            ? dispatch_query(request.header, std::move(request.body), authentication->identity)
+            : dispatcher_.dispatch(request.header.method, std::move(request.body), authentication->identity);
+    Result<ByteChain> reply = co_await handler;
     if (const std::size_t size = reply ? get_total_size(*reply) : 0; size > kMaxFrameBodySize) {
       reply = make_error(ErrorCode::io_error, "reply of {} bytes exceeds the limit of {}", size, kMaxFrameBodySize);
     }
@@ -137,6 +145,15 @@ class ServerConnection {
     --running_count_;
     running_bytes_ -= request.header.body_size;
     request_finished_.notify_one();
+  }
+
+  Task<Result<ByteChain>> dispatch_query(FrameHeader header, Bytes body, const Identity& identity) {
+    const Instant deadline = get_time() + get_query_timeout(header.call_id);
+    co_await queries_.wait_for_slice();
+    if (!is_closed_ && get_time() < deadline)
+      co_return co_await dispatcher_.dispatch(header.method, std::move(body), identity);
+    count_dropped_query(CallSide::server);
+    co_return make_error(ErrorCode::timeout, "the query expired in the node's queue");
   }
 
   void send_response(const FrameHeader& request, FrameKind kind, ByteChain body) {
@@ -152,11 +169,13 @@ class ServerConnection {
   Session& session_;
   ClusterFiles& files_;
   const Dispatcher& dispatcher_;
+  TimeSliceQueue& queries_;
   std::optional<DirectLink> direct_link_;
   std::unique_ptr<FrameLink> bulk_link_;
   FrameLink* link_ = &*direct_link_;  // Whichever of the two exists.
   std::shared_ptr<const Authentication> authentication_;
   std::shared_ptr<const Credential> checked_credential_;  // The server's, when authentication_ was last found valid.
+  bool is_closed_ = false;
   std::size_t running_count_ = 0;
   std::size_t running_bytes_ = 0;
   Signal request_finished_;
@@ -178,22 +197,27 @@ class SocketServer final : public RpcServer {
     Stream* socket = nullptr;
   };
 
+  // Excess connections wait in the kernel's queue, where their authentication timeout has not started.
   Task<> accept_connections() {
-    while (true) scope_.spawn(serve_connection(co_await listener_->accept_stream()));
+    TimeSliceQueue handshakes;
+    while (true) {
+      scope_.spawn(serve_connection(co_await listener_->accept_stream()));
+      co_await handshakes.wait_for_slice();
+    }
   }
 
   Task<> serve_connection(std::unique_ptr<Stream> socket) {
     ++accepted_count_;
-    set_tcp_timeouts(*socket);
+    set_tcp_timeouts(*socket, CallSide::server);
     DeadlineTimer timer([&socket] { socket->shut_down(); });
     timer.set_timeout(kAuthenticationTimeout);
     UnauthenticatedPeer peer{.socket = socket.get()};
     add_unauthenticated(peer);
     Result<Session> session = co_await start_server_session(*socket, files_);
     std::optional<ServerConnection> connection;
-    const Status status = session
-                              ? co_await connection.emplace(*session, timer, files_, dispatcher_).read_authentication()
-                              : std::unexpected(session.error());
+    const Status status =
+        session ? co_await connection.emplace(*session, timer, files_, dispatcher_, queries_).read_authentication()
+                : std::unexpected(session.error());
     remove_unauthenticated(peer);
     if (!status) co_return report_rejection(*socket, status.error());
     timer.clear_deadline();
@@ -235,6 +259,7 @@ class SocketServer final : public RpcServer {
       get_metric(MetricType::counter, "fhv_rpc_accepted_connections_total", "Incoming connections");
   Metric& rejection_count_ = get_metric(MetricType::counter, "fhv_rpc_rejected_connections_total",
                                         "Incoming connections refused for their protocol or credential");
+  TimeSliceQueue queries_;
   TaskScope scope_;
 };
 

@@ -3,6 +3,7 @@
 #include "rpc/client_connection.h"
 #include "rpc/echo.h"
 #include "rpc/outdated_callers.h"
+#include "rpc/query_limiter.h"
 
 namespace fhv {
 namespace {
@@ -28,9 +29,8 @@ class SocketTransport final : public Transport {
       return Future<Result<Bytes>>::make_ready(make_error(
           ErrorCode::invalid_argument, "request of {} bytes exceeds the limit of {}", size, kMaxFrameBodySize));
     }
-    const Instant now = get_time();
-    if (files_.refresh_files_if_due(now)) handle_changed_files();
-    return open_connection(node_name, options.channel).start_call(method, std::move(body), now, options);
+    if (options.is_query) return query_limiter_.start_query(node_name, method, std::move(body), options);
+    return send_call(node_name, method, std::move(body), options);
   }
 
   Future<Done> open_channel(const std::string& node_name, Channel channel) override {
@@ -75,7 +75,6 @@ class SocketTransport final : public Transport {
     for (const auto& connection : entry->second) {
       if (connection) connection->close_connection("disconnected by the caller");
     }
-    connections_.erase(entry);
   }
 
   Traffic get_foreground_traffic() override { return get_thread_foreground_traffic(); }
@@ -93,6 +92,13 @@ class SocketTransport final : public Transport {
   }
 
  private:
+  Future<Result<Bytes>> send_call(const std::string& node_name, std::uint16_t method, ByteChain body,
+                                  CallOptions options) {
+    const Instant now = get_time();
+    if (files_.refresh_files_if_due(now)) handle_changed_files();
+    return open_connection(node_name, options.channel).start_call(method, std::move(body), now, options);
+  }
+
   void start_echo(const std::string& node_name, const EchoClient::Answer& answer) {
     const NodeDirectory::Lookup lookup = look_up_node(node_name);
     if (lookup.is_ready() && lookup.get_value()) echo_client_.send_request(lookup.get_value()->address, answer);
@@ -147,6 +153,7 @@ class SocketTransport final : public Transport {
   Instant last_wakeup_time_;
   EchoClient echo_client_{files_};
   std::unordered_map<std::string, std::array<std::unique_ptr<ClientConnection>, kChannelCount>> connections_;
+  QueryLimiter query_limiter_{std::bind_front(&SocketTransport::send_call, this)};
   NodeDirectory directory_{*this, [this] { return list_informants(); }};
 };
 

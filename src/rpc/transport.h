@@ -19,6 +19,9 @@ enum class Channel : std::uint8_t { control, data, bulk };
 struct CallOptions {
   Channel channel = Channel::control;
   Duration timeout = 5s;  // Duration::max() waits until the connection fails.
+  // A query has no effect on which a later call relies, and its handler does not wait for an event. It may be delayed
+  // behind later calls, and is dropped after its timeout (rpc/query_limiter.h). A request's `is_query()` sets this.
+  bool is_query = false;
 };
 
 // Running totals of the frames on every channel except Channel::bulk.
@@ -77,8 +80,8 @@ inline bool is_connection_failure(ErrorCode code) { return code == ErrorCode::un
 
 // Sends requests to nodes by inventory name. A request type has a `kMethod` number and a `Reply` type.
 //
-// Calls to one node on one channel reach its handlers in the order in which they started, or fail. A call is never
-// resent. It fails with `unreachable` only if it was not sent, and otherwise with `unknown` or `timeout`.
+// Calls to one node on one channel, except queries, reach its handlers in the order in which they started, or fail. A
+// call is never resent. It fails with `unreachable` only if it was not sent, and otherwise with `unknown` or `timeout`.
 class Transport {
  public:
   virtual ~Transport() = default;
@@ -94,7 +97,7 @@ class Transport {
   virtual void send_echo_request(const std::string& /*node_name*/, const Future<Done>& /*answered*/) {}
   // The same, with the datagrams' times. Nodes of version 0.2 do not reply.
   virtual void send_timed_echo_request(const std::string& /*node_name*/, const Future<TransitTimes>& /*answered*/) {}
-  // Fails the calls in progress to `node_name` and closes its connections.
+  // Closes the connections to `node_name`, and fails their calls. An attempt in progress counts as timed out.
   virtual void disconnect(const std::string& node_name) = 0;
   // The current inventory, in file order.
   virtual std::vector<NodeEntry> list_nodes() = 0;
@@ -117,6 +120,7 @@ class Transport {
 
   template <typename Request>
   Future<Result<Bytes>> start_request(const std::string& node_name, const Request& request, CallOptions options = {}) {
+    if constexpr (requires { request.is_query(); }) options.is_query = request.is_query();
     return start_call(node_name, static_cast<std::uint16_t>(Request::kMethod), encode_chain(request), options);
   }
 

@@ -15,6 +15,8 @@ struct SimulatedNetwork::Message {
   std::uint16_t method = 0;
   Result<Bytes> body;
   Instant propagation_start;
+
+  bool is_handshake() const { return type == Type::open || type == Type::opened; }
 };
 
 struct SimulatedNetwork::Connection {
@@ -23,6 +25,7 @@ struct SimulatedNetwork::Connection {
   Channel channel = Channel::control;
   SimulatedTransport* client = nullptr;  // Null once the client has closed the connection.
   SimulatedTransport* server = nullptr;  // Null before the handshake and after the server's process has ended.
+  std::optional<Instant> attempt_time;   // On the client's clock. Absent during the backoff.
   bool is_established = false;
   bool is_reset = false;
   Future<Done> closed_at_server;

@@ -9,6 +9,7 @@ namespace {
 
 constexpr Duration kMaxRetransmissionDelay = 500ms;
 constexpr std::size_t kMessageOverhead = 100;
+constexpr std::size_t kHandshakeSize = 700;  // In each direction, with TLS.
 
 }  // namespace
 
@@ -30,6 +31,15 @@ SimulatedNetwork::Link& SimulatedNetwork::get_link(const std::string& process_na
 
 Duration SimulatedNetwork::Link::get_transmission_time(std::size_t byte_count) const {
   return Duration(rate == 0 ? 0 : (byte_count + kMessageOverhead) * (1s / 1ns) / rate);
+}
+
+Duration SimulatedNetwork::charge_cpu(const std::string& process_name, const Message& message) {
+  if (!has_cpu_costs_) return {};
+  Link& host = get_link(process_name);
+  const Instant now = simulator_.get_time();
+  host.cpu_end =
+      std::max(now, host.cpu_end) + (message.is_handshake() ? host.cpu_costs.handshake : host.cpu_costs.message);
+  return host.cpu_end - now;
 }
 
 // A message enters the receiver's queue as its first byte leaves the sender. A connection's messages keep their order.
@@ -97,7 +107,8 @@ void SimulatedNetwork::send_message(const std::shared_ptr<Connection>& connectio
   Link& from = get_link(direction == kToServer ? connection->client_name : connection->server_name);
   Link& to = get_link(direction == kToServer ? connection->server_name : connection->client_name);
   if (&from == &to) return propagate_message(connection, direction, std::move(message));
-  cross_links(from, to, size, direction == kToClient && connection->channel == Channel::bulk,
+  const std::size_t wire_size = message.is_handshake() ? kHandshakeSize : size;
+  cross_links(from, to, wire_size, direction == kToClient && connection->channel == Channel::bulk,
               [this, connection, direction, message = std::move(message)]() mutable {
                 // A reset may have discarded the messages before this one.
                 if (connection->is_reset && message.type != Message::Type::reset) return;
@@ -162,9 +173,7 @@ void SimulatedNetwork::deliver_message(const std::shared_ptr<Connection>& connec
   if (direction == kToServer) {
     deliver_to_server(connection, std::move(message));
   } else if (SimulatedTransport* client = connection->client) {
-    client->process_.post([client, connection, message = std::move(message)]() mutable {
-      client->receive_as_client(connection, std::move(message));
-    });
+    client->post_message(connection, kToClient, std::move(message));
   }
 }
 
@@ -187,9 +196,7 @@ void SimulatedNetwork::deliver_to_server(const std::shared_ptr<Connection>& conn
     simulator_.schedule(simulator_.draw_duration(options_.min_latency, options_.max_delay),
                         [this, connection, duplicate] { deliver_to_server(connection, duplicate); });
   }
-  server->process_.post([server, connection, message = std::move(message)]() mutable {
-    server->receive_as_server(connection, std::move(message));
-  });
+  server->post_message(connection, kToServer, std::move(message));
 }
 
 }  // namespace fhv

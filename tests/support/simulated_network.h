@@ -2,7 +2,8 @@
 
 #include <set>
 
-#include "rpc/transport.h"
+#include "rpc/query_limiter.h"
+#include "rpc/reconnect_backoff.h"
 #include "support/simulator.h"
 
 namespace fhv {
@@ -19,6 +20,12 @@ struct NetworkOptions {
   bool carries_datagrams = true;  // If not, a delayed connection looks like a failed node.
   std::uint64_t link_rate =
       0;  // Initially, in bytes per second each way for each host of the inventory; 0 is unlimited.
+};
+
+// The time that a host's only CPU spends on each message that one of its processes sends or receives.
+struct CpuCosts {
+  Duration message{};
+  Duration handshake{};
 };
 
 // One request, as the server receives it.
@@ -65,6 +72,11 @@ class SimulatedNetwork {
   // Limits the link that the node's host has, in bytes per second each way. Its outgoing queue lets other messages
   // overtake replies on Channel::bulk. Its incoming queue is FIFO, like a switch's. Neither drops anything.
   void set_link_rate(const std::string& node_name, std::uint64_t rate);
+  // Received messages wait for the CPU of the node's host in FIFO order. Timers and echo requests do not.
+  void set_cpu_costs(const std::string& node_name, CpuCosts costs) {
+    get_link(node_name).cpu_costs = costs;
+    has_cpu_costs_ = true;
+  }
   const std::vector<NodeEntry>& get_inventory() const { return inventory_; }
 
   // Links have a direction. Blocks nest: each needs its own unblock_link.
@@ -87,7 +99,9 @@ class SimulatedNetwork {
   enum Direction : std::uint8_t { kToServer, kToClient };
   struct Link {
     std::uint64_t rate = 0;
+    CpuCosts cpu_costs;
     // When each queue is empty.
+    Instant cpu_end;
     Instant outgoing_end;
     Instant outgoing_bulk_end;
     Instant incoming_end;
@@ -96,6 +110,8 @@ class SimulatedNetwork {
 
   void send_message(const std::shared_ptr<Connection>& connection, Direction direction, Message message);
   Link& get_link(const std::string& process_name);
+  // Queues the work for `message`, and returns the time until it is done.
+  Duration charge_cpu(const std::string& process_name, const Message& message);
   void cross_links(Link& from, Link& to, std::size_t byte_count, bool is_bulk, Simulator::Callback arrive);
   void propagate_message(const std::shared_ptr<Connection>& connection, Direction direction, Message message);
   void schedule_delivery(const std::shared_ptr<Connection>& connection, Direction direction, Duration delay);
@@ -119,6 +135,7 @@ class SimulatedNetwork {
   std::map<std::string, std::string> host_names_;  // By node name.
   std::map<std::string, Link> links_;              // By host name. A process outside the inventory has its own.
   bool has_link_rates_ = false;
+  bool has_cpu_costs_ = false;
   std::map<std::string, SimulatedTransport*> listeners_;
   std::multiset<std::pair<std::string, std::string>> blocked_links_;
   std::map<std::pair<std::string, std::string>, std::size_t> max_message_sizes_;
@@ -156,13 +173,16 @@ class SimulatedTransport final : public Transport {
   using Connection = SimulatedNetwork::Connection;
   using Message = SimulatedNetwork::Message;
 
+  Future<Result<Bytes>> send_call(const std::string& node_name, std::uint16_t method, const ByteChain& body,
+                                  CallOptions options);
   std::shared_ptr<Connection> get_connection(const std::string& node_name, Channel channel);
   void send_message(std::shared_ptr<Connection> connection, SimulatedNetwork::Direction direction, Message message);
+  void post_message(std::shared_ptr<Connection> connection, SimulatedNetwork::Direction direction, Message message);
   void receive_as_client(const std::shared_ptr<Connection>& connection, Message message);
   void receive_as_server(const std::shared_ptr<Connection>& connection, Message message);
-  void close_connection(std::shared_ptr<Connection> connection);
-  Task<> expire_handshake(std::shared_ptr<Connection> connection);
-  Task<> expire_call(std::shared_ptr<Connection> connection, std::uint64_t call_id, Duration timeout);
+  void close_connection(std::shared_ptr<Connection> connection, ReconnectBackoff::Failure failure);
+  Task<> run_handshake(std::shared_ptr<Connection> connection);
+  Task<> expire_call(std::shared_ptr<Connection> connection, std::uint64_t call_id, CallOptions options);
   Task<> serve_request(std::shared_ptr<Connection> connection, Message request);
 
   SimulatedNetwork& network_;
@@ -170,10 +190,12 @@ class SimulatedTransport final : public Transport {
   const Dispatcher* dispatcher_ = nullptr;
   const Identity identity_{.role = Identity::Role::administrator, .name = "simulation"};
   std::map<std::pair<std::string, Channel>, std::shared_ptr<Connection>> connections_;
+  std::map<std::pair<std::string, Channel>, ReconnectBackoff> backoffs_;
   std::vector<std::shared_ptr<Connection>> accepted_connections_;
   Traffic traffic_;
   std::uint64_t last_call_id_ = 0;
   std::size_t postponed_send_count_ = 0;
+  QueryLimiter query_limiter_{std::bind_front(&SimulatedTransport::send_call, this)};
   TaskScope timers_;
   TaskScope handlers_;
 };

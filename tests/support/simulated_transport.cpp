@@ -34,6 +34,7 @@ void SimulatedTransport::stop_serving() {
 // A process that froze in the middle of a step sends the rest of that step's messages when it resumes.
 void SimulatedTransport::send_message(std::shared_ptr<Connection> connection, SimulatedNetwork::Direction direction,
                                       Message message) {
+  network_.charge_cpu(process_.get_name(), message);
   if (!process_.is_frozen() && postponed_send_count_ == 0) {
     network_.send_message(connection, direction, std::move(message));
     return;
@@ -50,18 +51,23 @@ std::shared_ptr<SimulatedTransport::Connection> SimulatedTransport::get_connecti
   std::shared_ptr<Connection>& connection = connections_[{node_name, channel}];
   if (!connection) {
     connection = std::make_shared<Connection>(Connection{process_.get_name(), node_name, channel, this});
-    send_message(connection, SimulatedNetwork::kToServer, {.type = Message::Type::open});
-    timers_.spawn(expire_handshake(connection));
+    timers_.spawn(run_handshake(connection));
   }
   return connection;
 }
 
 Future<Result<Bytes>> SimulatedTransport::start_call(const std::string& node_name, std::uint16_t method, ByteChain body,
                                                      CallOptions options) {
+  if (options.is_query) return query_limiter_.start_query(node_name, method, std::move(body), options);
+  return send_call(node_name, method, body, options);
+}
+
+Future<Result<Bytes>> SimulatedTransport::send_call(const std::string& node_name, std::uint16_t method,
+                                                    const ByteChain& body, CallOptions options) {
   const std::shared_ptr<Connection> connection = get_connection(node_name, options.channel);
   Message request{Message::Type::request, ++last_call_id_, method, Bytes::concatenate(body)};
   const Future<Result<Bytes>> result = connection->calls[last_call_id_];
-  if (options.timeout != Duration::max()) timers_.spawn(expire_call(connection, last_call_id_, options.timeout));
+  if (options.timeout != Duration::max()) timers_.spawn(expire_call(connection, last_call_id_, options));
   if (connection->is_established) {
     send_message(connection, SimulatedNetwork::kToServer, std::move(request));
   } else {
@@ -102,43 +108,63 @@ void SimulatedTransport::send_timed_echo_request(const std::string& node_name, c
 void SimulatedTransport::disconnect(const std::string& node_name) {
   for (const Channel channel : {Channel::control, Channel::data, Channel::bulk}) {
     if (const auto entry = connections_.find({node_name, channel}); entry != connections_.end()) {
-      close_connection(entry->second);
+      close_connection(entry->second, ReconnectBackoff::Failure::timeout);
     }
   }
 }
 
 // Requests in transit still arrive, possibly after those of a later connection.
-void SimulatedTransport::close_connection(std::shared_ptr<Connection> connection) {
+void SimulatedTransport::close_connection(std::shared_ptr<Connection> connection, ReconnectBackoff::Failure failure) {
   if (std::exchange(connection->client, nullptr) == nullptr) return;
   connections_.erase({connection->server_name, connection->channel});
   send_message(connection, SimulatedNetwork::kToServer, {.type = Message::Type::reset});
+  if (connection->attempt_time && !connection->is_established)
+    backoffs_[{connection->server_name, connection->channel}].record_failure(failure, *connection->attempt_time);
   const ErrorCode code = connection->is_established ? ErrorCode::unknown : ErrorCode::unreachable;
   for (const auto& [call_id, result] : std::exchange(connection->calls, {})) {
     result.set_value(make_error(code, "the connection to node '{}' is closed", connection->server_name));
   }
 }
 
-Task<> SimulatedTransport::expire_handshake(std::shared_ptr<Connection> connection) {
+Task<> SimulatedTransport::run_handshake(std::shared_ptr<Connection> connection) {
+  const Instant attempt_time = backoffs_[{connection->server_name, connection->channel}].get_next_attempt_time();
+  if (get_time() < attempt_time) co_await sleep_until(attempt_time);
+  if (connection->client == nullptr) co_return;
+  connection->attempt_time = get_time();
+  send_message(connection, SimulatedNetwork::kToServer, {.type = Message::Type::open});
   co_await sleep_for(kHandshakeTimeout);
-  if (!connection->is_established) close_connection(connection);
+  if (!connection->is_established) close_connection(connection, ReconnectBackoff::Failure::timeout);
 }
 
 Task<> SimulatedTransport::expire_call(std::shared_ptr<Connection> connection, std::uint64_t call_id,
-                                       Duration timeout) {
+                                       CallOptions options) {
   const Future<Result<Bytes>> result = connection->calls.at(call_id);
+  const Duration timeout = options.timeout;
   if (co_await result.wait_for(timeout)) co_return;
+  if (options.is_query && connection->is_established && co_await result.wait_for(kOverdueQueryTimeout)) co_return;
   connection->calls.erase(call_id);
   std::erase_if(connection->unsent_requests, [&](const Message& request) { return request.call_id == call_id; });
   result.set_value(
       make_error(ErrorCode::timeout, "node '{}' did not reply within {} ms", connection->server_name, timeout / 1ms));
 }
 
+void SimulatedTransport::post_message(std::shared_ptr<Connection> connection, SimulatedNetwork::Direction direction,
+                                      Message message) {
+  const Duration delay = network_.charge_cpu(process_.get_name(), message);
+  process_.post_after(delay,
+                      [this, connection = std::move(connection), direction, message = std::move(message)]() mutable {
+                        direction == SimulatedNetwork::kToServer ? receive_as_server(connection, std::move(message))
+                                                                 : receive_as_client(connection, std::move(message));
+                      });
+}
+
 void SimulatedTransport::receive_as_client(const std::shared_ptr<Connection>& connection, Message message) {
   if (connection->client == nullptr) return;
   if (message.type == Message::Type::reset) {
-    close_connection(connection);
+    close_connection(connection, ReconnectBackoff::Failure::refusal);
   } else if (message.type == Message::Type::opened) {
     connection->is_established = true;
+    backoffs_.erase({connection->server_name, connection->channel});
     for (Message& request : std::exchange(connection->unsent_requests, {})) {
       send_message(connection, SimulatedNetwork::kToServer, std::move(request));
     }

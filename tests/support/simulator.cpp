@@ -92,6 +92,11 @@ std::chrono::system_clock::time_point SimulatedProcess::get_wall_time() {
   return std::chrono::system_clock::time_point(get_time().time_since_epoch() + kWallClockOffset + wall_clock_error_);
 }
 
+void SimulatedProcess::post_after(Duration delay, Simulator::Callback callback) {
+  if (delay == 0s && delayed_completions_.empty()) return post(std::move(callback));
+  delayed_completions_.emplace_back(simulator_.get_time() + delay, std::move(callback));
+}
+
 void SimulatedProcess::freeze(bool stops_clock) {
   if (is_frozen()) return;
   freeze_time_ = simulator_.get_time();
@@ -107,11 +112,15 @@ Instant SimulatedProcess::get_next_run_time() const {
   if (is_frozen()) return Instant::max();
   if (has_ready() || !completions_.empty()) return simulator_.get_time();
   const std::optional<Instant> deadline = get_next_deadline();
-  return deadline ? *deadline + clock_lag_ : Instant::max();
+  return std::min(deadline ? *deadline + clock_lag_ : Instant::max(),
+                  delayed_completions_.empty() ? Instant::max() : delayed_completions_.front().first);
 }
 
 void SimulatedProcess::run_step() {
   const ProcessContext context(*this);
+  for (; !delayed_completions_.empty() && delayed_completions_.front().first <= simulator_.get_time();
+       delayed_completions_.pop_front())
+    post(std::move(delayed_completions_.front().second));
   // After a freeze, expired timers and received messages are both pending, and either may come first.
   if (!completions_.empty() && simulator_.draw_below(2) == 0) run_ready();
   for (std::size_t count = completions_.size(); count > 0 && !is_frozen(); --count) {

@@ -73,6 +73,8 @@ class SimulatedProcess final : public Scheduler {
   const std::string& get_name() const { return name_; }
   // Runs `callback` in this process as an I/O completion. It is discarded if the process ends first.
   void post(Simulator::Callback callback) { completions_.push_back(std::move(callback)); }
+  // The same, no earlier than after `delay`, and after the callbacks of earlier calls of this function.
+  void post_after(Duration delay, Simulator::Callback callback);
   // Stops the process after its current step. With `stops_clock`, it later cannot tell that time has passed.
   void freeze(bool stops_clock);
   void resume();
@@ -87,6 +89,7 @@ class SimulatedProcess final : public Scheduler {
   Simulator& simulator_;
   std::string name_;
   std::deque<Simulator::Callback> completions_;
+  std::deque<std::pair<Instant, Simulator::Callback>> delayed_completions_;
   Duration clock_lag_;
   Duration wall_clock_error_{};
   std::optional<Instant> freeze_time_;
