@@ -293,16 +293,28 @@ class RecordQuery {
     calls_.spawn(receive_reply(name, fetch_all_pages(name, request)));
   }
 
+  Task<Result<ScanReply>> fetch_page(const std::string& name, const FindNamesRequest& request) {
+    return transport_.call(name, request, {.timeout = kCallTimeout});
+  }
+
+  Task<Result<ScanReply>> fetch_page(std::string name, ScanRequest request) {
+    ScanCache* cache = options_.caches != nullptr ? &(*options_.caches)[name] : nullptr;
+    const auto known_entries = cache != nullptr ? cache->prepare_request(request) : std::vector<ScanCache::Entry>();
+    Result<ScanReply> reply = co_await transport_.call(name, request, {.timeout = kCallTimeout});
+    if (reply && cache != nullptr) cache->complete_reply(request, known_entries, *reply);
+    co_return reply;
+  }
+
   // The result has the node's status from the first page.
   template <typename Request>
   Task<Result<ScanReply>> fetch_all_pages(std::string name, Request request) {
     request.page.max_count = kRecordsPerPage;
-    FHV_TRY_VALUE(co_return, reply, co_await transport_.call(name, request, {.timeout = kCallTimeout}));
+    FHV_TRY_VALUE(co_return, reply, co_await fetch_page(name, request));
     while (reply.next_volume) {
       last_page_time_ = last_reply_time_ = get_time();
       replied_.notify_all();
       request.page.first_volume = *reply.next_volume;
-      FHV_TRY_VALUE(co_return, page, co_await transport_.call(name, request, {.timeout = kCallTimeout}));
+      FHV_TRY_VALUE(co_return, page, co_await fetch_page(name, request));
       if (page.node.node != reply.node.node) co_return make_error(ErrorCode::unknown, "it restarted during the scan");
       std::ranges::move(page.volumes, std::back_inserter(reply.volumes));
       reply.next_volume = page.next_volume;

@@ -5,9 +5,11 @@
 #include <set>
 
 #include "fleet/view.h"
-#include "protocol/methods.h"
+#include "protocol/scan_cache.h"
 
 namespace fhv {
+
+using ScanCaches = std::map<std::string, ScanCache>;  // By node name.
 
 struct ScanOptions {
   // If not empty, the result is complete only for volumes with these names, and the scan ends as soon as the nodes that
@@ -30,6 +32,7 @@ struct ScanOptions {
   // How long a node may take to answer. It is extended while other nodes' replies still arrive, and while most nodes of
   // a large fleet have not answered. It restarts if the caller's process stalls.
   Duration timeout = 2500ms;
+  ScanCaches* caches = nullptr;  // For a caller that repeats its scans. It must outlive them.
 };
 
 // Asks every node in parallel, and asks again about the volumes on which the answers disagree.

@@ -14,6 +14,7 @@
 #include "ownership/successor.h"
 #include "placement/topology.h"
 #include "protocol/peer_drain.h"
+#include "protocol/scan_cache.h"
 #include "replication/verify.h"
 #include "rpc/node_directory.h"
 
@@ -131,6 +132,7 @@ Task<Result<ScanReply>> handle_scan(HandlerContext& context, ScanRequest request
     status->is_authoritative = entry.confirmation.get_value() && entry.pipeline->is_active();
     reply.volumes.push_back(std::move(*status));
   }
+  omit_known_statuses(reply, request.known_digests);
   co_return reply;
 }
 

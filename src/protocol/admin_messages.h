@@ -44,16 +44,20 @@ struct ScanPage {
   std::uint32_t max_count = 0;  // 0 selects all records.
 };
 
+using StatusDigest = StrongId<struct StatusDigestTag>;
+
 struct ScanReply {
   NodeStatus node;
   std::vector<VolumeStatus> volumes;
-  std::optional<VolumeId> next_volume;  // The first_volume of the next page, if there is one.
+  std::optional<VolumeId> next_volume;        // The first_volume of the next page, if there is one.
+  std::vector<std::uint8_t> unchanged_flags;  // For each of ScanRequest::known_digests, 1 if its status is omitted.
 };
 
 // Reads records only and changes nothing.
 struct ScanRequest {
   static constexpr Method kMethod = Method::scan;
   using Reply = ScanReply;
+  static bool is_query() { return true; }
   std::vector<VolumeId> volumes;   // Empty selects all.
   bool confirms_authority = true;  // Owners wait up to 1 s for their mirrors, to set is_authoritative.
   bool includes_residual = true;   // Residual records: of a deleted or superseded copy, with no data and no move.
@@ -61,12 +65,14 @@ struct ScanRequest {
   bool includes_archived = true;  // Those residual records that were long unused. `volumes` selects them regardless.
   bool includes_only_residual = false;
   ScanPage page;
+  std::vector<StatusDigest> known_digests;  // See protocol/scan_cache.h.
 };
 
 // Returns every record, including claims and residual ones, with one of `names` (R16).
 struct FindNamesRequest {
   static constexpr Method kMethod = Method::find_names;
   using Reply = ScanReply;
+  static bool is_query() { return true; }
   std::vector<std::string> names;
   bool includes_rack_shares = false;
   ScanPage page;
