@@ -125,6 +125,8 @@ bool is_witness_overdue(const Planner& planner, const VolumeView& volume) {
   const bool has_failed = planner.get_unresponsive_duration(witness) >= kWitnessTimeout ||
                           (planner.is_unresponsive(witness) && planner.has_crashed(witness.name));
   if (!has_failed || planner.is_in_maintenance(witness)) return false;
+  if (planner.has_mass_outage() && !planner.is_draining(witness.name))
+    return planner.has_outlasted_brief_outage(witness);
   if (!is_witness_displaced(volume.configuration)) return true;
   // The move of the copy that it held replaces the incomplete mirror instead.
   if (planner.is_draining(witness.name)) return !volume.move || volume.move->plan.source != witness.id;

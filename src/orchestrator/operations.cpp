@@ -35,13 +35,16 @@ class ProgressTracker {
 
   Progress report_progress(const FleetView& view, const Plan& plan) {
     Progress progress;
-    std::set<VolumeId> pending_roots;
+    std::set<VolumeId> pending_roots, seeded_volumes;
+    for (const PlannedAction& action : plan.actions) {
+      if (std::holds_alternative<SeedRequest>(action.request)) seeded_volumes.insert(action.volume);
+    }
     for (const PendingVolume& pending : plan.pending) {
       const VolumeView& volume = view.volumes.at(pending.volume);
       std::uint64_t& moved_bytes = moved_bytes_[pending.volume];
-      if (volume.move) {
+      if (volume.move || seeded_volumes.contains(pending.volume)) {
         moved_bytes = volume.allocated_bytes;
-        progress.remaining_bytes += moved_bytes - std::min(moved_bytes, volume.move->copied_bytes);
+        progress.remaining_bytes += moved_bytes - std::min(moved_bytes, volume.move ? volume.move->copied_bytes : 0);
       } else if (const std::uint64_t backfill_bytes = get_backfill_bytes(volume); backfill_bytes > 0) {
         moved_bytes = std::max(moved_bytes, backfill_bytes);
         progress.remaining_bytes += backfill_bytes;
@@ -254,9 +257,10 @@ Task<Status> drain_nodes(Transport& transport, std::vector<NodeEntry> nodes, std
   RedirectBudget redirect_budget;
   Instant progress_time = get_time();
   Instant pending_time = get_time();
+  const std::optional<Instant> first_scan_time = reconciler.get_scan_time();
   // The first pass uses the view from before the cordon, which is no evidence that the nodes are empty.
   for (bool is_full_scan = false;; is_full_scan = co_await reconciler.update_view()) {
-    if (is_full_scan) intent.follow_peers();
+    if (reconciler.get_scan_time() != first_scan_time) intent.follow_peers();
     const Status cordon_check = check_drain_intents(reconciler.get_view().nodes, get_node_names(nodes));
     if (Status status = co_await intent.check_intent(reconciler); !status) co_return status;
     const Plan& plan = reconciler.update_plan([&](Planner& planner) {

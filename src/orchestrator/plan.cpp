@@ -17,6 +17,7 @@ constexpr std::uint64_t kCopiedBytesPerTimeoutSecond = 256 * kMiB;
 // A crashed node gets this multiple of the time that the fleet needs to copy its data again. The factor is above 1
 // because a second copy costs bytes as well as time (journal/drain-outages.md).
 constexpr double kRecopyTimeFactor = 3;
+constexpr std::size_t kMassOutageHostCount = 2;
 constexpr Duration kRebootTimeout = 15min;
 constexpr std::uint64_t kReadyTimeoutMs = 10'000;
 
@@ -49,6 +50,7 @@ Planner::Planner(const PlanInput& input)
       maintenance_nodes_.insert(configuration.witness.name);
     }
   }
+  has_mass_outage_ = count_silent_hosts() >= kMassOutageHostCount;
   count_copies();
   if (!input.crashed_nodes.empty()) count_recopied_bytes();
   typical_rate_ = estimate_receive_rates(placement_, input.link_rates);
@@ -99,10 +101,23 @@ void Planner::count_recopied_bytes() {
   }
 }
 
+std::size_t Planner::count_silent_hosts() const {
+  std::set<std::string> host_names;
+  for (const NodeView& node : input_.view.nodes) {
+    const Member member{.name = node.entry.name};
+    if (!node.status && !has_crashed(member.name) && !is_draining(member.name) && !is_in_maintenance(member) &&
+        get_unresponsive_duration(member) < input_.grace) {
+      host_names.insert(get_host_name(node.entry));
+    }
+  }
+  return host_names.size();
+}
+
 // A freeze or a partition usually ends within kBriefOutageDuration. A crashed process is known to have stopped, and
 // nothing tells when it restarts, so the timeout follows the cost of copying its data again. One wait covers all
 // crashed nodes, such as those of one host, so that cost is their total.
 Duration Planner::get_outage_timeout(const std::string& node_name) const {
+  if (has_mass_outage_ && !is_draining(node_name)) return input_.grace;
   const Duration limit = std::min(kBriefOutageDuration, input_.grace);
   if (!has_crashed(node_name) || peak_fleet_rate_ == 0) return limit;
   const std::chrono::duration<double> timeout(kRecopyTimeFactor * static_cast<double>(recopied_bytes_) /
@@ -388,7 +403,7 @@ std::string Planner::supervise_move(const VolumeView& volume) {
 
   if (input_.cut_off_moves.contains(plan.id)) {
     // A user has chosen that destination, and a returning node would only start its move again.
-    if (is_planned_move(plan)) add_abort(volume, "which the owner cannot reach");
+    if (is_planned_move(plan) && !has_mass_outage_) add_abort(volume, "which the owner cannot reach");
     return fmt::format("the owner {} cannot reach the destination of {}", volume.configuration.owner.name, move_name);
   }
   if (!plan.hands_off_when_ready)

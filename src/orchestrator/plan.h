@@ -98,6 +98,9 @@ class Planner {
   bool is_in_maintenance(const Member& member) const {
     return maintenance_nodes_.contains(member.name) && get_unresponsive_duration(member) < get_maintenance_timeout();
   }
+  // True while several hosts outside the drain have been silent for less than the grace period. The cause is then more
+  // likely a network, a rack's power or an overload than their disks, and replacing them would add to the load.
+  bool has_mass_outage() const { return has_mass_outage_; }
   // How long a drain waits for the unresponsive node before it gives up that node's copies and incoming moves.
   Duration get_outage_timeout(const std::string& node_name) const;
   bool has_outlasted_brief_outage(const Member& member) const {
@@ -160,6 +163,7 @@ class Planner {
  private:
   void count_copies();
   void count_recopied_bytes();
+  std::size_t count_silent_hosts() const;
   Duration get_destination_timeout(const VolumeView& volume) const;
   bool has_draining_member(const VolumeView& volume) const;
   PlacementRequest make_request(const VolumeView& volume, Purpose purpose) const;
@@ -176,6 +180,7 @@ class Planner {
   double peak_fleet_rate_ = 0;                                // Bytes per second that all transfers have received.
   std::optional<double> typical_rate_;
   bool keeps_racks_apart_ = false;
+  bool has_mass_outage_ = false;
   Plan plan_;
 };
 

@@ -19,8 +19,7 @@ namespace fhv {
 namespace {
 
 // The least time between full scans: after a change of health or intent, while roles change or a volume is not
-// redundant, and otherwise. A scan reads about 200 bytes per record, which is 5 ms of a 100 Mbit/s link for 300
-// records.
+// redundant, and otherwise. A scan transfers about 200 bytes per changed record, and 9 per other one.
 constexpr Duration kUrgentScanInterval = 1s;
 constexpr Duration kActiveScanInterval = 5s;
 constexpr Duration kIdleScanInterval = 30s;
@@ -33,8 +32,7 @@ constexpr Duration kBackgroundPassInterval = 500ms;
 constexpr Duration kReturnQueryTimeout = 500ms;
 constexpr Duration kMinBackoff = 20ms;
 constexpr Duration kMaxBackoff = 10s;
-// A role change opens about five connections. All of a node's at once would occupy its event loop, and delay its
-// tenants, for over 100 ms (journal/handoff-interruption.md).
+// For the moves that the RoleChangePacer does not start. It has the reason.
 constexpr Duration kRoleChangeInterval = 10ms;
 constexpr Duration kMaxRoleChangeDelay = 1s;
 constexpr int kImmediateRoleChangeCount = 6;
@@ -60,9 +58,18 @@ bool has_same_roles(const NodeStatus& first, const NodeStatus& second) {
 // Returns the node that `action` takes a role from, or an empty name if there is none.
 std::string_view get_leaving_node(const FleetView& view, const PlannedAction& action) {
   if (const auto* seed = std::get_if<SeedRequest>(&action.request)) return seed->plan.source_name;
+  const Configuration& configuration = view.volumes.at(action.volume).configuration;
+  if (std::holds_alternative<ReportUnresponsiveRequest>(action.request))
+    return action.node_name == configuration.owner.name ? configuration.mirror.name : configuration.owner.name;
   const auto* verb = std::get_if<VerbRequest>(&action.request);
   if (verb == nullptr || verb->verb != Verb::replace_witness) return {};
-  return view.volumes.at(action.volume).configuration.witness.name;
+  return configuration.witness.name;
+}
+
+// True if a later plan repeats `action` unless it was sent. The other planners account for their moves in advance.
+bool is_deferrable(const PlannedAction& action) {
+  const auto* seed = std::get_if<SeedRequest>(&action.request);
+  return seed == nullptr || (seed->plan.initiator == kDrainInitiator && !action.preceding_abort);
 }
 
 // Returns the node that `action` gives a role to, or an empty name if there is none.
@@ -72,20 +79,27 @@ std::string get_joining_node(const PlannedAction& action) {
   return verb != nullptr && verb->verb == Verb::replace_witness ? verb->node_name : "";
 }
 
+std::uint64_t get_seed_bytes(const FleetView& view, const PlannedAction& action) {
+  return std::holds_alternative<SeedRequest>(action.request) ? get_planned_bytes(view.volumes.at(action.volume)) : 0;
+}
+
 // A destination runs its moves in the order of their arrival. The large ones must run from the start, since each has
 // only two senders. The others follow in the order of their random ids, so that handoffs come at an even rate: in the
-// order of their sizes, half of them would fall into the last tenth of a drain.
-std::vector<const PlannedAction*> order_actions(const FleetView& view, const std::vector<PlannedAction>& actions) {
-  const auto get_bytes = [&](const PlannedAction& action) {
-    return std::holds_alternative<SeedRequest>(action.request) ? get_planned_bytes(view.volumes.at(action.volume)) : 0;
-  };
+// order of their sizes, half of them would fall into the last tenth of a drain. The paced actions come last. Each
+// reconciler begins those at its own `id_offset`, so that two seldom send the same one.
+std::vector<const PlannedAction*> order_actions(const FleetView& view, const std::vector<PlannedAction>& actions,
+                                                std::uint64_t id_offset) {
   std::map<std::string_view, std::uint64_t> received_bytes;
-  for (const PlannedAction& action : actions) received_bytes[action.node_name] += get_bytes(action);
-  std::vector<std::tuple<std::uint64_t, VolumeId, const PlannedAction*>> ranks;
+  for (const PlannedAction& action : actions) received_bytes[action.node_name] += get_seed_bytes(view, action);
+  std::vector<std::tuple<std::uint64_t, std::uint64_t, const PlannedAction*>> ranks;
   for (const PlannedAction& action : actions) {
-    const std::uint64_t byte_count = get_bytes(action);
+    const std::uint64_t byte_count = get_seed_bytes(view, action);
     const bool is_large = byte_count > received_bytes[action.node_name] / kLargeMoveDivisor;
-    ranks.emplace_back(is_large ? byte_count : 0, action.volume, &action);
+    if (byte_count < RoleChangePacer::kLargeMoveBytes) {
+      ranks.emplace_back(0, action.volume.value + id_offset, &action);
+    } else {
+      ranks.emplace_back(is_large ? byte_count : 1, action.volume.value, &action);
+    }
   }
   std::ranges::sort(ranks, std::greater());
   const auto ordered = std::views::elements<2>(ranks);
@@ -128,8 +142,9 @@ void count_action(const PlannedAction& action, bool is_accepted) {
 Task<bool> Reconciler::update_view() {
   update_answering_boots();
   if (options_.is_background) update_drained_nodes();
-  const bool is_full_scan = is_scan_due();
-  if (is_full_scan) {
+  bool is_full_scan = false;
+  if (is_scan_due()) {
+    is_full_scan = options_.is_background || is_scan_requested_;
     co_await run_scan();
   } else {
     co_await refresh_pending();
@@ -183,6 +198,8 @@ bool Reconciler::is_scan_due() const {
   const Duration age = get_time() - *scan_time_;
   if (age < std::max(kUrgentScanInterval, 2 * scan_duration_)) return false;
   if (age >= kIdleScanInterval || monitor_.get_nodes().size() != view_.nodes.size()) return true;
+  // The queued volumes are not refreshed, and another reconciler may have moved them.
+  if (!queued_volumes_.empty() && age >= kActiveScanInterval) return true;
   const bool is_active_scan_due = options_.is_background && age >= kActiveScanInterval;
   if (is_active_scan_due && full_audit_time_ == Instant::min()) return true;
   for (const auto& [name, health] : monitor_.get_nodes()) {
@@ -229,10 +246,10 @@ Task<> Reconciler::scan_returned_nodes() {
 }
 
 Task<> Reconciler::run_scan(std::set<std::string> returned_names) {
-  is_scan_requested_ = false;
   outdated_volumes_.clear();
   ScanOptions scan_options{.includes_archived = options_.is_background && get_time() >= full_audit_time_,
-                           .proves_absence = !options_.is_background};
+                           .proves_absence = std::exchange(is_scan_requested_, false) && !options_.is_background,
+                           .caches = &scan_caches_};
   const bool may_retry_audit = options_.is_background && get_time() >= audit_retry_time_;
   std::vector<Member> running_boots;
   for (const auto& [name, health] : monitor_.get_nodes()) {
@@ -301,7 +318,7 @@ Task<> Reconciler::refresh_pending() {
   for (const PendingVolume& pending : plan_.pending) {
     const auto attempts = attempts_.find(pending.volume);
     if ((attempts != attempts_.end() && attempts->second.running_count > 0) || outdated.contains(pending.volume) ||
-        (!pending.cause.empty() && !includes_blocked)) {
+        queued_volumes_.contains(pending.volume) || (!pending.cause.empty() && !includes_blocked)) {
       continue;
     }
     const VolumeView& volume = view_.volumes.at(pending.volume);
@@ -315,7 +332,8 @@ Task<> Reconciler::refresh_pending() {
   }
   for (const VolumeId id : co_await poll_moves(transport_, view_, std::move(moving))) outdated.insert(id);
   std::erase_if(outdated, [&](VolumeId id) { return !view_.volumes.contains(id); });
-  co_await refresh_volumes(transport_, view_, {outdated.begin(), outdated.end()}, {.timeout = 1500ms});
+  co_await refresh_volumes(transport_, view_, {outdated.begin(), outdated.end()},
+                           {.timeout = 1500ms, .caches = &scan_caches_});
 }
 
 PlanInput Reconciler::make_input() {
@@ -430,12 +448,32 @@ const Plan& Reconciler::update_plan(const PlanFunction& plan_function) {
 void Reconciler::send_actions() {
   std::map<std::string_view, int> total_counts, started_counts;
   for (const PlannedAction& action : plan_.actions) ++total_counts[get_leaving_node(view_, action)];
-  for (const PlannedAction* action : order_actions(view_, plan_.actions)) {
+  std::vector<RoleChangePacer::RoleChange> changes;
+  queued_volumes_.clear();
+  for (const PlannedAction* action : order_actions(view_, plan_.actions, order_offset_)) {
     const std::string_view name = get_leaving_node(view_, *action);
+    if (!name.empty() && is_deferrable(*action)) {
+      const NodeView* node = view_.nodes.find_node(std::string(name));
+      changes.push_back({*action, node != nullptr ? node->entry : NodeEntry{std::string(name)},
+                         node != nullptr && node->status, get_seed_bytes(view_, *action)});
+      queued_volumes_[action->volume] = view_.volumes.at(action->volume).configuration.generation;
+      continue;
+    }
     const Duration interval = std::min(kRoleChangeInterval, kMaxRoleChangeDelay / total_counts[name]);
     const int delayed_count = name.empty() ? 0 : std::max(0, ++started_counts[name] - kImmediateRoleChangeCount);
     actions_.spawn(run_action(*action, interval * delayed_count));
   }
+  pacer_.count_transfers(view_.nodes);
+  pacer_.replace_changes(std::move(changes));
+}
+
+// A scan may have replaced the view since the plan.
+Task<> Reconciler::run_queued_action(PlannedAction action) {
+  const auto queued = queued_volumes_.extract(action.volume);
+  const auto volume = view_.volumes.find(action.volume);
+  if (!queued || volume == view_.volumes.end() || volume->second.configuration.generation != queued.mapped()) co_return;
+  if (volume->second.move && std::holds_alternative<SeedRequest>(action.request)) co_return;
+  co_await run_action(std::move(action), 0s);
 }
 
 Task<> Reconciler::run_action(PlannedAction action, Duration delay) {
@@ -486,6 +524,10 @@ Task<> Reconciler::wait_for_pass() {
     remaining_bytes += volume.move
                            ? volume.allocated_bytes - std::min(volume.allocated_bytes, volume.move->copied_bytes)
                            : get_backfill_bytes(volume);
+  }
+  for (const PlannedAction& action : plan_.actions) {
+    if (std::holds_alternative<SeedRequest>(action.request) && queued_volumes_.contains(action.volume))
+      remaining_bytes += view_.volumes.at(action.volume).allocated_bytes;
   }
   co_await sleep_for(options_.is_background
                          ? kBackgroundPassInterval

@@ -2,11 +2,12 @@
 
 #include <functional>
 
+#include "fleet/scan.h"
 #include "fleet/shards.h"
 #include "orchestrator/mtu_check.h"
 #include "orchestrator/node_monitor.h"
 #include "orchestrator/pass_schedule.h"
-#include "orchestrator/plan.h"
+#include "orchestrator/role_change_pacer.h"
 
 namespace fhv {
 
@@ -21,7 +22,7 @@ struct ReconcilerOptions {
 // any number may run, and a new one adopts the moves in progress by finding them in its first scan.
 //
 // A full scan happens at the start, on request, when a node's health or intent changes, and periodically. Between scans
-// only the plan's pending volumes are queried, so that a drain's links carry almost no control traffic.
+// only the plan's pending volumes are queried, and both transfer only the records that have changed.
 class Reconciler {
  public:
   using PlanFunction = std::function<void(Planner&)>;
@@ -29,10 +30,12 @@ class Reconciler {
   Reconciler(Transport& transport, ReconcilerOptions options)
       : transport_(transport), options_(std::move(options)), monitor_(transport) {}
 
-  // Yields true if it ran a full scan.
+  // Yields true if it ran a full scan. Unless ReconcilerOptions::is_background, only a requested scan counts, which
+  // alone has ScanOptions::proves_absence.
   Task<bool> update_view();
   const Plan& update_plan(const PlanFunction& plan_function);
-  // Starts the actions of the plan, gradually for each node that loses a role. Does not wait for their replies.
+  // Starts the actions of the plan, and does not wait for their replies. Those of a drain or a repair that take a role
+  // from a node are paced, and the next plan replaces the ones that have not started.
   void send_actions();
   // Yields when the next pass is due.
   Task<> wait_for_pass();
@@ -74,11 +77,13 @@ class Reconciler {
   void record_rolled_back_moves();
   void mark_cut_off_volumes();
   Task<> run_action(PlannedAction action, Duration delay);
+  Task<> run_queued_action(PlannedAction action);
 
   Transport& transport_;
   ReconcilerOptions options_;
   NodeMonitor monitor_;
   MtuCheck mtu_check_{transport_};
+  ScanCaches scan_caches_;
   FleetView view_;
   Plan plan_;
   std::map<VolumeId, Attempts> attempts_;
@@ -89,6 +94,8 @@ class Reconciler {
   // complete a handoff.
   std::map<std::pair<std::string, std::string>, Instant> peer_failure_times_;
   std::set<VolumeId> outdated_volumes_;
+  std::map<VolumeId, Generation> queued_volumes_;  // Those whose actions wait in pacer_, as of the plan.
+  std::uint64_t order_offset_ = draw_random();
   PassSchedule pass_schedule_;
   bool is_scan_requested_ = true;
   bool is_scanning_ = false;
@@ -105,6 +112,7 @@ class Reconciler {
   std::set<NodeId> drained_ids_;                        // The draining nodes without a role.
   std::map<std::string, NodeStatus> scanned_statuses_;  // Of the nodes that answered the last full scan.
   TaskScope actions_;
+  RoleChangePacer pacer_{transport_, std::bind_front(&Reconciler::run_queued_action, this)};
 };
 
 }  // namespace fhv

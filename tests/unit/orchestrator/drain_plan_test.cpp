@@ -203,6 +203,18 @@ TEST_F(PlannerTest, DrainKeepsACopiedPartThroughABriefOrAnnouncedOutageOfItsDest
   EXPECT_TRUE(is_aborted_after(16min));
 }
 
+TEST_F(PlannerTest, DrainReplacesNoWitnessAndAbortsNoMoveDuringAMassOutage) {
+  FakeFleet fleet(8, 8);
+  add_move(fleet, fleet.add_volume(0, 1, 2), "n3");
+  add_move(fleet, fleet.add_volume(0, 1, 3), "n4");
+  input.draining_nodes = {"n0"};
+  for (const auto& [duration, expected_count] : {std::pair(input.grace - 1s, 0), {input.grace, 2}}) {
+    set_unresponsive(fleet, 2, duration);
+    set_unresponsive(fleet, 4, duration);
+    EXPECT_EQ(make_drain_plan(fleet).actions.size(), expected_count);
+  }
+}
+
 TEST_F(PlannerTest, DrainWaitsForAStrandedShardClaimOnlyWhileItsRootCanAdoptIt) {
   FakeFleet fleet(6, 6);
   const Configuration root = fleet.add_volume(3, 4, 5);
