@@ -40,6 +40,8 @@ class CallerConnection {
   // Whether a mutation is sent with an earlier base while the current one is not valid. A protocol that pipelines needs
   // that, since its socket is seldom empty, and its last requests can be followed by an orderly close.
   bool reuses_bases = false;
+  // Whether already the first refusal of a mutation reserves its ranges, so that it needs only one proof.
+  bool has_few_probes = false;
 
  protected:
   // As in PeerWatch. The written size is absent if the connection needs no proof.

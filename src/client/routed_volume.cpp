@@ -189,7 +189,7 @@ Task<Result<IoReply>> RoutedVolume::send_for_connection(IoRequest& request, Call
       valid.advance_to(known);
     }
     // The connection then has few probes left, so the next refusal must be the last in its generation.
-    base.refusal_count = refusal_count + (probe_lock ? kLongReservationRefusalCount : 0);
+    base.refusal_count = refusal_count + (probe_lock || connection.has_few_probes ? kLongReservationRefusalCount : 0);
     base.position = valid.position;
     base.known_number = valid.known_number;
     if (refused_at.generation != get_configuration().generation) base.first_sequence = 0;

@@ -7,6 +7,7 @@
 #include "base/log.h"
 #include "http/request_reader.h"
 #include "io/deadline_timer.h"
+#include "io/reply_prefix.h"
 
 namespace fhv {
 namespace {
@@ -77,6 +78,13 @@ class HttpConnection final : public HttpExchange {
 
   const HttpRequest& get_request() const override { return request_; }
   PeerWatch* watch_peer() override { return socket_.watch_peer(); }
+
+  bool send_probe(ProbeKind kind) override {
+    if (response_.is_header_sent || has_write_failed_ || is_sending_probe_) return false;
+    std::optional<Bytes> byte = prefix_.take_byte(kind);
+    if (byte) probe_scope_.spawn(write_probe(*byte));
+    return byte.has_value();
+  }
 
   Task<Result<Bytes>> read_body(std::size_t max_length) override {
     if (has_read_failed_) co_return make_error(ErrorCode::io_error, "an earlier read of the request failed");
@@ -188,8 +196,25 @@ class HttpConnection final : public HttpExchange {
     return Bytes::copy_from(header_);
   }
 
+  Task<> write_probe(Bytes byte) {
+    is_sending_probe_ = true;
+    start_phase(Phase::writing, options_.stall_timeout);
+    if (!co_await stream_.write_all({std::move(byte)})) abort_response();
+    timer_.clear_deadline();
+    is_sending_probe_ = false;
+    probe_sent_.notify_all();
+    const std::uint64_t written_size = watch_peer()->get_written_size();
+    co_await sleep_for(options_.stall_timeout);
+    if (watch_peer()->get_acknowledged_size() < written_size) socket_.shut_down();
+  }
+
   Task<Status> write_chain(ByteChain chain) {
+    while (is_sending_probe_) co_await probe_sent_.wait();
     if (has_write_failed_) co_return make_error(ErrorCode::io_error, "the response was aborted");
+    if (prefix_.has_sent_bytes()) {
+      probe_scope_.cancel();
+      chain.front() = prefix_.remove_sent_bytes(std::move(chain.front()));
+    }
     has_write_failed_ = true;  // It stays set if the write is cancelled.
     start_phase(Phase::writing, options_.stall_timeout);
     Status status = co_await stream_.write_all(std::move(chain));
@@ -253,6 +278,10 @@ class HttpConnection final : public HttpExchange {
   Phase phase_ = Phase::waiting;
   std::uint64_t transferred_size_at_start_ = 0;
   DeadlineTimer timer_{[this] { handle_timeout(); }};
+  ReplyPrefix prefix_{"HTTP/1.1 "};
+  bool is_sending_probe_ = false;
+  Signal probe_sent_;
+  TaskScope probe_scope_;
 };
 
 }  // namespace

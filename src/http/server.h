@@ -15,6 +15,7 @@
 namespace fhv {
 
 class PeerWatch;
+enum class ProbeKind : std::uint8_t;
 
 struct HttpHeader {
   std::string name;
@@ -51,6 +52,8 @@ class HttpExchange {
   virtual const HttpRequest& get_request() const = 0;
   // Tells whether the client has closed the connection. Null for an exchange without a socket.
   virtual PeerWatch* watch_peer() { return nullptr; }
+  // A ProbeSender, until the response's header is sent. The connection ends if a probe stays unacknowledged.
+  virtual bool send_probe(ProbeKind /*kind*/) { return false; }
 
   // Yields the next `max_length` bytes of the body, without its transfer coding; fewer only at the end, and none after
   // it. The first call sends "100 Continue" if the client expects it. Fails with `timeout` if the client stalls,
@@ -71,6 +74,9 @@ class HttpExchange {
   // Sends a complete response.
   Task<Status> send_response(const HttpResponse& response, ByteChain body = {});
   Task<Status> send_text(int status, std::string_view content_type, std::string_view text);
+
+  // For the handler's use. It lasts as long as the connection.
+  std::shared_ptr<void> connection_state;
 };
 
 // Runs to completion unless the server is destroyed. If it starts no response the server sends 500, and if it writes

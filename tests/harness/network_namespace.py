@@ -15,6 +15,17 @@ def check_result(result):
 
 
 @contextlib.contextmanager
+def drop_packets(client):
+    """Drops what the socket `client` sends. Call it only in a private namespace."""
+    subprocess.run(["nft", "add table inet link; add chain inet link input { type filter hook input priority 0; }; "
+                    f"add rule inet link input tcp sport {client.getsockname()[1]} drop"], check=True)
+    try:
+        yield
+    finally:
+        subprocess.run(["nft", "delete table inet link"], check=True)
+
+
+@contextlib.contextmanager
 def enter_network_namespace():
     """The namespace has only a loopback interface. Needs root."""
     with open("/proc/thread-self/ns/net", "rb") as original_namespace:

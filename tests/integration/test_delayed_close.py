@@ -13,7 +13,7 @@ from harness import reserve_port, wait_until
 from harness.environment import read_metric_sum
 from harness.gateway import freeze_gateway
 from harness.nbd_client import connect_export, connect_raw_export, encode_write_request, get_export_uri
-from harness.network_namespace import enter_network_namespace
+from harness.network_namespace import drop_packets, enter_network_namespace
 
 BLOCK_SIZE = 4096
 BLOCK_COUNT = 8
@@ -38,17 +38,6 @@ def network_namespace():
     with enter_network_namespace():
         subprocess.run(["ip", "link", "set", "lo", "mtu", "1500"], check=True)
         yield
-
-
-@contextlib.contextmanager
-def drop_packets(client):
-    """Drops what the socket `client` sends."""
-    subprocess.run(["nft", "add table inet link; add chain inet link input { type filter hook input priority 0; }; "
-                    f"add rule inet link input tcp sport {client.getsockname()[1]} drop"], check=True)
-    try:
-        yield
-    finally:
-        subprocess.run(["nft", "delete table inet link"], check=True)
 
 
 def limit_link_rate(port):

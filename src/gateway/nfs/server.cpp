@@ -8,6 +8,7 @@
 #include "base/metrics.h"
 #include "base/try.h"
 #include "client/caller_connection.h"
+#include "gateway/nfs/reply_writer.h"
 #include "io/deadline_timer.h"
 #include "io/scoped_amount.h"
 #include "volume/file/export_rules.h"
@@ -24,7 +25,6 @@ constexpr std::size_t kMaxBufferedFragmentSize = 64 * kKiB;  // A larger one is 
 constexpr std::size_t kMaxRecordSize = kMaxNfsTransferSize + 4 * kKiB;
 constexpr std::size_t kLargeRecordSize = kMaxNfsTransferSize / 4;
 constexpr std::size_t kMaxFragmentCount = 1024;
-constexpr std::uint32_t kLastFragmentBit = 1U << 31;
 constexpr Duration kFirstCallTimeout = 10s;
 constexpr Duration kRecordTimeout = 60s;
 constexpr Duration kIdleTimeout = 6min;  // Linux closes an idle connection itself after 5 minutes.
@@ -40,6 +40,8 @@ class Connection {
         sharing_addresses_(sharing_addresses),
         stream_(stream),
         peer_{std::move(address), &connection_} {
+    connection_.require_proof([this](ProbeKind kind) { return writer_.send_probe(kind); });
+    connection_.has_few_probes = true;
     if (sharing_addresses_.extract(peer_.address)) peer_.tree_calls.mark_shared();
     peer_.on_discarded_mutation = [this](VolumeId tree) { scope_.spawn(request_resends(tree)); };
   }
@@ -128,10 +130,8 @@ class Connection {
     if (!reply) co_return close_connection(reply.error());
     if (reply->empty()) co_return;
     if (peer_.resends.needs_empty_input() && is_input_empty()) peer_.resends.record_empty_input();
-    const std::uint32_t mark = std::byteswap(static_cast<std::uint32_t>(get_total_size(*reply)) | kLastFragmentBit);
-    reply->insert(reply->begin(), Bytes::copy_from({reinterpret_cast<const char*>(&mark), sizeof mark}));
     reply->back() = attach_owner(reply->back(), pending);
-    writer_.enqueue(std::move(*reply));
+    writer_.send_reply(std::move(*reply));
   }
 
   Task<> close_when_stalled() {
@@ -170,7 +170,7 @@ class Connection {
   std::size_t pending_count_ = 0;
   Signal call_finished_;
   BufferedReader reader_{stream_};
-  BatchWriter writer_{stream_};
+  ReplyWriter writer_{stream_};
   DeadlineTimer timer_{[this] { stream_.shut_down(); }};
   std::optional<VolumeId> exhausted_tree_;  // That of the last reservation, if it failed.
   bool is_between_records_ = false;

@@ -154,6 +154,7 @@ Task<FileResult<FileClient>> NfsCall::open_tree() const {
     const FileResult<HistoryPosition> position = co_await tree.fetch_position();
     FHV_CO_RETURN_IF_ERROR(position);
     peer.resends.record_position(volume, *position);
+    if (peer.connection != nullptr) tree.get_volume().record_base(*peer.connection);
   }
   co_return tree;
 }

@@ -46,17 +46,15 @@ Task<S3Status> check_bucket_configuration(Context& context) {
 // name, so a creation that begins after a later close either finds this bucket or cancels its claim.
 class ConnectionCheck final : public InitialContent {
  public:
-  explicit ConnectionCheck(CallerConnection& connection) : connection_(connection) {}
+  explicit ConnectionCheck(const Context& context) : context_(context) {}
 
   Task<std::vector<Status>> fill_claims(const std::vector<VolumeClaims>& volumes) override {
-    Status status;
-    if (!co_await connection_.confirm_open())
-      status = make_error(ErrorCode::conflict, "the client has closed the connection");
+    const Status status = co_await context_.confirm_connection();
     co_return std::vector(volumes.size(), status);
   }
 
  private:
-  CallerConnection& connection_;
+  const Context& context_;
 };
 
 // Erases the volume of a bucket if it is empty or already closed.
@@ -151,7 +149,7 @@ Task<S3Status> create_bucket(Context& context) {
   FHV_TRY(co_return, co_await admit_creation(context.gateway, context.authentication.key));
   const VolumeSpec spec{
       {name, VolumeKind::bucket, context.gateway.options.default_quota, context.authentication.key.name}};
-  ConnectionCheck check(context.connection);
+  ConnectionCheck check(context);
   const Status created =
       (co_await create_filled_volumes(context.gateway.transport, std::vector(1, spec), check, get_initiator(context)))
           .front();
@@ -177,6 +175,8 @@ Task<S3Status> head_bucket(Context& context) {
 
 Task<S3Status> delete_bucket(Context& context) {
   FHV_TRY_VALUE(co_return, lock, co_await lock_bucket_name(context.authentication.key, context.request.bucket));
+  if (const Status open = co_await context.confirm_connection(); !open)
+    co_return translate_error(open.error(), context.request.bucket, false);
   FHV_TRY(co_return, co_await close_and_erase(context));
   co_return co_await context.send_response(context.create_response(204));
 }

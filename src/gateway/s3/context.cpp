@@ -1,6 +1,30 @@
+#include "base/metrics.h"
 #include "gateway/s3/operations.h"
 
 namespace fhv::s3 {
+
+CallerConnection& get_caller_connection(HttpExchange& exchange) {
+  if (!exchange.connection_state) {
+    auto connection = std::make_shared<SocketConnection>(exchange.watch_peer(), /*is_pipelined=*/true);
+    connection->require_proof([&exchange](ProbeKind kind) {
+      static Metric& byte_count =
+          get_metric(MetricType::counter, "fhv_s3_probe_bytes_total",
+                     "Bytes of responses that were sent early, to prove that a connection is open");
+      const bool is_sent = exchange.send_probe(kind);
+      if (is_sent) ++byte_count;
+      return is_sent;
+    });
+    exchange.connection_state = std::move(connection);
+  }
+  return *static_cast<SocketConnection*>(exchange.connection_state.get());
+}
+
+Task<Status> Context::confirm_connection() const {
+  LivenessProof::ProbeLock lock;
+  bool is_open = co_await connection.confirm_open();
+  if (is_open) is_open = co_await connection.await_proof(lock);
+  co_return is_open ? Status() : make_error(ErrorCode::conflict, "the client has closed the connection");
+}
 
 HttpResponse Context::create_response(int status) const {
   HttpResponse response{.status = status};

@@ -10,6 +10,9 @@
 
 namespace fhv::s3 {
 
+// The state of R11 for the connection of `exchange`. Its responses give the next request a base.
+CallerConnection& get_caller_connection(HttpExchange& exchange);
+
 // An authenticated request.
 struct Context {
   Gateway& gateway;
@@ -18,7 +21,7 @@ struct Context {
   const Authentication& authentication;
   std::string_view request_id;
   Instant start_time = get_time();
-  SocketConnection connection{exchange.watch_peer(), /*is_pipelined=*/false};
+  CallerConnection& connection = get_caller_connection(exchange);
   BucketHandle bucket{gateway, authentication.key, request.bucket, &connection};
   DocumentMemory memory{authentication.key};
 
@@ -33,6 +36,9 @@ struct Context {
   // A GET extends `memory` to the document. Any other request has had its effect, so it must do that beforehand.
   Task<S3Status> send_document(Bytes document, HttpResponse response);
   Task<S3Status> check_access_key();
+  // Fails with `conflict` unless the client had its connection open after this call (R11). For the operations that an
+  // owner cannot compare with later writes.
+  Task<Status> confirm_connection() const;
   // Reads and verifies a body of at most 8 MiB, and takes it from `memory`.
   // With `has_object_checksum`, x-amz-checksum-* is not about the body.
   Task<S3Result<std::string>> read_document(bool has_object_checksum = false);

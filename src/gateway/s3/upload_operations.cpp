@@ -275,6 +275,8 @@ Task<S3Status> complete_upload(Context& context) {
 
 Task<S3Status> abort_upload(Context& context) {
   FHV_TRY(co_return, co_await fetch_parts(context, 0, 0));
+  if (const Status open = co_await context.confirm_connection(); !open)
+    co_return translate_error(open.error(), context.request.bucket, false);
   FHV_TRY(co_return,
           co_await context.bucket.execute(bucket::AbortUpload{context.request.key, get_request_upload(context)}));
   co_return co_await context.send_response(context.create_response(204));
