@@ -20,7 +20,7 @@ Task<Result<ClientResult<typename Operation::Reply>>> execute_operation(VolumeCl
                                                                         std::optional<KeyId> key = std::nullopt,
                                                                         CallerConnection* connection = nullptr) {
   using Reply = typename Operation::Reply;
-  Result<IoReply> reply = co_await volume.execute({.command = encode(Command{key, std::move(operation), true}),
+  Result<IoReply> reply = co_await volume.execute({.command = encode(Command{key, std::move(operation)}),
                                                    .data = std::move(data),
                                                    .is_mutation = Operation::kIsMutation,
                                                    .connection = connection});

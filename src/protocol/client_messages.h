@@ -10,16 +10,10 @@ namespace fhv {
 inline constexpr std::size_t kMaxIoSize = 32 * kMiB;
 inline constexpr std::uint32_t kMaxSlotCount = 4096;
 
-// The fields that identify an unordered RequestId.
-struct RequestAlias {
-  ClientId client;
-  std::uint32_t slot = 0;
-  std::uint64_t number = 0;
-};
-
 // Identifies a mutating request across retries (R10). The volume replicates the last request number and result of each
 // slot, so a client uses a slot for one request at a time. A repeat gets the stored result. Slots expire after a day.
 struct RequestId {
+  struct UnusedAlias {};
   ClientId client;
   std::uint32_t slot = 0;  // Below kMaxSlotCount.
   std::uint64_t number = 0;
@@ -29,10 +23,9 @@ struct RequestId {
   // A derived id recurs when its sender restarts. The stored result of an equal number is then another request's, and
   // is ignored if it was stored at or before `first_use_bound`.
   HistoryPosition first_use_bound;
-  std::uint32_t max_age_seconds = 0;  // Ignored. Version 0.3.0 sends it.
-  // An unordered id under which an equal file request was refused, although it may have run before. If it has, this
-  // request does not run, and its result is EIO. Owners before 0.4.0 ignore it.
-  std::optional<RequestAlias> alias;
+  // Release 0.4 sends these fields.
+  std::uint32_t unused_max_age_seconds = 0;
+  std::optional<UnusedAlias> unused_alias;
 };
 
 using ConnectionId = StrongId<struct ConnectionIdTag>;

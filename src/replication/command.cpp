@@ -117,21 +117,6 @@ Bytes displace_value(Transaction& transaction, const RequestId& id, SlotValue pr
   return displaced && is_expired(*displaced, unix_seconds) ? Bytes() : kept;
 }
 
-Result<Bytes> execute_unless_alias_has_run(Transaction& transaction, const Configuration& configuration,
-                                           const IoRequest& request, std::uint64_t unix_seconds) {
-  if (const std::optional<RequestAlias>& alias = request.request_id->alias) {
-    const RequestId id{alias->client, alias->slot, alias->number, /*is_ordered=*/false};
-    if (const std::optional<Bytes> stored = transaction.get_value(make_slot_key(id.client, id.slot))) {
-      FHV_TRY_VALUE(return, slot, decode<SlotValue>(*stored));
-      // A retry must not run, and a new request must not succeed without running. Unlike a refusal, this result is
-      // stored, so a resend without the alias gets it too.
-      if (find_stored_result(id, slot)) return encode(file::FileResponse<Done>{.error_number = EIO});
-    }
-    FHV_TRY(return, check_not_evicted(transaction, id, unix_seconds));
-  }
-  return execute_request(transaction, configuration, request);
-}
-
 Result<Bytes> run_mutation(Transaction& transaction, const Configuration& configuration, const IoRequest& request) {
   const RequestId& id = *request.request_id;
   if (id.slot >= kMaxSlotCount) {
@@ -152,7 +137,7 @@ Result<Bytes> run_mutation(Transaction& transaction, const Configuration& config
     previous = std::move(*slot);
   }
   FHV_TRY(return, check_not_evicted(transaction, id, unix_seconds));
-  Result<Bytes> result = execute_unless_alias_has_run(transaction, configuration, request, unix_seconds);
+  Result<Bytes> result = execute_request(transaction, configuration, request);
   if (!result) return result;
   // A client that may not write must not use the tree's space for stored results either.
   if (configuration.properties.kind == VolumeKind::file && !id.is_ordered && file::is_export_refusal(*result))

@@ -42,8 +42,6 @@ Task<Result<Verdict>> request_admission(Gateway& gateway, const AccessKey& key) 
     result = co_await bucket::execute_operation(*key_volume, command);
   }
   if (result) co_return result->reply.verdict;
-  // An owner of release 0.3 lacks the command.
-  if (result.error().code == ErrorCode::invalid_argument) co_return Verdict::admitted;
   co_return std::unexpected(std::move(result.error()));
 }
 

@@ -161,7 +161,6 @@ Task<> BucketHandle::renew_reader_lease(bucket::BlobId blob) {
                                                 reclaimer.release_reader(volume, renewal.blob, renewal.reader);
                                             });
   while (true) {
-    // An owner of release 0.3 renews only a retired blob, within its grace period.
     const auto renewed = co_await execute(renewal, {}, Step::continuation);
     co_await sleep_for(renewed ? kRenewalInterval : kFirstRenewalDelay);
   }

@@ -49,7 +49,6 @@ Task<S3Result<Stored>> store_object(Context& context, Content content, std::vect
   FHV_TRY_VALUE(co_return, condition, parse_write_condition(context.request));
   if (expected_object != nullptr) {
     condition.if_unchanged = *expected_object;
-    // An owner of release 0.2 compares only the ETag.
     if (condition.if_match.value_or("*") == "*") condition.if_match = expected_object->attributes.etag;
   }
   FHV_TRY(co_return, co_await context.bucket.open_volume());  // Before "100 Continue".
@@ -100,7 +99,7 @@ Task<S3Status> receive_body(Context& context, std::optional<std::vector<bucket::
 // `source_bucket` has the request's own key, so a copy reads nothing that a get could not.
 Task<S3Result<ObjectResult>> open_copy_source(Context& context, BucketHandle& source_bucket,
                                               bucket::GetObject command) {
-  // A source must stay readable on a full node, and with an owner of release 0.3, which lacks the command.
+  // A source must stay readable on a full node.
   const bucket::RecordCopy record{command.key};
   if (auto recorded = co_await source_bucket.execute(record); !recorded && recorded.error().has_kind(kSlowDown))
     co_return std::unexpected(std::move(recorded.error()));

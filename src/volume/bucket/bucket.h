@@ -17,12 +17,10 @@ using Handled = std::expected<T, Outcome>;
 // Typed access to a bucket's records during one command.
 class Bucket {
  public:
-  Bucket(Transaction& transaction, const Bytes& data, bool supports_shards)
-      : transaction_(transaction), data_(data), supports_shards_(supports_shards) {}
+  Bucket(Transaction& transaction, const Bytes& data) : transaction_(transaction), data_(data) {}
 
   Transaction& get_transaction() { return transaction_; }
   const Bytes& get_request_data() const { return data_; }
-  bool does_caller_support_shards() const { return supports_shards_; }
   std::uint64_t get_time_ms() const { return transaction_.get_unix_nanoseconds() / 1'000'000; }
 
   // Loaded on first use; save_state writes it if it changed.
@@ -87,7 +85,6 @@ class Bucket {
  private:
   Transaction& transaction_;
   const Bytes& data_;
-  bool supports_shards_;
   std::optional<StateRecord> state_;
   StateRecord loaded_state_;
   std::uint64_t missing_bytes_ = 0;

@@ -216,7 +216,7 @@ struct ObjectReply {
   Bytes inline_data;
   std::vector<Segment> remainder;        // The selected bytes after those returned, as offsets in info.blob.
   bool is_cached = false;                // The object is the caller's cached_version, so no data is returned.
-  Segment attached;                      // The attached data, as offsets in info.blob. Empty before release 0.3.
+  Segment attached;                      // The attached data, as offsets in info.blob.
   std::optional<ShardSegment> redirect;  // Holds `attached`.
 };
 
@@ -607,9 +607,7 @@ struct Command {
                WriteShardChunk, SealShardBlob, ReadShardChunk, FreeShardBlobs, SettleAllowance, SetTenantQuota,
                RequestAllowance, ListAllowances, ListShardBlobs, AdmitCreation, RecordCopy>
       operation;
-  // False before release 0.3. Such a caller's data stays in the root, and its reads of a data shard's bytes are
-  // refused.
-  bool supports_shards = false;
+  bool supports_shards = true;  // Only an owner of release 0.4 reads it.
 };
 
 template <typename Reply>

@@ -99,7 +99,7 @@ Result<Bytes> execute_bucket_command(Transaction& transaction, const Bytes& comm
     return make_error(ErrorCode::invalid_argument, "bucket command has {} bytes of data; the limit is {}", data.size(),
                       bucket::kChunkSize);
   }
-  bucket::Bucket bucket(transaction, data, decoded->supports_shards);
+  bucket::Bucket bucket(transaction, data);
   return std::visit([&](auto& operation) { return bucket::execute_operation(bucket, decoded->key, operation); },
                     decoded->operation);
 }

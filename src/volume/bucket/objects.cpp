@@ -24,12 +24,6 @@ void free_object(Bucket& bucket, std::string_view key, const ObjectInfo& info) {
   }
 }
 
-// A gateway of release 0.3 omits published_unix_ms from `expected`.
-bool is_same_object(ObjectInfo expected, const ObjectInfo& actual) {
-  if (expected.published_unix_ms == 0) expected.published_unix_ms = actual.published_unix_ms;
-  return expected == actual;
-}
-
 std::uint64_t get_next_second(std::uint64_t time_ms) { return (time_ms / 1000 + 1) * 1000; }
 
 // The clock never goes back. Over a slower wall clock it keeps a lead, which shrinks by a fraction of the elapsed time.
@@ -180,7 +174,7 @@ Handled<std::optional<ObjectInfo>> find_replaced_object(Bucket& bucket, std::str
   }
   const std::string expected_etag = condition.if_match.value_or("*");
   if (condition.requires_absence || (expected_etag != "*" && expected_etag != record->info.attributes.etag) ||
-      (condition.if_unchanged && !is_same_object(*condition.if_unchanged, record->info))) {
+      (condition.if_unchanged && *condition.if_unchanged != record->info)) {
     return std::unexpected(Outcome::precondition_failed);
   }
   return std::move(record->info);

@@ -40,7 +40,7 @@ void change_usage(Bucket& bucket, std::uint32_t shard, std::uint64_t added_bytes
 
 bool needs_data_shard(Bucket& bucket, std::uint64_t size) {
   const VolumeProperties& properties = bucket.get_transaction().get_properties();
-  if (size <= kMaxRootOnlySize || properties.is_kept_whole || !bucket.does_caller_support_shards()) return false;
+  if (size <= kMaxRootOnlySize || properties.is_kept_whole) return false;
   // The allocated bytes omit reservations, and the difference is too low while releases are pending.
   const StateRecord& state = bucket.get_state();
   const std::uint64_t reserved_bytes = state.used_bytes - std::min(state.used_bytes, state.shard_bytes);
@@ -100,10 +100,6 @@ Handled<std::optional<ShardSegment>> attach_or_redirect(Bucket& bucket, const Ex
   const std::uint64_t start = end - location->length;
   if (range.offset < start || range.offset + range.length > end) {
     return bucket.reject("{} bytes at offset {} are not within one part", range.length, range.offset);
-  }
-  if (!bucket.does_caller_support_shards()) {
-    return bucket.fail(make_error(ErrorCode::unsupported, "the data is in shard {} of bucket '{}'; upgrade the gateway",
-                                  location->blob.shard, transaction.get_properties().name));
   }
   transaction.charge_bandwidth(range.length);
   return ShardSegment{location->blob, {range.offset - start, range.length}};

@@ -220,15 +220,6 @@ TEST_F(BucketShardTest, IssuesNewIdsWhenTheRootReusesASequence) {
   EXPECT_EQ(execute(shards_.front(), ReadShardChunk{current.shard_blob->id, {0, 1}})->outcome, Outcome::blob_expired);
 }
 
-TEST_F(BucketShardTest, RefusesAnOlderGatewaysReadOfShardData) {
-  put_object("key", 'a');
-  EXPECT_EQ(execute_without_shards(GetObject{"key"}).error().code, ErrorCode::unsupported);
-  const BlobId blob = execute_ok(root_, GetObject{"key"}).reply.info.blob;
-  EXPECT_EQ(execute_without_shards(ReadChunk{blob, {1, 1}}).error().code, ErrorCode::unsupported);
-  const auto staged = decode<CommandResult<BlobReply>>(execute_without_shards(StageBlob{"key", 2 * kMiB})->result);
-  EXPECT_TRUE(staged->reply.blob != 0 && !staged->reply.shard_blob);
-}
-
 TEST_F(BucketShardTest, RefusesCommandsForTheOtherRoleOrWithAKey) {
   const ShardBlob blob = put_object("key", 'a');
   EXPECT_EQ(execute(root_, OpenShardBlob{blob.id, 1}).error().code, ErrorCode::invalid_argument);

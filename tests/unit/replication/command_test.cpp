@@ -14,8 +14,8 @@ namespace {
 class DerivedRequestIdTest : public testing::Test {
  protected:
   // Returns false if the request was answered with a stored result.
-  bool is_executed(Generation generation, HistoryPosition first_use_bound, std::uint32_t max_age_seconds = 0) {
-    return run_request(generation, {ClientId{1}, 0, 42, false, first_use_bound, max_age_seconds}).value();
+  bool is_executed(Generation generation, HistoryPosition first_use_bound) {
+    return run_request(generation, {ClientId{1}, 0, 42, false, first_use_bound}).value();
   }
 
   Result<bool> run_request(Generation generation, const RequestId& id) {
@@ -54,7 +54,6 @@ TEST_F(DerivedRequestIdTest, RepeatsAResultOfAnyAge) {
   ASSERT_TRUE(is_executed(1, {}));
   tree.scheduler.advance_time(23h);
   EXPECT_FALSE(is_executed(1, {}));
-  EXPECT_FALSE(is_executed(1, {}, /*max_age_seconds=*/120));
 }
 
 TEST_F(DerivedRequestIdTest, EvictedRequestIsRefusedForADay) {
