@@ -2,7 +2,9 @@
 
 import os
 import re
+import shutil
 import socket
+import struct
 import subprocess
 
 import pytest
@@ -319,6 +321,19 @@ def test_setattr_with_a_mismatched_guard_is_refused(gateway, tree):
     file = client.create_file(client.mount(tree), b"file")
     guard = (1, 0, 0)
     assert client.call(nfs.SETATTR, file, *nfs.NO_ATTRIBUTES, *guard)[0] == nfs.NOT_SYNC
+
+
+@pytest.mark.root
+def test_quota_beyond_the_free_space_of_the_nodes_is_not_reported_as_used(shared_cluster, gateway):
+    quota, file_size = 1 << 50, 1 << 20
+    name = create_tree(shared_cluster, size=quota)
+    path = shared_cluster.mount(name, *RETRY_OPTIONS)
+    (path / "file").write_bytes(os.urandom(file_size))
+    client = NfsClient(gateway)
+    total_bytes, free_bytes, available_bytes = struct.unpack_from(">3Q", client.call(nfs.FSSTAT, client.mount(name))[1],
+                                                                  offset=4)
+    for usage in ((total_bytes, total_bytes - free_bytes, available_bytes), shutil.disk_usage(path)):
+        assert usage[0] == quota and file_size <= usage[1] < 2 * file_size and 0 < usage[2] < quota // 2
 
 
 def test_altered_handles_are_rejected(shared_cluster, gateway, tree):

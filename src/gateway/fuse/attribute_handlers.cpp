@@ -191,7 +191,7 @@ Task<> get_usage(FuseRequest request, InodeNumber) {
   const struct statvfs status{.f_bsize = kStatfsBlockSize,
                               .f_frsize = kStatfsBlockSize,
                               .f_blocks = usage->total_bytes / kStatfsBlockSize,
-                              .f_bfree = usage->free_bytes / kStatfsBlockSize,
+                              .f_bfree = (usage->free_bytes + usage->unavailable_bytes) / kStatfsBlockSize,
                               .f_bavail = usage->free_bytes / kStatfsBlockSize,
                               .f_namemax = kMaxNameLength};
   fuse_reply_statfs(request.release(), &status);

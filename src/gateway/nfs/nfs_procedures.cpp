@@ -222,8 +222,9 @@ Outcome get_usage(NfsCall& call, const nfs_fh3& handle) {
   FHV_CO_RETURN_IF_ERROR(inode);
   const auto usage = co_await call.execute(GetUsage{});
   FHV_CO_RETURN_IF_ERROR(usage);
-  co_return call.add_result(xdr_FSSTAT3resok,
-                            {.tbytes = usage->total_bytes, .fbytes = usage->free_bytes, .abytes = usage->free_bytes});
+  co_return call.add_result(xdr_FSSTAT3resok, {.tbytes = usage->total_bytes,
+                                               .fbytes = usage->free_bytes + usage->unavailable_bytes,
+                                               .abytes = usage->free_bytes});
 }
 
 Outcome get_transfer_limits(NfsCall& call, const nfs_fh3& handle) {

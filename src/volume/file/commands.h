@@ -330,7 +330,9 @@ struct GetUsage {
   static constexpr bool kIsMutation = false;
   struct Reply {
     std::uint64_t total_bytes = 0;
-    std::uint64_t free_bytes = 0;
+    std::uint64_t free_bytes = 0;  // What can be written now.
+    // The rest of the unused quota, for which the nodes lack space. Release 0.4 omits it.
+    std::uint64_t unavailable_bytes = 0;
   };
 };
 

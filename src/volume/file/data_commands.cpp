@@ -265,7 +265,9 @@ FileResult<GetUsage::Reply> run_command(Tree& tree, const GetUsage&) {
   const std::uint64_t free_bytes = tree.transaction.get_free_bytes();
   const std::uint64_t quota = tree.transaction.get_properties().size_bytes;
   if (quota == 0) return GetUsage::Reply{used_bytes + free_bytes, free_bytes};
-  return GetUsage::Reply{quota, std::min(free_bytes, quota - std::min(quota, used_bytes))};
+  const std::uint64_t unused_bytes = quota - std::min(quota, used_bytes);
+  const std::uint64_t available_bytes = std::min(free_bytes, unused_bytes);
+  return GetUsage::Reply{quota, available_bytes, unused_bytes - available_bytes};
 }
 
 }  // namespace fhv::file
