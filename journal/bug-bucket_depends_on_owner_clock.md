@@ -1,6 +1,6 @@
 # A bucket depended on its owner's wall clock
 
-**Status:** fixed.
+**Status:** fixed. Since 0.5, the [volume's clock](volume-clock.md) replaces the extension of leases.
 
 **Found by:** model-run testing of the core with clock offsets.
 

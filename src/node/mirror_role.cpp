@@ -36,15 +36,17 @@ void MirrorRole::start() {
   if (volume_.get_configuration().generation > 0) volume_.spawn(run_owner_watch());
 }
 
-Result<ReplicateReply> MirrorRole::handle_start(const StreamStart& start) {
+Result<ReplicateReply> MirrorRole::handle_start(const StartGenerationRequest& request) {
   if (!std::exchange(is_started_, true)) {
     quarantine_copy_for_rebuild(volume_);
-    volume_.join_stream(start);
+    volume_.join_stream(request.start);
+    volume_.get_clock().set_time_ms(request.volume_time_ms);
     if (!volume_.get_copy().gaps.empty()) volume_.spawn(run_backfill());
     volume_.get_change_signal().notify_all();
   }
   ReplicateReply reply = make_reply();
   reply.limit_debt_us = volume_.get_limit_debt().get_microseconds();
+  reply.volume_time_ms = volume_.get_clock().get_time_ms();
   return reply;
 }
 
@@ -52,6 +54,7 @@ Result<ReplicateReply> MirrorRole::handle_replicate(ReplicateRequest request) {
   FHV_CHECK(volume_.is_active_copy() && request.target.generation == volume_.get_configuration().generation);
   if (!is_started_) return volume_.refuse_in_state("replicate");
   volume_.get_limit_debt().merge_debt(LimitDebt::convert_microseconds(request.limit_debt_us));
+  volume_.get_clock().set_time_ms(request.volume_time_ms);
   const VolumeId volume = request.target.volume;
   if (!request.mutations.empty()) node_.neighbours.record_request(volume, volume_.get_copy().tail.size());
   if (Status appended = append_mutations(node_.store, volume, std::move(request.mutations)); !appended) {

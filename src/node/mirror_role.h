@@ -16,7 +16,7 @@ class MirrorRole {
   // or receives only small packets.
   void check_owner();
 
-  Result<ReplicateReply> handle_start(const StreamStart& start);
+  Result<ReplicateReply> handle_start(const StartGenerationRequest& request);
   Result<ReplicateReply> handle_replicate(ReplicateRequest request);
 
  private:

@@ -76,7 +76,7 @@ Task<> OwnerRole::run_activation() {
   if (volume_.get_record().is_detached) pipeline_->pause();
   if (volume_.get_record().detaching_move) moves_.start_detach_watch();
   FHV_CHECK(volume_.get_copy().get_last_sequence() >= volume_.get_configuration().start_sequence);
-  pipeline_->start(volume_.get_limit_debt());
+  pipeline_->start(volume_.get_limit_debt(), volume_.get_clock());
 }
 
 Task<> OwnerRole::fill_copy(Sequence through) {

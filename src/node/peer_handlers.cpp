@@ -115,7 +115,7 @@ Task<Result<ReplicateReply>> handle_start_generation(HandlerContext& context, St
   const Result<Volume*> volume =
       find_mirror(context, {configuration.volume, request.receiver, configuration.generation});
   if (!volume) co_return std::unexpected(volume.error());
-  const Result<ReplicateReply> reply = (*volume)->get_mirror()->handle_start(request.start);
+  const Result<ReplicateReply> reply = (*volume)->get_mirror()->handle_start(request);
   const bool completes_move = static_cast<bool>(configuration.history.back().move);
   const Future<Done> synced = context.node.store.sync();
   if (!follows_handoff(configuration)) co_await synced;

@@ -49,6 +49,8 @@ void Volume::install(const Configuration& next) {
   if (owner_ && owner_->get_moves().get_move() != nullptr) outgoing_move = *owner_->get_moves().get_move();
   if (owner_) limit_debt_.merge_debt(owner_->get_pipeline()->get_limit_debt());
   if (get_limits(next.properties) != get_limits(get_configuration().properties)) limit_debt_ = {};
+  if (owner_) clock_.set_time_ms(owner_->get_pipeline()->get_clock().get_time_ms());
+  if (!is_copy(get_role()) || next.generation != get_configuration().generation + 1) clock_ = {};
   owner_.reset();
   mirror_.reset();
   copy_watch_.reset();

@@ -9,6 +9,7 @@
 #include "ownership/shards.h"
 #include "protocol/admin_messages.h"
 #include "replication/rate_limiter.h"
+#include "replication/volume_clock.h"
 
 namespace fhv {
 
@@ -92,6 +93,8 @@ class Volume {
   InterruptionLog& get_interruption_log() { return interruption_log_; }
   // Excludes what this node has served as the owner of the current generation. A change of the limits clears it.
   LimitDebt& get_limit_debt() { return limit_debt_; }
+  // An owner's pipeline has the current one.
+  VolumeClock& get_clock() { return clock_; }
 
   // The consecutive generations whose streams this owner has failed to start on the current mirror.
   int& get_failed_start_count() { return failed_start_count_; }
@@ -132,6 +135,7 @@ class Volume {
   int failed_start_count_ = 0;
   InterruptionLog interruption_log_;
   LimitDebt limit_debt_;
+  VolumeClock clock_;
   Signal changed_;
   CommitReceiver commit_receiver_{*this};
   std::unique_ptr<Destination> destination_;

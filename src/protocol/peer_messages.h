@@ -116,7 +116,8 @@ struct ReplicateReply {
   // With free_bytes, the mirror's StoreUsage.
   std::uint64_t overwrite_bytes = 0;
   bool is_reserve_exhausted = false;
-  std::uint64_t limit_debt_us = 0;  // What the mirror knows from earlier generations. Only for StartGenerationRequest.
+  std::uint64_t limit_debt_us = 0;   // What the mirror knows from earlier generations. Only for StartGenerationRequest.
+  std::uint64_t volume_time_ms = 0;  // The same for its VolumeClock.
 };
 
 // The owner's first request to the mirror in a generation, on Channel::data.
@@ -126,6 +127,7 @@ struct StartGenerationRequest {
   NodeId receiver;
   Configuration configuration;
   StreamStart start;
+  std::uint64_t volume_time_ms = 0;  // As in ReplicateRequest.
 };
 
 // Replies once `mutations` and all earlier ones are on the mirror's stable storage (R7).
@@ -136,7 +138,8 @@ struct ReplicateRequest {
   Sequence committed = 0;
   Sequence tombstone_horizon = 0;
   std::vector<Mutation> mutations;
-  std::uint64_t limit_debt_us = 0;  // Until the volume's rate limits let its next request start.
+  std::uint64_t limit_debt_us = 0;   // Until the volume's rate limits let its next request start.
+  std::uint64_t volume_time_ms = 0;  // Of the VolumeClock; 0 if it is not known, and from release 0.4.
 };
 
 // Succeeds if the receiver is the unsealed mirror of the generation, in its listed boot (R8).

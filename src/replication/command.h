@@ -10,7 +10,7 @@ namespace fhv {
 // The stored value of a slot.
 struct SlotValue {
   std::uint64_t number = 0;
-  std::uint64_t unix_seconds = 0;
+  std::uint64_t volume_seconds = 0;  // On the VolumeClock.
   Bytes result;
   std::optional<HistoryPosition> position;  // Of the mutation, if its id is not ordered. Version 0.2.0 omits it.
   // Callers that derive their ids independently can collide in a slot, so it also keeps the last result of another

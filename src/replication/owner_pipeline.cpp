@@ -38,7 +38,8 @@ OwnerPipeline::OwnerPipeline(Store& store, Transport& transport, NeighbourTracke
       events_(std::move(events)),
       tombstone_schedule_(tombstone_retention) {}
 
-void OwnerPipeline::start(LimitDebt inherited_debt) {
+void OwnerPipeline::start(LimitDebt inherited_debt, VolumeClock inherited_clock) {
+  clock_ = inherited_clock;
   set_limits(get_limits(configuration_.properties), Instant::min());
   inherit_debt(inherited_debt);
   committed_ = sent_ = announced_commit_ = get_copy().applied;
@@ -53,7 +54,8 @@ void OwnerPipeline::start(LimitDebt inherited_debt) {
 void OwnerPipeline::start_stream() {
   sent_ = committed_;
   if (!is_active_) {
-    const StartGenerationRequest request{configuration_.mirror.id, configuration_, make_stream_start(get_copy())};
+    const StartGenerationRequest request{configuration_.mirror.id, configuration_, make_stream_start(get_copy()),
+                                         clock_.get_time_ms()};
     const auto reply = transport_.start_request(configuration_.mirror.name, request, kReplicateOptions);
     scope_.spawn(track_replication(reply, committed_, !follows_handoff(configuration_)));
     if (get_copy().tail.empty()) return;
@@ -205,6 +207,7 @@ void OwnerPipeline::send_mutations() {
     }
     announced_commit_ = committed_;
     request.limit_debt_us = get_limit_debt().get_microseconds();
+    request.volume_time_ms = clock_.get_time_ms();
     const auto reply = transport_.start_request(configuration_.mirror.name, request, kReplicateOptions);
     scope_.spawn(track_replication(reply, request.mutations.empty() ? committed_ : sent_,
                                    !request.mutations.empty() || !is_active_));
@@ -224,6 +227,7 @@ Task<> OwnerPipeline::track_replication(Future<Result<Bytes>> reply, Sequence th
   const Result<ReplicateReply> mirror = decode<ReplicateReply>(*reply.get_value());
   if (!mirror) co_return events_.on_failure(mirror.error());
   if (mirror->limit_debt_us > 0) inherit_debt(LimitDebt::convert_microseconds(mirror->limit_debt_us));
+  if (clock_.get_time_ms() == 0) clock_.set_time_ms(mirror->volume_time_ms);
   is_mirror_complete_ |= mirror->is_complete;
   mirror_usage_ = {.free_bytes = mirror->free_bytes,
                    .overwrite_bytes = mirror->overwrite_bytes,
@@ -238,7 +242,7 @@ Task<> OwnerPipeline::track_replication(Future<Result<Bytes>> reply, Sequence th
   }
   commit(through);
   if (committed_ < configuration_.start_sequence || std::exchange(is_active_, true)) co_return;
-  if (configuration_.properties.kind == VolumeKind::file) scope_.spawn(run_record_expiry());
+  if (configuration_.properties.kind != VolumeKind::block) scope_.spawn(run_periodic_maintenance());
   last_renewal_time_ = get_time();
   events_.on_active();
 }

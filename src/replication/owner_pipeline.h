@@ -42,7 +42,7 @@ class OwnerPipeline {
                 Duration tombstone_retention, OwnerPipelineEvents events);
 
   // Starts the generation on the mirror and sends it the unapplied tail (R12).
-  void start(LimitDebt inherited_debt = {});
+  void start(LimitDebt inherited_debt = {}, VolumeClock inherited_clock = {});
   // Permanently ends I/O. Mutations that are not committed get the outcome `unknown`.
   void stop();
   // While paused, new and waiting requests are refused (P5); those already logged finish.
@@ -70,6 +70,7 @@ class OwnerPipeline {
   Instant get_next_start() const;
   // A further shard has none, since its root accounts for it.
   LimitDebt get_limit_debt() const;
+  const VolumeClock& get_clock() const { return clock_; }
 
   // The caller keeps the pipeline alive until the task finishes.
   Task<Result<IoReply>> execute(IoRequest request);
@@ -125,9 +126,10 @@ class OwnerPipeline {
   Task<std::optional<Result<IoReply>>> execute_mutation(const IoRequest& request, Priority priority,
                                                         CachedReads& index_reads);
   void append_mutation(Mutation mutation);
-  Task<> run_record_expiry();
-  // Deletes the expired records. It stops early during a restore, without space, or at a damaged index.
-  Task<> sweep_records(RequestRecordType type);
+  Task<> run_periodic_maintenance();
+  // Commits `run_page` with each cursor that it returns, starting and ending with an empty one. It stops early during a
+  // restore, without space, or at a damaged index.
+  Task<> commit_pages(std::function<std::string(OwnerTransaction&, const std::string& cursor)> run_page);
   Task<Result<IoReply>> execute_read(const IoRequest& request, Priority priority);
   // Yields true if the read now succeeds.
   Task<bool> repair_index(DamagedRead read);
@@ -204,6 +206,7 @@ class OwnerPipeline {
   Instant commit_notice_time_;
   Signal commit_notice_advanced_;
   PendingKeys pending_keys_;
+  VolumeClock clock_;
   RecentWrites recent_writes_{{}};
   std::deque<std::pair<Sequence, Future<bool>>> commit_waiters_;
   std::list<Future<bool>> confirmations_;

@@ -1,4 +1,5 @@
-// The owner pipeline's removal of expired request records, which count against a file tree's quota.
+// The owner pipeline's removal of expired request records, which count against a file tree's quota, and its
+// updates of an idle volume's stored clock.
 
 #include "base/try.h"
 #include "replication/owner_pipeline.h"
@@ -15,25 +16,34 @@ constexpr Duration kPageInterval = 5ms;
 
 }  // namespace
 
-Task<> OwnerPipeline::run_record_expiry() {
+Task<> OwnerPipeline::run_periodic_maintenance() {
+  const auto sweep_records = [this](RequestRecordType type) {
+    return commit_pages([type](OwnerTransaction& transaction, const std::string& cursor) {
+      return expire_record_page(transaction, type, cursor);
+    });
+  };
+  const bool is_tree = configuration_.properties.kind == VolumeKind::file;
   co_await sleep_for(kFirstSweepDelay);
   while (is_serving()) {
-    co_await sweep_records(RequestRecordType::eviction);
-    // A slot answers a retry even if this owner's clock is a day ahead, so it outlasts the change of owners.
+    if (is_tree) co_await sweep_records(RequestRecordType::eviction);
     co_await sleep_for(kSweepInterval);
-    co_await sweep_records(RequestRecordType::slot);
+    if (is_tree) co_await sweep_records(RequestRecordType::slot);
+    co_await commit_pages([this](OwnerTransaction& transaction, const std::string&) {
+      clock_.update_stored_time(transaction);
+      return std::string();
+    });
   }
 }
 
-Task<> OwnerPipeline::sweep_records(RequestRecordType type) {
+Task<> OwnerPipeline::commit_pages(std::function<std::string(OwnerTransaction&, const std::string& cursor)> run_page) {
   std::string cursor;
   for (std::optional<CachedReads> index_reads(store_); is_serving(); co_await sleep_for(kPageInterval)) {
     if (must_wait(/*is_mutation=*/true, Priority::maintenance) || cut_hold_.find_deadline() > get_time()) continue;
-    OwnerTransaction transaction(store_, configuration_, &pending_keys_, get_usage().free_bytes);
+    OwnerTransaction transaction(store_, configuration_, &pending_keys_, get_usage().free_bytes, &clock_);
     Mutation mutation{transaction.get_sequence()};
     Result<std::string> next_cursor = index_reads->try_read([&]() -> Result<std::string> {
       FHV_TRY(return, snapshot::check_not_restoring(transaction));
-      std::string page_end = expire_record_page(transaction, type, cursor);
+      std::string page_end = run_page(transaction, cursor);
       mutation.operations = transaction.take_operations();
       FHV_TRY(return, check_space(store_, configuration_, mutation.operations, get_usage()));
       return page_end;

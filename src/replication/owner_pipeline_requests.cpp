@@ -152,7 +152,7 @@ Status OwnerPipeline::check_admission(const IoRequest& request) {
 Task<std::optional<Result<IoReply>>> OwnerPipeline::execute_mutation(const IoRequest& request, Priority priority,
                                                                      CachedReads& index_reads) {
   const StoreUsage usage = get_usage();
-  OwnerTransaction transaction(store_, configuration_, &pending_keys_, usage.free_bytes);
+  OwnerTransaction transaction(store_, configuration_, &pending_keys_, usage.free_bytes, &clock_);
   Mutation mutation{transaction.get_sequence()};
   const Instant start_time = get_time();
   Result<Bytes> result = index_reads.try_read([&] {
@@ -223,7 +223,7 @@ Task<Result<IoReply>> OwnerPipeline::execute_read(const IoRequest& request, Prio
   Result<IoReply> reply;
   CachedReads index_reads(store_);
   for (std::optional<RepairOutcome> repair; is_active();) {
-    OwnerTransaction transaction(store_, configuration_, nullptr, get_usage().free_bytes);
+    OwnerTransaction transaction(store_, configuration_, nullptr, get_usage().free_bytes, &clock_);
     std::vector<Future<Result<Bytes>>> reads;
     std::size_t byte_count = 0;
     const Instant start_time = get_time();

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "protocol/peer_messages.h"
+#include "replication/volume_clock.h"
 #include "volume/transaction.h"
 
 namespace fhv {
@@ -32,10 +33,10 @@ struct DamagedRead {
 
 class OwnerTransaction final : public Transaction {
  public:
-  // `pending` is null for a read-only request.
+  // `pending` is null for a read-only request. Without `clock`, the volume's time is that of the wall clock.
   OwnerTransaction(Store& store, const Configuration& configuration, const PendingKeys* pending,
-                   std::uint64_t free_bytes)
-      : store_(store), configuration_(configuration), pending_(pending), free_bytes_(free_bytes) {}
+                   std::uint64_t free_bytes, VolumeClock* clock = nullptr)
+      : store_(store), configuration_(configuration), pending_(pending), free_bytes_(free_bytes), clock_(clock) {}
 
   const VolumeProperties& get_properties() const override { return configuration_.properties; }
   VolumeId get_volume_id() const override { return configuration_.volume; }
@@ -50,6 +51,13 @@ class OwnerTransaction final : public Transaction {
     return (is_read_only() ? copy.applied : copy.get_last_sequence()) + 1;
   }
   std::uint64_t get_unix_nanoseconds() const override;
+  std::uint64_t get_volume_time_ms() override {
+    return clock_ != nullptr ? clock_->read_time_ms(*this) : Transaction::get_volume_time_ms();
+  }
+  // For a transaction that has operations.
+  void store_volume_time() {
+    if (clock_ != nullptr) clock_->store_time(*this);
+  }
   std::uint64_t get_allocated_bytes() const override {
     const CopyState& copy = store_.get_copy(get_volume_id());
     return copy.allocated_bytes - copy.snapshot_bytes;
@@ -108,6 +116,7 @@ class OwnerTransaction final : public Transaction {
   const Configuration& configuration_;
   const PendingKeys* pending_;
   std::uint64_t free_bytes_;
+  VolumeClock* clock_;
   Sequence snapshot_ = kHead;
   bool is_snapshot_selected_ = false;  // An import selects kHead.
   Sequence attached_snapshot_ = kHead;

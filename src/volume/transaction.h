@@ -25,7 +25,10 @@ class Transaction {
   // The sequence that this request's mutation gets. It is unique in the volume's history, so it can serve as an id.
   // A read-only request gets the one after the last mutation that it sees.
   virtual Sequence get_sequence() const = 0;
+  // The owner's wall clock, which can jump. It dates what users see.
   virtual std::uint64_t get_unix_nanoseconds() const = 0;
+  // The time of the VolumeClock, which cannot jump ahead. Every deadline that removes something must use it.
+  virtual std::uint64_t get_volume_time_ms() { return get_unix_nanoseconds() / 1'000'000; }
   virtual std::uint64_t get_allocated_bytes() const = 0;  // Of the head.
   virtual std::uint64_t get_free_bytes() const = 0;
   // Whether a punch is finishing in the background. Listing its range then takes as long as before the punch.

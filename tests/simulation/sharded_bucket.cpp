@@ -12,7 +12,6 @@ using BlobSet = std::set<std::pair<std::uint32_t, bucket::ShardBlobId>>;
 
 constexpr std::size_t kLargeObjectSize = bucket::kMaxRootOnlySize + kShardSizeUnit;
 constexpr std::uint32_t kMaxRequestedShardCount = 5;
-// A lease ends by the owner's wall clock, which can be behind that of an earlier owner by twice the skew.
 constexpr Duration kReclamationTimeout = 3h;
 
 // Most objects fit one chunk of a data shard. Some stay in the root, and a few have two chunks.

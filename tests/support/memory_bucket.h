@@ -14,7 +14,7 @@ class MemoryBucket final : public VolumeClient {
 
   Task<Result<IoReply>> execute(IoCall call) override {
     const PendingKeys no_pending_keys;
-    OwnerTransaction transaction(store_, configuration_, call.is_mutation ? &no_pending_keys : nullptr, kTiB);
+    OwnerTransaction transaction(store_, configuration_, call.is_mutation ? &no_pending_keys : nullptr, kTiB, &clock_);
     Result<Bytes> result = execute_bucket_command(transaction, call.command, call.data);
     // The executor must keep every command within the transaction's limits.
     FHV_CHECK(!transaction.get_error());
@@ -53,6 +53,7 @@ class MemoryBucket final : public VolumeClient {
  private:
   Configuration configuration_;
   MemoryStore store_;
+  VolumeClock clock_;
 };
 
 }  // namespace fhv

@@ -78,6 +78,7 @@ class SimulatedProcess final : public Scheduler {
   // Stops the process after its current step. With `stops_clock`, it later cannot tell that time has passed.
   void freeze(bool stops_clock);
   void resume();
+  void step_wall_clock(Duration step) { wall_clock_error_ += step; }
   bool is_frozen() const { return freeze_time_.has_value(); }
 
  private:

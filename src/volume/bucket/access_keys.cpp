@@ -34,7 +34,7 @@ Handled<NoReply> handle_command(Bucket& bucket, PutKey& command) {
   }
   const std::string key = make_key(Table::keys, command.id.value);
   KeyRecord record = bucket.load<KeyRecord>(key).value_or(
-      KeyRecord{.entry = {command.id, std::move(command.access_key), command.state, bucket.get_time_ms()}});
+      KeyRecord{.entry = {command.id, std::move(command.access_key), command.state, bucket.get_unix_ms()}});
   record.entry.state = std::max(record.entry.state, command.state);
   record.generation = bucket.get_transaction().get_generation();
   bucket.store(key, record);

@@ -21,7 +21,9 @@ class Bucket {
 
   Transaction& get_transaction() { return transaction_; }
   const Bytes& get_request_data() const { return data_; }
-  std::uint64_t get_time_ms() const { return transaction_.get_unix_nanoseconds() / 1'000'000; }
+  // For deadlines, and for dates that users see; as in Transaction.
+  std::uint64_t get_time_ms() const { return transaction_.get_volume_time_ms(); }
+  std::uint64_t get_unix_ms() const { return transaction_.get_unix_nanoseconds() / 1'000'000; }
 
   // Loaded on first use; save_state writes it if it changed.
   StateRecord& get_state() {

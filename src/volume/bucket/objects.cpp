@@ -30,7 +30,7 @@ std::uint64_t get_next_second(std::uint64_t time_ms) { return (time_ms / 1000 + 
 const ObjectClock& advance_object_clock(Bucket& bucket) {
   ObjectClock& clock = bucket.get_state().object_clock;
   const Generation generation = bucket.get_transaction().get_generation();
-  const std::uint64_t wall_ms = bucket.get_time_ms();
+  const std::uint64_t wall_ms = bucket.get_unix_ms();
   const std::uint64_t previous_wall_ms = clock.time_ms - clock.lead_ms;
   std::uint64_t lead_ms = 0;
   if (generation == clock.generation && wall_ms >= previous_wall_ms) {
@@ -45,19 +45,25 @@ const ObjectClock& advance_object_clock(Bucket& bucket) {
 // An object has the time at which its upload began, so a source file that changes during the upload is newer. HTTP
 // dates have whole seconds, so the time advances past the second of `replaced` and of its latest copy, as far as the
 // clock has.
-std::uint64_t choose_modification_time(Bucket& bucket, std::uint64_t start_ms, std::uint64_t copied_ms,
-                                       const std::optional<ObjectRecord>& replaced) {
+std::uint64_t choose_modification_time(Bucket& bucket, std::string_view key, std::uint64_t start_ms,
+                                       std::uint64_t copied_ms, const std::optional<ObjectRecord>& replaced) {
   const std::uint64_t latest_ms =
       replaced ? std::max({replaced->info.modified_unix_ms, replaced->copied_unix_ms, copied_ms}) : copied_ms;
-  const std::uint64_t earliest_ms = latest_ms != 0 ? get_next_second(latest_ms) : 0;
+  std::uint64_t earliest_ms = latest_ms != 0 ? get_next_second(latest_ms) : 0;
   const ObjectClock& clock = advance_object_clock(bucket);
-  return std::min(clock.time_ms, std::max(start_ms + clock.lead_ms, earliest_ms));
+  // A lead over the volume's clock remains from a wall clock that was fast. Sync tools skip the changes of a file
+  // whose object is dated in the future, so that lead applies only as far as it orders the versions of one key.
+  const std::uint64_t excess_ms = clock.time_ms - std::min(clock.time_ms, bucket.get_time_ms() + 1000);
+  const std::uint64_t lead_ms = clock.lead_ms - std::min(clock.lead_ms, excess_ms);
+  if (lead_ms < clock.lead_ms && bucket.get_transaction().has_tombstone(make_key(Table::objects, key)))
+    earliest_ms = std::max(earliest_ms, get_next_second(bucket.get_state().deleted_unix_ms));
+  return std::min(clock.time_ms, std::max(start_ms + lead_ms, earliest_ms));
 }
 
 // The writer's clock can be slow, and must not date an object before a deleted one of its key, which can have been in
 // an earlier bucket with this name.
 std::uint64_t get_start_time(Bucket& bucket, const PutObject& command) {
-  const std::uint64_t now_ms = bucket.get_time_ms();
+  const std::uint64_t now_ms = bucket.get_unix_ms();
   const std::uint64_t latest_ms = now_ms - std::min(now_ms, command.elapsed_ms);
   const std::uint64_t start_ms = command.start_unix_ms.value_or(now_ms);
   const std::uint64_t creation_ms = bucket.get_transaction().get_history_start_ms();
@@ -185,7 +191,7 @@ StoredReply publish_object(Bucket& bucket, std::string_view key, ObjectRecord re
   if (replaced) free_object(bucket, key, *replaced);
   bucket.get_state().object_count += 1;
   const auto previous = replaced ? bucket.load<ObjectRecord>(make_key(Table::objects, key)) : std::nullopt;
-  record.info.modified_unix_ms = choose_modification_time(bucket, start_ms, copied_ms, previous);
+  record.info.modified_unix_ms = choose_modification_time(bucket, key, start_ms, copied_ms, previous);
   // An upload that is still open must follow a predecessor's copy too.
   record.copied_unix_ms = std::max(copied_ms, previous ? previous->copied_unix_ms : 0);
   record.info.published_unix_ms = bucket.get_state().object_clock.time_ms;

@@ -13,8 +13,6 @@ using State = BlobRecord::State;
 constexpr std::int64_t kStepBudget = 256 * kMiB;
 constexpr std::int64_t kRecordCost = kMiB;
 constexpr std::size_t kMaxBlobsPerStep = 32;
-constexpr std::uint64_t kLeaseExtensionMs = kLeaseMs / 2;
-constexpr std::uint64_t kUploadExtensionMs = 86'400'000;
 
 // Punches the end of `range`, as far as `budget` allows, releases what data shards hold of that, and shortens `range`.
 // Returns true if nothing is left.
@@ -58,17 +56,10 @@ bool delete_parts(Bucket& bucket, BlobId upload, std::uint64_t& cursor, std::int
 }
 
 void reclaim_blob(Bucket& bucket, BlobId id, BlobRecord& blob, std::int64_t& budget) {
-  // The second period starts only now, so a clock that has jumped ahead, as after a failover, never ends a lease.
+  // The second period starts only now, so a reader can still renew its lease after an outage of the bucket.
   if (blob.state == State::retired && std::exchange(blob.reader_expiry_ms, 0) != 0 &&
       blob.expiry_ms < blob.retired_ms + kMaxRetirementMs) {
     return store_blob(bucket, id, blob, bucket.get_time_ms() + kReaderLeaseMs);
-  }
-  // An earlier owner's clock may have been slower, so its lease is extended once, for the writer to renew it.
-  const Generation lease_generation = std::exchange(blob.lease_generation, 0);
-  if ((blob.state == State::staged || blob.state == State::upload) && lease_generation != 0 &&
-      lease_generation != bucket.get_transaction().get_generation()) {
-    return store_blob(bucket, id, blob,
-                      bucket.get_time_ms() + (blob.state == State::staged ? kLeaseExtensionMs : kUploadExtensionMs));
   }
   bucket.set_retained_bytes(blob, 0);
   if (blob.state == State::upload) abort_upload(bucket, id, blob);

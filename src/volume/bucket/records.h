@@ -145,7 +145,7 @@ struct BlobRecord {
   std::uint64_t retained_bytes = 0;    // The overhead of a staged or retired blob.
   std::uint64_t reader_expiry_ms = 0;  // The end of the first period of a reader's lease; 0 in the second.
   std::uint64_t object_size = 0;       // Of a retired blob, whose range also covers unused parts.
-  Generation lease_generation = 0;     // Whose clock set the expiry of a staged blob or an upload; 0 once extended.
+  Generation lease_generation = 0;     // An owner of release 0.4 extends the lease of another generation once.
   std::vector<std::uint64_t> readers;  // That share the lease. 0 stands for any that will not release it.
 };
 

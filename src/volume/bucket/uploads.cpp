@@ -50,7 +50,7 @@ Handled<BlobReply> handle_command(Bucket& bucket, CreateUpload& command) {
   bucket.get_state().used_bytes += upload.charged_bytes;
   store_leased_blob(bucket, id, upload, bucket.get_time_ms() + kUploadIdleMs);
   bucket.store(make_upload_key(command.key, id),
-               UploadRecord{.attributes = std::move(command.attributes), .created_unix_ms = bucket.get_time_ms()});
+               UploadRecord{.attributes = std::move(command.attributes), .created_unix_ms = bucket.get_unix_ms()});
   return BlobReply{id};
 }
 
@@ -77,15 +77,16 @@ Handled<StoredReply> handle_command(Bucket& bucket, PutPart& command) {
     queue_reclamation(bucket, State::dead, {command.upload, offset, length});
   }
   const std::uint64_t now_ms = bucket.get_time_ms();
+  const std::uint64_t unix_ms = bucket.get_unix_ms();
   const Segment segment{blob->range.offset, blob->range.length};
-  bucket.store(part_key, PartRecord{.part = {command.number, segment, now_ms, command.etag, command.checksum}});
+  bucket.store(part_key, PartRecord{.part = {command.number, segment, unix_ms, command.etag, command.checksum}});
   erase_blob(bucket, command.blob, *blob);
   upload->charged_bytes += blob->charged_bytes;
   upload->revision += 1;
   // The expiry advances in steps of a minute, so that a busy upload does not leave one tombstone per part.
   const bool is_expiry_current = upload->expiry_ms + kLeaseMs > now_ms + kUploadIdleMs;
   store_leased_blob(bucket, command.upload, *upload, is_expiry_current ? upload->expiry_ms : now_ms + kUploadIdleMs);
-  return StoredReply{now_ms};
+  return StoredReply{unix_ms};
 }
 
 Handled<PartsReply> handle_command(Bucket& bucket, ListParts& command) {
@@ -129,7 +130,7 @@ Handled<StoredReply> handle_command(Bucket& bucket, CompleteUpload& command) {
 
   const std::string upload_key = make_upload_key(std::exchange(upload->object_key, {}), command.upload);
   const auto record = bucket.load<UploadRecord>(upload_key);
-  const std::uint64_t start_ms = record ? record->created_unix_ms : bucket.get_time_ms();
+  const std::uint64_t start_ms = record ? record->created_unix_ms : bucket.get_unix_ms();
   bucket.delete_named_key(upload_key);
   release_blob(bucket, command.upload, *upload, State::published, 0);
   queue_reclamation(bucket, State::part_index, {command.upload});

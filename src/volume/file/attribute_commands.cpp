@@ -72,7 +72,9 @@ void apply_changes(Tree& tree, Inode& inode, const AttributeChanges& changes) {
     file.mode = (file.mode & S_IFMT) | (*changes.mode & ALLPERMS);
     if (!is_mode_checked && !is_member_or_root(tree.caller, file.gid)) file.mode &= ~S_ISGID;
   }
-  const auto resolve_time = [&](TimeChange time) { return time.uses_current_time ? file.change_time : time.value; };
+  const auto resolve_time = [&](TimeChange time) {
+    return time.uses_current_time ? tree.get_file_time(inode) : time.value;
+  };
   if (changes.access_time) file.access_time = resolve_time(*changes.access_time);
   if (changes.modify_time) file.modify_time = resolve_time(*changes.modify_time);
 }

@@ -6,6 +6,7 @@
 namespace fhv::file {
 namespace {
 
+constexpr Timestamp kMaxFileTimeLead = 1s / 1ns;
 // Exceeds the number of lost mutations that no node knows of, whose sequences are issued again.
 constexpr Sequence kSequenceGapPerGeneration = Sequence{1} << 32;
 
@@ -121,7 +122,14 @@ void Tree::update_modify_time(Inode& inode) const {
     inode.last_writer = caller.session;
   }
   update_change_time(inode);
-  inode.attributes.modify_time = inode.attributes.change_time;
+  inode.attributes.modify_time = get_file_time(inode);
+}
+
+// The change time is distinct for each change. After a fast clock it advances only by nanoseconds, which tools that
+// compare seconds would not notice.
+Timestamp Tree::get_file_time(const Inode& inode) const {
+  const Timestamp change_time = inode.attributes.change_time;
+  return change_time - current_time <= kMaxFileTimeLead ? change_time : current_time;
 }
 
 FileResult<void> Tree::check_quota(std::uint64_t byte_count) const {

@@ -124,6 +124,8 @@ class Tree {
   void update_change_time(Inode& inode) const;
   // Updates the change time too.
   void update_modify_time(Inode& inode) const;
+  // The current time, for the modification or access time of `inode`. Precondition: its change time is updated.
+  Timestamp get_file_time(const Inode& inode) const;
   // As in Read::Reply.
   Timestamp get_foreign_change_time(const Inode& inode) const;
   // Fails with EDQUOT if the volume cannot grow by `byte_count` within its quota, and with ENOSPC if a copy is full.

@@ -29,6 +29,28 @@ TEST_F(BucketClock, FasterOwnerEndsNoLeaseAtOnce) {
   expect_empty();
 }
 
+TEST_F(BucketClock, JumpOfTheOwnersClockNeitherEndsNorExtendsALifetime) {
+  put_after(1s);
+  const BlobId upload = execute_ok(CreateUpload{"key"}).reply.blob;
+  put_part(upload, 1, 100, 'a');
+  scheduler_.wall_clock_offset = std::chrono::days(30);
+  stage_blob(2 * kChunkSize, 'a');
+  execute_ok(DeleteObjects{{"key"}});
+  scheduler_.wall_clock_offset = 0s;
+  EXPECT_EQ(execute_ok(ListParts{"key", upload}).reply.parts.size(), 1U);
+  reclaim_after(kUploadIdleMs);
+  expect_empty();
+}
+
+TEST_F(BucketClock, JumpOfTheOwnersClockPostdatesNoLaterObjectOfAnotherKey) {
+  const std::uint64_t start_ms = put_after(1s);
+  scheduler_.wall_clock_offset = 1h;
+  const std::uint64_t postdated_ms = put_after(0s);
+  scheduler_.wall_clock_offset = 0s;
+  EXPECT_GT(put_after(10s) / 1000, postdated_ms / 1000);
+  EXPECT_LE(execute_ok(PutObject{"other"}).reply.modified_unix_ms, start_ms + 11'000);
+}
+
 TEST_F(BucketClock, ModificationTimesAdvanceOnASlowerOwnerAndConverge) {
   const std::uint64_t start_ms = put_after(0s);
   change_owner(2min);

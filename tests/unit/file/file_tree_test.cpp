@@ -127,6 +127,20 @@ TEST_F(FileTreeTest, IncreasesChangeTimeWhileTheClockStandsStill) {
   EXPECT_GT(tree.execute({}, Write{file}, "b")->change_time, first_time);
 }
 
+TEST_F(FileTreeTest, ModifyTimeFollowsTheClockAfterThatWasFast) {
+  const InodeNumber file = create("file");
+  tree.scheduler.wall_clock_offset = 1h;
+  const Attributes postdated = tree.execute({}, Write{file}, "a").value();
+  tree.scheduler.wall_clock_offset = 0s;
+  tree.scheduler.advance_time(2s);
+  const Timestamp now = tree.scheduler.get_wall_time().time_since_epoch() / 1ns;
+  const Attributes written = tree.execute({}, Write{file}, "b").value();
+  EXPECT_EQ(written.modify_time, now);
+  EXPECT_GT(written.change_time, postdated.change_time);
+  const SetAttributes touch{file, {.modify_time = TimeChange{.uses_current_time = true}}};
+  EXPECT_EQ(tree.execute({}, touch)->modify_time, now);
+}
+
 TEST_F(FileTreeTest, RetainsUnlinkedFileUntilEverySessionReleasesIt) {
   const Caller remover = open_session();
   const Caller reader = open_session();
