@@ -1,6 +1,6 @@
 # Two drains at once left members of a volume in one rack
 
-**Status:** fixed.
+**Status:** fixed for witnesses.
 
 **Found by:** model-run testing.
 
@@ -9,8 +9,12 @@ witness in one rack. A host's loss during a drain did the same to two copies.
 
 **Cause:** A move's destination is chosen against the members at its start. The other drain, or a failover, changed one of those meanwhile.
 
-**Fix:** Before a drain counts a volume as done, it separates the members as a repair does, with up to three attempts.
+**Fix:** Before a drain counts a volume as done, it replaces such a witness as a repair does, with up to three attempts. It reports two
+copies that share a rack, and an orchestrator separates those.
 
-**Cost:** A drain waits for that further move.
+**Failed attempts:** Separating the copies within the drain. With four brief outages of hosts, the simulated drain of `DrainOutages` then
+took 67 s instead of 56 s, and sent 1.14 bytes per byte instead of 1.09.
 
-**Test:** `PlannerTest.DrainSeparatesMembersThatEndedInOneRack`.
+**Cost:** One more generation for each such volume.
+
+**Test:** `PlannerTest.DrainReplacesAWitnessThatEndedInTheRackOfACopy`.

@@ -165,16 +165,11 @@ void plan_volume(Planner& planner, const VolumeView& volume) {
 }
 
 // Another drain or a failover can change one member while a move replaces another, so that both end in one rack.
-// Returns true while the drain corrects that.
+// Returns true while the drain replaces such a witness. Copies are left to the repair, since a move would delay the
+// end.
 bool plan_separation(Planner& planner, const VolumeView& volume) {
-  if (!can_separate_members(volume) || planner.get_separation_limits(volume).max_sharing_cost == 0) return false;
-  if (volume.move) {
-    if (volume.move->plan.initiator != kRepairInitiator) return false;
-    planner.add_pending(volume, planner.supervise_move(volume));
-    return true;
-  }
-  std::optional<Relocation> relocation = choose_separate_mirror(planner, volume);
-  if (!relocation) relocation = choose_separate_witness(planner, volume);
+  if (!can_separate_members(volume) || volume.move) return false;
+  const std::optional<Relocation> relocation = choose_separate_witness(planner, volume);
   const AttemptHistory& attempts = planner.get_attempts(volume);
   if (!relocation || attempts.count >= kMaxSeparationAttemptCount) return false;
   if (!attempts.is_waiting) planner.add_relocation(volume, relocation, kRepairInitiator);

@@ -14,12 +14,13 @@ class DeletionRecord : public StaleInventoryFixture {
     return caller->run_task(delete_volume(get_transport(), "v0", "test", id, /*deletes_snapshots=*/true));
   }
 
-  // Returns the id of a second volume v0. The witness of the first has missed its deletion, and both copies are
-  // stopped.
+  // Returns the id of a second volume v0. The witness of the first has missed its deletion, whose holders are stopped.
   VolumeId reuse_name_beside_outdated_record() {
     stop_node(configuration.witness);
     EXPECT_TRUE(delete_first_volume());
-    stop_nodes(list_members());
+    cluster->simulator.run_for(1s);
+    const FleetView view = scan();
+    for (const RecordSummary& record : view.volumes.at(configuration.volume).records) stop_node(record.node);
     EXPECT_TRUE(create_first_volume());
     EXPECT_EQ(caller->run_task(access_volumes(true)), 1);
     EXPECT_TRUE(caller->run_task(snapshot::create_snapshot(get_transport(), {"v0", "first"})));

@@ -256,29 +256,20 @@ TEST_F(PlannerTest, EstimateNamesTheBusiestReceiverSenderOrRateLimit) {
   EXPECT_TRUE(estimate.bottleneck.contains("sends")) << estimate.bottleneck;
 }
 
-TEST_F(PlannerTest, DrainSeparatesMembersThatEndedInOneRack) {
-  struct TestCase {
-    std::size_t mirror_index;
-    std::size_t witness_index;
-    bool expects_move;
-  };
-  for (const TestCase& test_case : {TestCase{2, 5, false}, TestCase{5, 2, true}}) {
-    FakeFleet fleet(8, 4);
-    const VolumeId id = fleet.add_volume(1, test_case.mirror_index, test_case.witness_index).volume;
-    input.draining_nodes = {"n0", "n4"};
-    tracked.clear();
-    EXPECT_TRUE(make_drain_plan(fleet).actions.empty());
+TEST_F(PlannerTest, DrainReplacesAWitnessThatEndedInTheRackOfACopy) {
+  FakeFleet fleet(8, 4);
+  const VolumeId id = fleet.add_volume(1, 2, 5).volume;
+  input.draining_nodes = {"n0", "n4"};
+  EXPECT_TRUE(make_drain_plan(fleet).actions.empty());
 
-    tracked = {id};
-    const Plan plan = make_drain_plan(fleet);
-    ASSERT_EQ(plan.actions.size(), 1);
-    EXPECT_EQ(std::holds_alternative<SeedRequest>(plan.actions[0].request), test_case.expects_move);
-    EXPECT_EQ(plan.pending.size(), 1);
+  tracked = {id};
+  const Plan plan = make_drain_plan(fleet);
+  ASSERT_EQ(plan.actions.size(), 1);
+  EXPECT_EQ(view.nodes.find_node(std::get<VerbRequest>(plan.actions[0].request).node_name)->entry.rack, "r3");
+  EXPECT_EQ(plan.pending.size(), 1);
 
-    input.attempts[id].count = 3;
-    EXPECT_TRUE(make_drain_plan(fleet).pending.empty());
-    input.attempts.clear();
-  }
+  input.attempts[id].count = 3;
+  EXPECT_TRUE(make_drain_plan(fleet).pending.empty());
 }
 
 }  // namespace
