@@ -8,7 +8,7 @@
 
 **Cause:** The drained host was the only possible recorder (R21), and no other node knew of its drain.
 
-**Fix:** A node that has fewer than five keepers has asked every other host, and a keeper announces its drain. The node records
+**Fix:** A node that has fewer than four keepers has asked every other host, and a keeper announces its drain. The node records
 those that were draining, and a recorder is optional if only such nodes, or those with a drain that their peers store, could be it.
 The fleet then has the guarantee of three hosts, which is what the operator has made it.
 

@@ -1,6 +1,6 @@
 # Two unrelated dead hosts keep a restarted volume stopped
 
-**Status:** fixed, where three keepers of each copy answer.
+**Status:** fixed, in fleets of six hosts or more. Three dead hosts can still leave a copy unconfirmed.
 
 **Found by:** model-run testing of the core under faults.
 

@@ -52,11 +52,21 @@ is published before it is sent. That is the same one round trip, earlier.
 | Choose at once, and only serve after the publication, as with the recorder | Two successors with one number, one of them stored on the witness |
 | **Wait** | Chosen. A minority of the fleet behind a partition can no longer fail over; with a recorder on its side it could |
 
+The first version (c20f09bd) had five keepers with majorities. The fault test with six dead hosts then failed in some runs, when three were
+keepers of one survivor. The two quorums are not equally important. Without the write quorum a failover waits, which it did not in 0.4.0. Without the read
+quorum a restart only needs the witness, as it always did.
+
+| keepers; write quorum | missing hosts that a failover tolerates | that a confirmation tolerates | requests per second of a busy node |
+|---|---|---|---|
+| 5; 3 | 2 | 2 | 5 |
+| 8; 2 | 6 | 1, and so no rack | 8 |
+| **9; 3** | 6 | 2 | 9 |
+
 An owner that reaches only its witness could fail over in 0.4.0, so after a second the publication also goes through the witness.
 Four tests of R21 need an isolated pair to choose a successor, and now run without keepers, as a fifth of the simulator's runs do.
 
 Keepers derived from the inventory would change with each edit of it, and an old image has an old inventory. So they are recorded, and a change is
-published to the former set. Dead keepers are found only by asking, which ends the rule that an idle node sends nothing: it sends about 13 requests a minute.
+published to the former set. Dead keepers are found only by asking, which ends the rule that an idle node sends nothing: it sends about 24 requests a minute.
 
 ## Wrong guesses
 
@@ -69,7 +79,7 @@ published to the former set. Dead keepers are found only by asking, which ends t
   skipped the witness that held its undeclared vote. The model shows that to be safe, so for such a vote the check now begins with the declaration.
 - Keeping every keeper that answers made the set depend on the order in which the hosts first started, with two in one rack where five racks exist.
   Each review now returns to the best-ranked nodes that run. A probe that needed no sync also chose a keeper with a hung disk again at once.
-- With three racks and one of them drained, no fifth keeper exists, and each review asked that whole rack. It now stops after 12 refusals.
+- With three racks and one of them drained, the first design had no fifth keeper, and each review asked that whole rack. It now stops after 12 refusals.
 
 ## Results
 

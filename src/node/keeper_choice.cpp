@@ -6,8 +6,10 @@
 namespace fhv {
 namespace {
 
-constexpr std::size_t kMaxKeepersPerRack = 2;
-constexpr std::size_t kMaxFailedProbeCount = 12;
+// Of nine keepers, a failover can then lack six, as the name index can, and a confirmation two.
+constexpr std::size_t kMaxWriteQuorum = 3;
+constexpr std::size_t kMaxKeepersPerRack = kMaxWriteQuorum - 1;  // Except in the node's own.
+constexpr std::size_t kMaxFailedProbeCount = 24, kMaxFailedProbesPerRack = 12;
 // With this many, one keeper is neither a volume's other copy nor in its witness's rack, and so can be its recorder.
 constexpr std::size_t kKeeperCountWithRecorder = kMaxKeepersPerRack + 2;
 constexpr CallOptions kProbeCall{.timeout = 1s};
@@ -21,10 +23,10 @@ class KeeperChoice {
     std::vector<std::string> candidates = list_candidates();
     while (true) {
       std::vector<Task<std::optional<Member>>> probes;
-      for (std::size_t rack_limit = 1; rack_limit <= kMaxKeepersPerRack; ++rack_limit) {
+      for (std::size_t rack_limit = 1; rack_limit <= node_.options.max_keeper_count; ++rack_limit) {
         std::erase_if(candidates, [&](const std::string& name) {
           if (!can_add_name(name, rack_limit)) return false;
-          if (failed_count_ >= kMaxFailedProbeCount && !find_fit_keeper(name)) return true;
+          if (!can_probe(name) && !find_fit_keeper(name)) return true;
           names_.push_back(name);
           probes.push_back(probe_candidate(name));
           return true;
@@ -43,10 +45,11 @@ class KeeperChoice {
   KeeperSet make_set() const {
     std::size_t survivor_count = keepers_.size();
     for (const Member& keeper : keepers_) {
-      const bool shares_own_rack = topology_.is_same_failure_domain(keeper.name, node_.self.name);
-      survivor_count = std::min(survivor_count, keepers_.size() - (shares_own_rack ? 1 : count_in_domain(keeper.name)));
+      survivor_count = std::min(
+          survivor_count, keepers_.size() - (can_rack_fail(keeper.name) ? count_in_rack(names_, keeper.name) : 1));
     }
-    KeeperSet set{keepers_, static_cast<std::uint32_t>(std::min((keepers_.size() + 1) / 2, survivor_count))};
+    KeeperSet set{keepers_,
+                  static_cast<std::uint32_t>(std::min({kMaxWriteQuorum, (keepers_.size() + 1) / 2, survivor_count}))};
     std::ranges::sort(set.keepers, {}, &Member::name);
     return set;
   }
@@ -65,22 +68,19 @@ class KeeperChoice {
     const bool is_discovery = has_answered && needs_every_drain() && !node_.disk_check.is_drained(name);
     if (has_answered) node_.disk_check.record_drain_state(name, reply->is_draining);
     if (has_answered && !reply->is_draining) co_return Member{.id = reply->node.id, .name = std::move(name)};
-    failed_count_ += is_discovery ? 0 : 1;
+    if (!is_discovery) failed_names_.push_back(std::move(name));
     co_return std::nullopt;
   }
 
   // A failover skips its recorder only if it knows that every possible one is drained.
   bool needs_every_drain() const { return std::max(keepers_.size(), fit_keepers_.size()) < kKeeperCountWithRecorder; }
 
-  // The order differs between nodes, so that each is the keeper of only a few others. Of two racks, the node's own is
-  // first, so that its failovers outlast the other.
+  // The order differs between nodes, so that each is the keeper of only a few others.
   std::vector<std::string> list_candidates() const {
-    std::vector<std::tuple<bool, bool, std::size_t, std::string_view>> ranks;
+    std::vector<std::tuple<bool, std::size_t, std::string_view>> ranks;
     ranks.reserve(entries_.size());
     for (const NodeEntry& entry : entries_) {
-      const bool is_in_second_rack = topology_.get_rack_count() == 2 &&
-                                     topology_.get_proximity(entry.name, node_.self.name) == Proximity::different_racks;
-      ranks.emplace_back(needs_every_drain() && node_.disk_check.is_drained(entry.name), is_in_second_rack,
+      ranks.emplace_back(needs_every_drain() && node_.disk_check.is_drained(entry.name),
                          std::hash<std::string>{}(node_.self.name + "/" + entry.name), entry.name);
     }
     std::ranges::sort(ranks);
@@ -90,22 +90,32 @@ class KeeperChoice {
     return names;
   }
 
-  std::size_t count_in_domain(const std::string& name) const {
+  // True if the node's volumes must outlast the failure of the rack of `name`.
+  bool can_rack_fail(const std::string& name) const {
+    return topology_.get_rack_count() >= 3 && !topology_.is_same_failure_domain(name, node_.self.name);
+  }
+
+  std::size_t count_in_rack(const std::vector<std::string>& names, const std::string& name) const {
     return std::ranges::count_if(
-        names_, [&](const std::string& other) { return topology_.is_same_failure_domain(name, other); });
+        names, [&](const std::string& other) { return topology_.get_proximity(name, other) >= Proximity::same_rack; });
+  }
+
+  bool can_probe(const std::string& name) const {
+    return failed_names_.size() < kMaxFailedProbeCount && count_in_rack(failed_names_, name) < kMaxFailedProbesPerRack;
   }
 
   bool can_add_name(const std::string& name, std::size_t rack_limit) const {
     const auto shares_host = [&](const std::string& other) { return topology_.is_same_host(name, other); };
     return names_.size() < node_.options.max_keeper_count && !shares_host(node_.self.name) &&
-           std::ranges::none_of(names_, shares_host) && count_in_domain(name) < rack_limit;
+           (rack_limit <= kMaxKeepersPerRack || !can_rack_fail(name)) && std::ranges::none_of(names_, shares_host) &&
+           count_in_rack(names_, name) < rack_limit;
   }
 
   NodeContext& node_;
   const std::vector<NodeEntry> entries_;
   const Topology topology_;
   const std::vector<Member> fit_keepers_;
-  std::size_t failed_count_ = 0;
+  std::vector<std::string> failed_names_;
   std::vector<Member> keepers_;
   std::vector<std::string> names_;  // Of `keepers_`, and of the candidates that are being probed.
 };

@@ -18,7 +18,7 @@ struct KeeperSet {
   bool operator==(const KeeperSet&) const = default;
 };
 
-// Yields the keepers for `node`: at most one per other host, and with three racks or more at most two per rack.
+// Yields the keepers for `node`: at most one per other host, and with three racks or more two per other rack.
 // The result depends on which nodes run, and not on the order in which they started. `fit_keepers` need no probe, and
 // only a bounded number of probes may fail.
 Task<KeeperSet> choose_keepers(NodeContext& node, std::vector<Member> fit_keepers);

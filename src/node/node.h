@@ -21,7 +21,7 @@ struct NodeOptions {
   // A record without a role, data or a move leaves memory and ordinary scans after one to two times this.
   Duration archive_delay = 10min;
   // Only tests lower it. With 0 the node has no keepers, as among nodes of version 0.4, and relies on R13 alone.
-  std::size_t max_keeper_count = 5;
+  std::size_t max_keeper_count = 9;
   // Called with the step's name after each durable step of a move, and before its result is sent. For fault tests.
   std::function<void(std::string_view step)> step_observer;
   Duration host_uptime = Duration::max();  // At the node's start.

@@ -142,12 +142,18 @@ def test_stopped_volumes_resume_when_a_current_disk_returns(create_machines):
 
 
 def lose_unreported_writes(machines, workload):
-    """Rolls both copies back, past writes that the witness has not heard of. Leaves them down and the witness cut off.
+    """Reverts the machines of both copies, past writes that neither the witness nor a keeper has heard of.
 
-    Returns the clients, their writes, and an image of the mirror's disk that has those.
+    Leaves the copies down and the other nodes cut off. Returns the clients, their writes, and an image of the mirror's
+    disk that has those.
     """
-    save_disks(machines, workload)
-    machines.isolate("n2")
+    workload.cluster.run("node", "cordon", "n3")
+    workload.wait_until_healthy()
+    machines.isolate("n2", "n3")
+    machines.freeze("n0", "n1")
+    for disk in machines.disks.values():
+        disk.save_live_snapshot()
+    machines.resume("n0", "n1")
     clients = [clients[0] for clients in workload.clients.values()]
     writes = [repeat_until_acknowledged(lambda: client.write(key)) for client in clients for key in "012"]
     machines.kill("n0", "n1")
@@ -155,6 +161,8 @@ def lose_unreported_writes(machines, workload):
     machines.disks["n1"].copy_image(machines.disks["n1"].image, current_image)
     for disk in machines.disks.values():
         disk.restore_snapshot()
+    for position_file in (workload.cluster.directory / "positions").glob("n[01].*"):
+        position_file.unlink()
     return clients, writes, current_image
 
 
@@ -186,9 +194,9 @@ def test_diverged_disk_is_rebuilt_after_more_generations_than_the_history_holds(
         server.start()
     for write in writes:
         write.outcome = REFUSED  # The checker then fails if a lost write becomes visible again.
-    machines.kill("n2")  # The closed connections to it would still deliver their reports.
+    machines.kill("n2", "n3")  # The closed connections to them would still deliver their reports.
     machines.heal()
-    machines.start("n0", "n1", "n2")
+    machines.start("n0", "n1", "n2", "n3")
     for client in clients:
         for _ in range(9):  # More than were lost, so that the diverged copy is not ahead.
             repeat_until_acknowledged(lambda: client.write("3"))

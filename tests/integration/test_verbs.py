@@ -230,10 +230,14 @@ def test_wrong_state_moving(isolated_volume):
 
 def test_wrong_state_catching_up(isolated_volume):
     volume, cluster = isolated_volume, isolated_volume.cluster
-    cluster.kill(volume.witness)
+    # The witness, and the keepers that would let the copies resume without it.
+    other_names = {f"n{index}" for index in range(5)} - {volume.owner, volume.mirror}
+    for name in other_names:
+        cluster.kill(name)
     cluster.restart(volume.owner)
     check_owner_refuses_every_verb(volume, ["catching_up"])
-    cluster.start(volume.witness)
+    for name in other_names:
+        cluster.start(name)
     volume.check_data()
 
 

@@ -74,6 +74,11 @@ class LoopDisk:
     def save_snapshot(self):
         self.copy_image(self.image, self.image.with_suffix(".snapshot"))
 
+    def save_live_snapshot(self):
+        """Like save_snapshot, while the node runs."""
+        with self.freeze():
+            subprocess.run(["cp", "--sparse=always", self.image, self.image.with_suffix(".snapshot")], check=True)
+
     def restore_snapshot(self):
         self.copy_image(self.image.with_suffix(".snapshot"), self.image)
 

@@ -23,7 +23,6 @@ class DeadHost : public StaleInventoryFixture {
       if (std::ranges::count(dead_nodes, entry.name, &Member::name) > 0) entry.host = "dead";
     }
     for (const NodeEntry& entry : entries) cluster->network.set_inventory(entry.name, entries);
-    cluster->simulator.run_for(3min);  // The keepers were chosen while the inventory showed three hosts.
     stop_nodes(dead_nodes);
     return dead_nodes;
   }

@@ -10,11 +10,11 @@ namespace {
 
 using Names = std::vector<std::string>;
 
-constexpr std::size_t kKeeperCount = 5;
+constexpr std::size_t kKeeperCount = 9;
 
 class DiskChecks : public VolumeFixture {
  protected:
-  void SetUp() override { start_volume({.node_count = 9, .rack_count = 9, .node = {.scrub_period = 0s}}); }
+  void SetUp() override { start_volume({.node_count = 18, .rack_count = 18, .node = {.scrub_period = 0s}}); }
 
   // has_expected_data then fails without this write.
   bool write_new_data() {
@@ -166,11 +166,11 @@ TEST_F(DiskChecks, WitnessVotesForAFailoverOnlyAfterItsPublication) {
   EXPECT_EQ(get_local_configuration("n1").owner.name, "n1");
 }
 
-TEST_F(DiskChecks, MinorityOfTheKeepersConfirmsNoDisk) {
+TEST_F(DiskChecks, SixKeepersConfirmNoDisk) {
   const Generation generation = get_configuration().generation;
   Names reachable_keepers = list_keepers("n0");
   std::erase(reachable_keepers, "n2");
-  reachable_keepers.resize(2);
+  reachable_keepers.resize(6);
   filter.is_rejected = [&](const ReceivedCall& call) {
     return is_keeper_request(call) && call.client_name == "n0" &&
            std::ranges::count(reachable_keepers, call.server_name) == 0;
@@ -186,7 +186,7 @@ TEST_F(DiskChecks, MinorityOfTheKeepersConfirmsNoDisk) {
 TEST_F(DiskChecks, DeadKeepersAreReplacedOneAfterAnother) {
   const Names initial_keepers = list_keepers("n8");
   ASSERT_EQ(initial_keepers.size(), kKeeperCount);
-  for (const std::string& name : std::span(initial_keepers).first(3)) {
+  for (const std::string& name : std::span(initial_keepers).first(7)) {
     cluster->get_host(name).crash(true);
     run_for(70s);
     EXPECT_EQ(std::ranges::count(list_keepers("n8"), name), 0);
@@ -196,7 +196,7 @@ TEST_F(DiskChecks, DeadKeepersAreReplacedOneAfterAnother) {
 
 TEST_F(DiskChecks, KeepersThatWereRemovedDuringAnOutageOfTheNodeAreReplaced) {
   Names removed_names = list_keepers("n8");
-  removed_names.resize(3);
+  removed_names.resize(7);
   stop_node("n8");
   std::vector<NodeEntry> entries = cluster->network.get_inventory();
   for (const std::string& name : removed_names) {
@@ -262,7 +262,7 @@ class DiskChecksInFleet : public DiskChecks {
 };
 
 TEST_F(DiskChecksInFleet, RestartedNodeContactsFewOthers) {
-  start_volume({.node_count = 100, .rack_count = 10});
+  start_volume({.node_count = 150, .rack_count = 10});
   std::map<std::string, std::set<std::string>> servers_by_client;
   filter.is_rejected = [&](const ReceivedCall& call) {
     servers_by_client[call.client_name].insert(call.server_name);
@@ -271,12 +271,12 @@ TEST_F(DiskChecksInFleet, RestartedNodeContactsFewOthers) {
   restart_all_except("");
   run_for(10s);
   filter.is_rejected = nullptr;
-  for (const auto& [name, servers] : servers_by_client) EXPECT_LT(servers.size(), 40) << name;
+  for (const auto& [name, servers] : servers_by_client) EXPECT_LT(servers.size(), 60) << name;
   EXPECT_TRUE(has_expected_data());
 }
 
-TEST_F(DiskChecksInFleet, SearchForAFifthKeeperAsksFewNodesOfADrainedRack) {
-  start_volume({.node_count = 90, .rack_count = 3});
+TEST_F(DiskChecksInFleet, ChoiceOfKeepersAsksFewNodesOfADrainedRack) {
+  start_volume({.node_count = 120, .rack_count = 3});
   std::set<std::string> server_names;
   filter.is_rejected = [&](const ReceivedCall& call) {
     if (call.client_name == "n1" && is_keeper_request(call)) server_names.insert(call.server_name);
@@ -285,17 +285,21 @@ TEST_F(DiskChecksInFleet, SearchForAFifthKeeperAsksFewNodesOfADrainedRack) {
   caller->run_task(set_intent(get_transport(), get_rack("r0"), {.is_draining = true}));
   run_for(10min);
   filter.is_rejected = nullptr;
-  EXPECT_EQ(list_keepers("n1").size(), 4);
-  EXPECT_LE(server_names.size(), 20);
+  EXPECT_EQ(list_keepers("n1").size(), kKeeperCount);
+  EXPECT_LE(server_names.size(), 25);
 }
 
-TEST_F(DiskChecksInFleet, NodeInOneOfTwoRacksHasItsKeepersThere) {
-  start_volume({.node_count = 12, .rack_count = 2});
-  EXPECT_EQ(list_keepers("n1"), (Names{"n11", "n3", "n5", "n7", "n9"}));
+TEST_F(DiskChecks, FailoverToleratesSixDeadKeepers) {
+  Names dead_names = list_keepers("n1");
+  std::erase(dead_names, "n2");
+  dead_names.resize(6);  // They are sorted, so these include n0 if that is a keeper.
+  for (const std::string& name : dead_names) stop_node(name);
+  if (dead_names.front() != "n0") stop_node("n0");
+  EXPECT_TRUE(write_new_data());
 }
 
 TEST_F(DiskChecksInFleet, WriteQuorumOutlastsAnyOtherRack) {
-  for (const std::size_t node_count : {3, 4, 5, 6, 12}) {
+  for (const std::size_t node_count : {3, 4, 5, 6, 18}) {
     caller.reset();
     cluster.reset();
     start_volume({.node_count = node_count, .rack_count = 3});
