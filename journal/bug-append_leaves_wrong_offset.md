@@ -1,6 +1,7 @@
 # The file offset after an append ignores other mounts' appends
 
-**Status:** open.
+**Status:** fixed, except for concurrent appends, which are a [documented
+limit](../docs/files.md#limits-that-come-from-the-kernel).
 
 **Found by:** model-run testing of the FUSE mount.
 
@@ -10,13 +11,12 @@
 `fuse_direct_io` adds the reply's count, and `fuse_send_write` turns a count above the request's into `EIO`. `SEEK_CUR` sends
 no request. So no reply can correct the offset.
 
-**Fix:** None. Each append now raises the kernel's size, so the error no longer accumulates. A lock and `lseek(SEEK_END)`
-give the right offset.
+**Fix:** With [capabilities](file-capabilities.md), the kernel has the new size when the other client's call returns. Calls
+that overlap in time still get a wrong offset.
 
-**Failed attempts:** Refusing an append at a stale size, as in [bug-k1.md](bug-k1.md), was built and removed. With `EINTR`, two
+**Attempts for 0.4:** Refusing an append at a stale size, as in [bug-k1.md](bug-k1.md), was built and removed. With `EINTR`, two
 shells that appended to one log through two mounts kept 1,100 of 2,000 records, since stdio does not retry. The kernel cannot repeat
 the call itself: `fuse_dev_do_write` rejects a reply with `ERESTARTSYS`.
 
-**Cost:** None.
-
-**Test:** tests/known_bugs/scripts/append_leaves_wrong_offset.py, an expected failure.
+**Test:** `tests/integration/test_file_recalls.py`: `test_offset_after_an_append_follows_another_mounts_changes`.
+tests/known_bugs/scripts/append_leaves_wrong_offset.py shows the limit.

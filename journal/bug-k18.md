@@ -1,16 +1,14 @@
 # Some requests wait during a move, even without `--retry-timeout`
 
-**Status:** open.
+**Status:** a [documented limit](../docs/files.md#limits-that-come-from-the-kernel), which no server can remove.
 
 **Found by:** a review of the documented limits.
 
 **Symptom:** Against P5, a page fault waits until its detached tree is attached.
 Possible NFS resends wait up to 30 s, and later chunks of an S3 put 15 s; those two were not run.
-A lock of a file with cached pages also waits if it was granted just before the detach, even with `LOCK_NB` or `F_SETLK`.
 
 **Cause:** The waits are deliberate. Linux turns a refused page fault into `SIGBUS`, and discards a refused writeback
-([file-coherence.md](file-coherence.md)). The refusal of an NFS resend could make its call run twice. A granted lock cannot
-be refused, and without the file's size [a mapping gives `SIGBUS`](bug-refused_lock_fetch_keeps_size.md).
+([file-coherence.md](file-coherence.md)). The refusal of an NFS resend could make its call run twice.
 
 **Fix:** None is safe: a refusal there would lose or repeat a write. The wait of the put could
 be removed, but a handoff of milliseconds would then fail a whole upload. bug-nbd_handshake_waits_for_move.md is fixed.

@@ -1,6 +1,6 @@
 # Locks on a directory or FIFO exclude only one mount's processes
 
-**Status:** open.
+**Status:** a [documented limit](../docs/files.md#limits-that-come-from-the-kernel), which no server can remove.
 
 **Found by:** model-run review of the documented limits.
 

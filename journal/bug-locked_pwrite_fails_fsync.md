@@ -1,6 +1,6 @@
 # `fsync` fails for a program whose mapping is read-only
 
-**Status:** open. 0.3.0 did not have it.
+**Status:** fixed in 0.5.0.
 
 **Found by:** model-run testing of the FUSE fixes.
 
@@ -11,12 +11,12 @@ SQLite with `mmap_size` gets `SQLITE_IOERR_FSYNC` if it uses `nolock=1` or `unix
 **Cause:** The mount cannot confirm that the call which applied the truncation has ended, so it reports a [possibly dropped store](bug-mapping_zeroes_appended_data.md).
 No request shows whether a mapping is writable, and `fail_next_msync` exempts only files with SQLite's lock range.
 
-**Fix:** None. A needless error is preferred to a silent loss.
+**Fix:** With [capabilities](file-capabilities.md), no truncation can drop a store, so the error and its exception for SQLite
+are deleted.
 
-**Failed attempts:** [Earlier exemptions](bug-sqlite_commit_fails_without_probe.md) for locked files, and for their descriptors with a `write`, made
+**Attempts for 0.4:** [Earlier exemptions](bug-sqlite_commit_fails_without_probe.md) for locked files, and for their descriptors with a `write`, made
 real losses silent. Treating the unlock as the call's end was rejected unbuilt: all callers outside the mount's PID namespace have thread id 0, so
 the unlock may be another thread's.
 
-**Cost:** None.
-
-**Test:** tests/known_bugs/scripts/locked_pwrite_fails_fsync.py, an expected failure.
+**Test:** `tests/integration/test_file_recalls.py`:
+`test_fsync_succeeds_after_another_mount_shrinks_and_extends_a_mapped_file`.

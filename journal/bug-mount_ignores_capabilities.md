@@ -1,8 +1,7 @@
 # A mount equated privilege with uid 0
 
-**Status:** open. It is fixed, except for callers outside the mount's PID namespace after another client has changed the
-inode's mode or owner. Their groups and capabilities then give no access until the kernel drops that inode,
-[except to most opens](bug-contained_mount_loses_groups.md).
+**Status:** fixed. For callers outside the mount's PID namespace, [0.5.0 completed
+that](bug-contained_mount_loses_groups.md).
 
 **Found by:** model-run testing of the FUSE mount.
 

@@ -1,6 +1,6 @@
 # A writeback fails although another client changed only other bytes of its page
 
-**Status:** open.
+**Status:** fixed in 0.5.0.
 
 **Found by:** model-run review of the fixes for 0.4.0.
 
@@ -12,13 +12,12 @@ already shows is invisible. A page shows `ab`, and another client writes `X` ove
 one that stores `aY` cause the same requests, but the file must become `XY` for the first and `aY` for the second. The success
 of 0.3.0 lost the second program's store.
 
-**Fix:** None. A lock or an `fstat` before the store drops the stale page, and avoids the error.
+**Fix:** With [capabilities](file-capabilities.md), the other write first recalls the page, so no page is stale and no
+writeback conflicts.
 
-**Failed attempts:** Dropping the page before the other write is acknowledged would separate the two cases. It needs a recall
+**Attempts for 0.4:** Dropping the page before the other write is acknowledged would separate the two cases. It needs a recall
 that a paused mount cannot answer, so that mount would stop all writers for its session timeout, and would still store into
 its stale page afterwards ([file-coherence.md](file-coherence.md)). Success without it would restore a silent loss.
 
-**Cost:** None.
-
-**Test:** tests/known_bugs/scripts/shared_page_fails_writeback.py, an expected failure. The mapping tests of
-`tests/integration/test_file_coherence.py` assert the error, and that every byte is kept.
+**Test:** `tests/integration/test_file_recalls.py`: `test_mapping_shows_and_keeps_another_mounts_write_to_its_dirty_page` and
+`test_two_mounts_count_in_one_page`.

@@ -1,6 +1,6 @@
 # Where no probe can run, the kernel keeps an old size or mode
 
-**Status:** open.
+**Status:** fixed in 0.5.0.
 
 **Found by:** model-run review of the fixes for 0.4.0.
 
@@ -15,14 +15,14 @@ has truncated with zeros. No data is lost.
 **Cause:** The [probe](file-attribute-probe.md) needs `open_by_handle_at`. During a rollback the kernel ignores all other
 replies (`FUSE_I_SIZE_UNSTABLE`), so its size cannot be lowered, and a refusal of the identical `ftruncate` would never end.
 
-**Fix:** Partial: the probe [uses the caller's descriptor](bug-probe_misses_covered_mount.md). The mount logs a warning when the kernel first denies the probe.
+**Fix:** With [capabilities](file-capabilities.md), the change reaches the kernel before it returns. A probe without
+`open_by_handle_at` uses a reserved directory.
 
-**Failed attempts:** A probe that opens the inode under a reserved name in the root directory was built and removed. It prevented the
+**Attempts for 0.4:** A probe that opens the inode under a reserved name in the root directory was built and removed. It prevented the
 hole after a truncation, and [the dropped store](bug-mapping_zeroes_appended_data.md) in 5 of 5 runs. But an `unlink` of a mapped, truncated file
 deadlocked: it holds the directory's lock while its lookup waits for the probe. Not tried: a reserved directory, whose own lookup
 needs that lock too after an eviction, with a timeout as the fallback. A refusal would never
 end, since only a descriptor shows the mount whether the kernel has applied a reply.
 
-**Cost:** None.
-
-**Test:** tests/known_bugs/scripts/stale_attributes_without_probe.py, an expected failure.
+**Test:** `tests/integration/test_file_recalls.py`: `test_asynchronous_writes_follow_another_mounts_append_and_truncation`
+and `test_kernel_has_each_size_and_mode_when_the_change_returns`.

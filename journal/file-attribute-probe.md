@@ -1,5 +1,7 @@
 # File trees: making the kernel apply a truncation or a chmod
 
+This is the design of 0.4. [file-capabilities.md](file-capabilities.md) says when and how 0.5 uses the probe.
+
 **Problem.** `FUSE_NOTIFY_STORE` raises the kernel's size, but only a reply lowers it or changes the mode and owner.
 `fuse_change_attributes` ignores a reply if the inode's `attr_version` has changed since the request began, as it does with
 every write, notification and applied reply. The mount could not see whether a reply had counted. Each rule that chose

@@ -7,7 +7,7 @@
 
 | Option | Result |
 |---|---|
-| Leases or delegations with recall | Rejected without building it. A frozen mount cannot answer a recall, and after it wakes only a clock could stop it from serving its cache. R8 trusts no clock |
+| Leases or delegations with recall | Rejected without building it. A frozen mount cannot answer a recall, and after it wakes only a clock could stop it from serving its cache. R8 trusts no clock. 0.5 uses [recalls](file-capabilities.md) for the state that the kernel caches in any case |
 | Page cache, revalidated by size and modification time | Rejected on reasoning. `utimes` can restore both (now a test), the kernel splits unaligned writes, and it computes the offset of an append from a cached size |
 | Cache directory entries and let the last request of a path walk validate them, with `ESTALE` forcing a new walk | Rejected on reasoning. Linux retries once, does not retry `fstat`, and checks no search permission on a cached entry |
 | Direct I/O, zero timeouts, `default_permissions` | **Chosen** since 0.3.0; [file-permissions.md](file-permissions.md) has the cost |

@@ -1,5 +1,7 @@
 # File trees: the calls that bypass direct I/O
 
+This is the design of 0.3 and 0.4. [Capabilities](file-capabilities.md) replace its refusals and its copies of pages.
+
 **Problem.** With two mounts, `sendfile` and `copy_file_range` returned overwritten data, 50 of 100 alternating
 `pwritev2(RWF_APPEND)` calls vanished, the writeback of a shared mapping zeroed appended bytes, and both mounts got an
 exclusive `flock` on one directory. `tests/integration/test_file_coherence.py` reproduces the first three at 8336441.

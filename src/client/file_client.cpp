@@ -25,6 +25,22 @@ Task<std::optional<Attributes>> FileClient::recount_extents(std::shared_ptr<Volu
   }
 }
 
+Task<> FileClient::await_updates(std::shared_ptr<VolumeClient> volume, SessionId session, InodeNumber inode) {
+  constexpr Duration kMaxRetryDelay = 100ms;
+  for (Duration delay = 1ms;; delay = std::min(2 * delay, kMaxRetryDelay)) {
+    IoCall call{encode_request({{.session = session}, AwaitUpdates{inode}})};
+    const Result<IoReply> reply = co_await volume->execute(std::move(call));
+    if (reply) {
+      const auto response = decode<FileResponse<AwaitUpdates::Reply>>(reply->result);
+      if (!response || response->pending_updates.empty()) co_return;
+    } else if (!is_retryable(reply.error())) {
+      co_return;
+    }
+    co_await sleep_for(draw_jitter(delay));
+    if (const Status attached = co_await volume->wait_until_attached(kHandoffTimeout); !attached) co_return;
+  }
+}
+
 std::string FileClient::get_name() const {
   const std::string& name = volume_->get_configuration().properties.name;
   return is_snapshot() ? snapshot::format_snapshot_path({name, snapshot_name_}) : name;

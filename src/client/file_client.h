@@ -9,6 +9,10 @@ namespace fhv::file {
 inline constexpr int kRefused = EAGAIN;            // A move, a failover or overload. The command had no effect.
 inline constexpr int kOutcomeUnknown = ETIMEDOUT;  // A mutation that may have taken effect (R10).
 
+// A change that has taken effect cannot be refused, so its remaining steps await a handoff even without a retry
+// timeout.
+inline constexpr Duration kHandoffTimeout = 1s;
+
 // Typed access to one file tree.
 class FileClient {
  public:
@@ -31,7 +35,7 @@ class FileClient {
                                           connection_,
                                           {},
                                           awaits_outcome_},
-                                         previous_attributes);
+                                         caller.session, previous_attributes);
   }
 
   // Returns a copy whose mutations have IoCall::awaits_outcome.
@@ -53,7 +57,7 @@ class FileClient {
 
  private:
   template <typename Reply>
-  static Task<FileResult<Reply>> send(std::shared_ptr<VolumeClient> volume, IoCall call,
+  static Task<FileResult<Reply>> send(std::shared_ptr<VolumeClient> volume, IoCall call, SessionId session,
                                       std::vector<PreviousAttributes>* previous_attributes) {
     const bool is_mutation = call.is_mutation;
     const Result<IoReply> reply = co_await volume->execute(std::move(call));
@@ -62,6 +66,9 @@ class FileClient {
     if (!response) co_return std::unexpected(convert_error(*volume, response.error(), is_mutation));
     if (!response->reply) co_return std::unexpected(static_cast<int>(response->error_number));
     if (previous_attributes != nullptr) *previous_attributes = std::move(response->previous_attributes);
+    for (const PendingUpdate& pending : response->pending_updates) {
+      co_await await_updates(volume, session, pending.update.attributes.inode);
+    }
     if (response->overcounted_inode) {
       const std::optional<Attributes> file = co_await recount_extents(volume, *response->overcounted_inode);
       if constexpr (std::is_same_v<Reply, Attributes>) {
@@ -77,6 +84,9 @@ class FileClient {
   // Yields the attributes after the last RecountExtents, or nothing after an error. The file's next change then resumes
   // the count.
   static Task<std::optional<Attributes>> recount_extents(std::shared_ptr<VolumeClient> volume, InodeNumber inode);
+  // Repeats AwaitUpdates across handoffs. It gives up on a tree that stays detached (P5), whose mounts then fetch the
+  // attributes of their open files after the attach.
+  static Task<> await_updates(std::shared_ptr<VolumeClient> volume, SessionId session, InodeNumber inode);
   static Bytes encode_request(const FileRequest& request);
   // Logs the errors that become EIO, since an errno value cannot carry their cause.
   static int convert_error(const VolumeClient& volume, const Error& error, bool is_mutation);

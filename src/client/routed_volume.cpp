@@ -2,6 +2,7 @@
 
 #include "base/metrics.h"
 #include "rpc/handshake_refusal.h"
+#include "volume/file/commands.h"
 #include "volume/request_class.h"
 
 namespace fhv {
@@ -225,11 +226,12 @@ Task<Result<IoReply>> RoutedVolume::send_attempt(IoRequest& request) {
     co_return make_error(ErrorCode::wrong_node, "owner {} of volume '{}' is retired", configuration.owner.name,
                          configuration.properties.name);
   }
-  const Channel channel = request_class == RequestClass::renewal ? Channel::control : Channel::data;
+  const Channel channel = request_class >= RequestClass::renewal ? Channel::control : Channel::data;
   Attempt attempt{.reply = tracker_.start_io(request, channel),
                   .owner_id = configuration.owner.id,
                   .owner_boot = configuration.owner.boot,
                   .route_name = tracker_.get_route_name()};
+  if (request_class == RequestClass::poll) co_await attempt.reply.wait_for(file::kNoticePollDurationMs * 1ms);
   const Instant send_time = get_time();
   // Every request involves the mirror. This way it wakes up at the same time as the owner, not after it.
   if (send_time - std::exchange(last_send_time_, send_time) >= kIdleDuration && attempts_.empty())

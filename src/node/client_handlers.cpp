@@ -7,10 +7,12 @@
 #include "node/lost_tail.h"
 #include "node/mirror_role.h"
 #include "node/owner_role.h"
+#include "node/recall_service.h"
 #include "ownership/shards.h"
 #include "protocol/poll_messages.h"
 #include "store/cached_reads.h"
 #include "volume/block/writers.h"
+#include "volume/file/capabilities.h"
 
 namespace fhv {
 namespace {
@@ -69,6 +71,7 @@ Task<Result<IoReply>> handle_io(HandlerContext& context, IoMonitor& monitor, IoR
     const HistoryPosition observed = request.observed;
     IoMonitor::Measurement measurement = monitor.start_measurement(volume.get_configuration().properties);
     reply = co_await pipeline->execute(std::move(request));
+    if (!reply && file::find_capability_conflict(reply.error())) co_return reply;
     measurement.record_completion(is_mutation, reply ? written_bytes + count_data_bytes(*reply) : 0);
     // Not at its arrival: a write can wait for a limit longer than the reports continue.
     if (is_mutation && volume.get_owner() != nullptr) volume.get_owner()->schedule_commit_report();
@@ -245,10 +248,13 @@ Task<> record_unidentified_writer(Volume& volume) {
 
 void add_client_handlers(Dispatcher& dispatcher, HandlerContext& context) {
   const auto monitor = std::make_shared<IoMonitor>();
-  dispatcher.add_handler<IoRequest>(
-      Identity::Role::tenant, [&context, monitor](IoRequest request, const Identity& identity) {
-        return run_pinned(context.volumes.get_pin(), handle_io(context, *monitor, std::move(request), identity));
-      });
+  const auto recalls = std::make_shared<RecallService>(context.volumes);
+  dispatcher.add_handler<IoRequest>(Identity::Role::tenant, [&context, monitor, recalls](IoRequest request,
+                                                                                         const Identity& identity) {
+    return recalls->serve_request(std::move(request), [&context, &monitor = *monitor, &identity](IoRequest attempt) {
+      return run_pinned(context.volumes.get_pin(), handle_io(context, monitor, std::move(attempt), identity));
+    });
+  });
   dispatcher.add_handler<SampleIoRequest>(
       Identity::Role::administrator,
       [monitor](SampleIoRequest request, const Identity&) { return monitor->take_sample(request); });

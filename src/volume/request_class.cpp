@@ -21,11 +21,14 @@ RequestClass classify_command(const block::Command& command) {
 
 RequestClass classify_command(const file::FileRequest& request) {
   using namespace file;
-  if (holds_any<RenewSession>(request.command)) return RequestClass::renewal;
+  if (holds_any<PollNotices>(request.command)) return RequestClass::poll;
+  if (holds_any<RenewSession, ReleaseCapabilities, AcknowledgeUpdate>(request.command)) return RequestClass::renewal;
   const auto* lock = std::get_if<SetLock>(&request.command);
   const bool is_unlock = lock != nullptr && lock->lock.type == Lock::Type::unlocked;
-  return is_unlock || holds_any<OpenSession, CloseSession, SetExportRules>(request.command) ? RequestClass::control
-                                                                                            : RequestClass::data;
+  return is_unlock ||
+                 holds_any<OpenSession, CloseSession, ExpireSessions, AwaitUpdates, SetExportRules>(request.command)
+             ? RequestClass::control
+             : RequestClass::data;
 }
 
 RequestClass classify_command(const bucket::Command& command) {

@@ -8,7 +8,8 @@ namespace fhv {
 enum class RequestClass : std::uint8_t {
   data,
   control,  // Admits or fences a client, or releases what it holds.
-  renewal,  // Keeps a lease alive, so it must not wait behind data on a connection either.
+  renewal,  // Keeps a lease alive or answers a notice, so it must not wait behind data on a connection either.
+  poll,     // Like `renewal`, but the owner delays its reply for up to file::kNoticePollDurationMs.
 };
 
 // A malformed command is `data`.

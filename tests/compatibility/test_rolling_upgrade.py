@@ -1,6 +1,7 @@
 """The upgrade runbook, from the previous release to this build, under load on all three kinds of volume."""
 
 import contextlib
+import os
 import random
 import subprocess
 
@@ -9,6 +10,7 @@ import pytest
 from harness import BINARY, REPOSITORY, dead_hosts
 from harness.block_writer import BlockWriter, connect_nbd
 from harness.files import RETRY_OPTIONS
+from harness.mounts import open_on_mounts, read_with_sendfile
 from harness.s3 import S3Endpoint
 
 pytestmark = [pytest.mark.large, pytest.mark.root]
@@ -20,12 +22,12 @@ UPGRADE_PATH_MESSAGE = "upgrade every program to 0.4 first"
 
 
 class Tenant:
-    """Uses each volume through its own gateways, which run the cluster's current binary."""
+    """Uses each volume through the mount `tree` and its own gateways, which run the cluster's current binary."""
 
-    def __init__(self, cluster, bucket_key, contents):
+    def __init__(self, cluster, bucket_key, contents, tree):
         self.contents = contents
         self.block_gateway = cluster.start_gateway("nbd", *RETRY_OPTIONS)
-        self.tree = cluster.mount("tree", *RETRY_OPTIONS)
+        self.tree = tree
         self.s3_client = S3Endpoint(cluster, *RETRY_OPTIONS).create_client(bucket_key)
 
     def write_and_check(self):
@@ -57,7 +59,7 @@ def test_names_of_the_previous_release_survive_six_dead_hosts(create_cluster, pr
     dead_hosts.check_operations_with_dead_hosts(cluster, endpoint, key, cluster.kill)
 
 
-def test_tenants_see_no_error_while_two_versions_run(create_cluster, previous_binary):
+def test_tenants_see_no_error_while_two_versions_run(create_cluster, previous_binary, tmp_path):
     cluster = create_cluster(len(NODE_NAMES), binary=previous_binary, orchestrator=True)
     # Between hosts the two versions speak TLS, each with its own record layer.
     inventory_file = cluster.directory / "cluster.toml"
@@ -68,10 +70,12 @@ def test_tenants_see_no_error_while_two_versions_run(create_cluster, previous_bi
         cluster.create_volume(name, kind=kind, owner="n0", mirror="n1")
     cluster.create_volume("second-disk", owner="n1", mirror="n2")
     key, contents = cluster.run_json("key", "create", "--volume", "bucket"), {}
-    tenants = [Tenant(cluster, key, contents)]
+    tree = cluster.mount("tree", *RETRY_OPTIONS)
+    tenants = [Tenant(cluster, key, contents, tree)]
     # The package replaces the command line everywhere, and a gateway may restart, before the first node does.
     cluster.binary = BINARY
-    tenants.append(Tenant(cluster, key, contents))
+    tenants.append(Tenant(cluster, key, contents, tree))
+    assert "upgrade every node before the mounts" in cluster.run("mount", "tree", tmp_path, expected_status=1).stderr
 
     with contextlib.ExitStack() as writers:
         for tenant, name in zip(tenants, ("disk", "second-disk")):
@@ -95,6 +99,18 @@ def test_tenants_see_no_error_while_two_versions_run(create_cluster, previous_bi
         cluster.restart("orchestrator")
         for tenant in tenants:
             tenant.write_and_check()
+
+
+def test_changes_of_a_previous_mount_reach_the_kernel_of_a_current_one(cluster, previous_binary):
+    cluster.create_volume("tree", kind="file")
+    current_mount = cluster.mount("tree")
+    cluster.binary = previous_binary
+    previous_mount = cluster.mount("tree")
+    cluster.binary = BINARY
+    with open_on_mounts([current_mount, previous_mount], b"old") as (current, previous):
+        assert read_with_sendfile(current) == b"old"
+        os.pwrite(previous, b"newer", 0)
+        assert read_with_sendfile(current) == b"newer"
 
 
 def test_recorded_history_keeps_every_promise_during_an_upgrade_and_drains(previous_binary, tmp_path):

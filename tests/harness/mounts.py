@@ -11,6 +11,7 @@ import shutil
 import struct
 import subprocess
 import threading
+import traceback
 
 import pytest
 
@@ -22,6 +23,7 @@ AT_EMPTY_PATH, AT_STATX_DONT_SYNC, STATX_BASIC_STATS = 0x1000, 0x4000, 0x7FF
 KERNEL_VERSION = tuple(int(part) for part in re.findall(r"\d+", platform.release())[:2])
 needs_shared_mappings = pytest.mark.skipif(KERNEL_VERSION < (6, 6), reason="shared mappings need Linux 6.6")
 needs_system_call_numbers = pytest.mark.skipif(platform.machine() != "x86_64", reason="the numbers are those of x86-64")
+WITHOUT_HANDLES = ["setpriv", "--bounding-set", "-dac_read_search"]  # Denies open_by_handle_at.
 GUEST_MOUNT_SCRIPT = """
 set -x
 export FHV_CLUSTER=/tmp/cluster
@@ -47,11 +49,28 @@ def get_cached_mode_and_size(descriptor):
     return mode & 0o777, size
 
 
-def flush_with_conflict(mapping, descriptor):
-    """msync must fail once with EIO. The fsync that follows lets `descriptor` be closed without that error."""
-    with expect_errno(errno.EIO):
-        mapping.flush()
-    os.fsync(descriptor)
+def read_with_sendfile(descriptor):
+    """Returns up to 1 MiB of the file. Some kernels serve this from their page cache, up to their own size."""
+    with open(os.memfd_create("copy"), "rb") as copy:
+        return os.pread(copy.fileno(), os.sendfile(copy.fileno(), descriptor, 0, 1 << 20), 0)
+
+
+def start_process(function):
+    """Returns the id of a forked process, whose exit status is 0 if function() returns."""
+    if (process_id := os.fork()) == 0:
+        try:
+            function()
+            os._exit(0)
+        finally:
+            traceback.print_exc()
+            os._exit(1)
+    return process_id
+
+
+def run_in_processes(*functions):
+    """Unlike threads, the processes keep running while one of them waits in a page fault."""
+    process_ids = [start_process(function) for function in functions]
+    assert {os.waitstatus_to_exitcode(os.waitpid(process_id, 0)[1]) for process_id in process_ids} == {0}
 
 
 @contextlib.contextmanager

@@ -4,6 +4,7 @@ import pytest
 
 from harness import reserve_port
 from harness.files import RETRY_OPTIONS, create_tree
+from harness.mounts import WITHOUT_HANDLES, mount_in_pid_namespace
 
 
 @pytest.fixture(scope="module")
@@ -22,3 +23,14 @@ def mounts(shared_cluster, metrics_address):
     name = create_tree(shared_cluster)
     return [shared_cluster.mount(name, *RETRY_OPTIONS, *options)
             for options in (["--metrics-listen", metrics_address], [])]
+
+
+@pytest.fixture(params=["privileged", "contained"])
+def varied_mounts(request, shared_cluster):
+    """Like `mounts`, and also with a first mount that can neither open file handles nor identify its callers."""
+    if request.param == "privileged":
+        yield request.getfixturevalue("mounts")
+        return
+    name = create_tree(shared_cluster)
+    with mount_in_pid_namespace(shared_cluster, name, WITHOUT_HANDLES) as path:
+        yield [path, shared_cluster.mount(name, *RETRY_OPTIONS)]

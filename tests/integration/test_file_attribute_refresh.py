@@ -4,6 +4,7 @@ import concurrent.futures
 import contextlib
 import errno
 import fcntl
+import functools
 import mmap
 import os
 import signal
@@ -16,30 +17,24 @@ import time
 import pytest
 
 from harness.accepted_loss import lose_writes
-from harness.asynchronous_io import write_with_io_submit, write_with_io_uring
 from harness.environment import wait_until
 from harness.files import create_tree, switch_user
-from harness.mounts import (expect_errno, flush_with_conflict, get_cached_mode_and_size, mount_in_pid_namespace,
-                            needs_shared_mappings, needs_system_call_numbers, open_on_mounts, repeat_in_threads)
+from harness.mounts import (get_cached_mode_and_size, needs_shared_mappings, open_on_mounts, repeat_in_threads,
+                            start_process)
 
 pytestmark = pytest.mark.root
-WITHOUT_HANDLES = ["setpriv", "--bounding-set", "-dac_read_search"]  # Denies open_by_handle_at.
 SQLITE_JOURNAL_MAGIC = bytes.fromhex("d9d505f920a163d7")
 
 
 @contextlib.contextmanager
 def repeat_in_processes(*functions):
     """Unlike threads, the processes keep their user, and do not share the interpreter's lock."""
-    process_ids = []
+    def repeat_function(function):
+        while True:
+            function()
+
+    process_ids = [start_process(functools.partial(repeat_function, function)) for function in functions]
     try:
-        for function in functions:
-            if (process_id := os.fork()) == 0:
-                try:
-                    while True:
-                        function()
-                finally:
-                    os._exit(1)
-            process_ids.append(process_id)
         yield
     finally:
         for process_id in process_ids:
@@ -74,38 +69,6 @@ def test_access_follows_each_chmod_of_a_growing_mapped_file(mounts, local_call):
                 with switch_user(1001, 1001):
                     assert os.access("file", os.R_OK, dir_fd=directory, effective_ids=True) == (mode == 0o644)
         os.close(directory)
-
-
-@needs_shared_mappings
-def test_fstat_after_a_chmod_returns_while_page_reads_raise_the_size_during_writebacks(mounts):
-    """The kernel writes the dirty pages back after each reply that it applies."""
-    dirty_size, modes = 64 * mmap.PAGESIZE, [0o600, 0o640] * 4
-
-    def dirty_pages():
-        mapping[:dirty_size] = b"s" * dirty_size
-        time.sleep(0.001)
-
-    with (open_on_mounts(mounts, bytes(2 * dirty_size)) as (mapper, other), mmap.mmap(mapper, 0) as mapping,
-          concurrent.futures.ThreadPoolExecutor(1) as executor):
-        os.ftruncate(mapper, dirty_size + 1)
-        mapping.madvise(mmap.MADV_RANDOM)
-        dirty_pages()
-        os.fchmod(other, 0o604)
-        os.utime(other)
-        with repeat_in_processes(dirty_pages):
-            status, expected_mode = executor.submit(os.fstat, mapper), 0o604
-            for next_mode in modes:
-                while get_cached_mode_and_size(mapper)[0] != expected_mode and not status.done():
-                    time.sleep(0.001)
-                if status.done():
-                    break
-                size = get_cached_mode_and_size(mapper)[1]
-                os.ftruncate(other, size + mmap.PAGESIZE)
-                os.fchmod(other, expected_mode := next_mode)
-                assert mapping[size - 1] == 0
-            else:
-                pytest.fail(f"fstat still waits after the kernel has applied {len(modes)} replies")
-        status.result()
 
 
 def test_kernel_has_the_size_from_each_fstat_after_a_chmod(mounts):
@@ -145,103 +108,23 @@ def test_seek_end_follows_each_truncation_beside_stats(mounts):
                 assert os.lseek(seeker, 0, os.SEEK_END) == 0
 
 
-@needs_system_call_numbers
-@pytest.mark.parametrize("write_data", [write_with_io_submit, write_with_io_uring])
-@pytest.mark.parametrize("flags, expected", [(os.RWF_APPEND, b"fnew"), (0, b"f\0\0\0\0new")])
-def test_possible_append_after_a_truncation_is_refused_once(mounts, write_data, flags, expected):
-    with open_on_mounts(mounts, b"first") as (writer, other):
-        os.ftruncate(other, 1)
-        assert write_data(writer, b"new", 5, flags) == -errno.EINTR
-        assert os.pread(other, 100, 0) == b"f"
-        assert write_data(writer, b"new", 5, flags) == 3
-        assert os.pread(other, 100, 0) == expected
-
-
-@pytest.fixture
-def restricted_mounts(shared_cluster, request):
-    """Two mounts of one tree. The first lacks the capabilities of the parameter, and by default cannot run a probe."""
-    capabilities = getattr(request, "param", "-dac_read_search,-sys_ptrace")
-    name = create_tree(shared_cluster)
-    (path := shared_cluster.root / f"mount-restricted-{name}").mkdir()
-    command = ["setpriv", "--bounding-set", capabilities, shared_cluster.binary, "mount", name, path]
-    with subprocess.Popen(command, env=shared_cluster.environment,
-                          process_group=shared_cluster.cleanup_process.pid) as process:
-        try:
-            wait_until(path.is_mount, f"the mount of {name}")
-            yield [path, shared_cluster.mount(name)]
-        finally:
-            process.terminate()
-
-
-def check_append_after_truncation(writer, other):
-    os.ftruncate(other, 0)
-    assert [write_with_io_submit(writer, b"new", 0, os.RWF_APPEND) for _ in range(2)] == [-errno.EINTR, 3]
-    assert os.pread(other, 100, 0) == b"new"
-
-
-@needs_system_call_numbers
-@pytest.mark.parametrize("restricted_mounts", ["-dac_read_search"], indirect=True)
-def test_mount_that_cannot_open_handles_probes_through_its_caller(restricted_mounts):
-    with open_on_mounts(restricted_mounts, b"first") as (writer, other):
-        check_append_after_truncation(writer, other)
-
-
-@pytest.mark.parametrize("restricted_mounts", ["-dac_read_search"], indirect=True)
-def test_mount_that_cannot_open_handles_probes_through_the_opener(restricted_mounts):
-    with open_on_mounts(restricted_mounts, b"a") as (writer, other):
+def test_lookup_passes_each_chmod_on_beside_writes(varied_mounts):
+    with open_on_mounts(varied_mounts, b"a") as (writer, other):
         with repeat_in_processes(*[lambda: os.pwrite(writer, b"a", 0)] * 8):
             for mode in [0o600, 0o644] * 50:
                 os.fchmod(other, mode)
-                subprocess.run(["test", "-e", restricted_mounts[0] / "file"], check=True)
+                subprocess.run(["test", "-e", varied_mounts[0] / "file"], check=True)
                 assert get_cached_mode_and_size(writer)[0] == mode
 
 
-@needs_system_call_numbers
-def test_covered_mount_probes_through_its_caller(mounts):
-    with open_on_mounts(mounts, b"first") as (writer, other):
-        subprocess.run(["mount", "-t", "tmpfs", "tmpfs", mounts[0]], check=True)
+def test_covered_mount_follows_a_truncation(varied_mounts):
+    with open_on_mounts(varied_mounts, b"first") as (local, other):
+        subprocess.run(["mount", "-t", "tmpfs", "tmpfs", varied_mounts[0]], check=True)
         try:
-            check_append_after_truncation(writer, other)
+            os.ftruncate(other, 1)
+            assert get_cached_mode_and_size(local)[1] == 1
         finally:
-            subprocess.run(["umount", mounts[0]], check=True)
-
-
-@needs_system_call_numbers
-def test_mount_that_cannot_probe_accepts_a_write_at_the_size_before_a_truncation(restricted_mounts):
-    with open_on_mounts(restricted_mounts, b"first") as (writer, other):
-        os.ftruncate(other, 1)
-        assert write_with_io_submit(writer, b"new", 5) == 3
-        os.ftruncate(other, 2)
-        os.fchmod(other, 0o604)
-        assert os.lseek(writer, 0, os.SEEK_END) == 2
-        assert get_cached_mode_and_size(writer) == (0o604, 2)
-
-
-@needs_shared_mappings
-@pytest.mark.parametrize("is_busy, uses_lock", [(False, False), (True, False), (True, True)],
-                         ids=["idle-fstat", "busy-fstat", "busy-flock"])
-def test_mount_that_cannot_probe_fails_msync_unless_a_truncating_call_has_ended(restricted_mounts, is_busy, uses_lock):
-    """To the mount, a process that spins after its fstat looks like one that is preempted within it."""
-    size = 2 * mmap.PAGESIZE
-    with open_on_mounts(restricted_mounts, bytes(size)) as (mapper, other), mmap.mmap(mapper, size) as mapping:
-        assert not any(mapping[:])
-        os.ftruncate(other, 1)
-        has_returned = mmap.mmap(-1, 1)
-
-        def apply_truncation():
-            os.fstat(mapper)
-            has_returned[0] = 1
-            while is_busy:
-                pass
-            signal.pause()
-
-        with repeat_in_processes(apply_truncation):
-            wait_until(lambda: has_returned[0], "the fstat to return")
-            os.ftruncate(other, size)
-            fcntl.flock(mapper, fcntl.LOCK_EX) if uses_lock else os.fstat(mapper)
-            mapping[-1:] = b"s"
-            flush_with_conflict(mapping, mapper) if is_busy else mapping.flush()
-        assert os.pread(other, 1, size - 1) == b"s"
+            subprocess.run(["umount", varied_mounts[0]], check=True)
 
 
 @needs_shared_mappings
@@ -270,62 +153,36 @@ def test_msync_succeeds_beside_a_busy_process_that_applied_a_truncation_before_t
     assert other_path.read_bytes()[-1:] == b"s"
 
 
-@pytest.fixture
-def contained_mounts(shared_cluster):
-    """Two mounts of one tree, of which the first can neither run a probe nor identify its callers."""
-    name = create_tree(shared_cluster)
-    with mount_in_pid_namespace(shared_cluster, name, WITHOUT_HANDLES) as path:
-        yield [path, shared_cluster.mount(name)]
-
-
 @needs_shared_mappings
 @pytest.mark.parametrize("truncating_mount, extending_mount", [(0, 1), (1, 1), (1, 0)])
-def test_msync_fails_once_after_an_unobservable_truncation(contained_mounts, truncating_mount, extending_mount):
+def test_store_after_a_truncation_and_a_growth_is_durable(varied_mounts, truncating_mount, extending_mount):
     size = 2 * mmap.PAGESIZE
-    with open_on_mounts(contained_mounts, bytes(size)) as descriptors, mmap.mmap(descriptors[0], size) as mapping:
+    with open_on_mounts(varied_mounts, bytes(size)) as descriptors, mmap.mmap(descriptors[0], size) as mapping:
         mapper, other = descriptors
         assert not any(mapping[:])
         os.ftruncate(descriptors[truncating_mount], 1)
         assert [os.fstat(mapper).st_size for _ in range(2)] == [1, 1]
         os.ftruncate(descriptors[extending_mount], size)
-        if extending_mount == 1:
-            os.fstat(mapper)
-        mapping[-1:] = b"s"
-        flush_with_conflict(mapping, mapper)
-        os.fstat(mapper)
         mapping[-1:] = b"t"
         mapping.flush()
         assert os.pread(other, 1, size - 1) == b"t"
 
 
 @needs_shared_mappings
-@pytest.mark.parametrize("can_probe, holds_inode_lock", [(True, False), (True, True), (False, False)])
-def test_unidentified_getattr_awaits_a_futimens_or_fails_the_next_msync(shared_cluster, can_probe, holds_inode_lock):
-    name = create_tree(shared_cluster)
-    with (mount_in_pid_namespace(shared_cluster, name, () if can_probe else WITHOUT_HANDLES) as path,
-          open_on_mounts([path, shared_cluster.mount(name)], b"a") as (mapper, other), mmap.mmap(mapper, 1) as mapping):
+def test_permission_check_under_the_inode_lock_follows_a_futimens_and_a_growth(varied_mounts):
+    with open_on_mounts(varied_mounts, b"a") as (mapper, other), mmap.mmap(mapper, 1) as mapping:
         assert mapping[:] == b"a"
         os.utime(mapper, (1, 1))
         os.ftruncate(other, 2)
-        os.setxattr(mapper, "user.name", b"value") if holds_inode_lock else os.fstat(mapper)
-        mapping.flush() if can_probe and not holds_inode_lock else flush_with_conflict(mapping, mapper)
-
-
-@needs_shared_mappings
-def test_identified_permission_check_that_cannot_await_a_futimens_fails_the_next_msync(mounts):
-    with open_on_mounts(mounts, b"a") as (mapper, other), mmap.mmap(mapper, 1) as mapping:
-        assert mapping[:] == b"a"
-        with concurrent.futures.ThreadPoolExecutor(1) as executor:
-            executor.submit(os.utime, mapper, (1, 1)).result()
-        os.ftruncate(other, 2)
         os.setxattr(mapper, "user.name", b"value")
-        flush_with_conflict(mapping, mapper)
+        mapping.flush()
+        assert get_cached_mode_and_size(mapper)[1] == 2
 
 
 @needs_shared_mappings
-def test_msync_succeeds_if_one_mount_without_a_probe_makes_all_changes(contained_mounts):
+def test_stores_between_a_mounts_own_truncations_survive_its_stats(varied_mounts):
     size = 2 * mmap.PAGESIZE
-    with open_on_mounts(contained_mounts, bytes(size)) as (mapper, other), mmap.mmap(mapper, size) as mapping:
+    with open_on_mounts(varied_mounts, bytes(size)) as (mapper, other), mmap.mmap(mapper, size) as mapping:
         with repeat_in_processes(*[lambda: os.fstat(mapper)] * 3):
             for value in range(1, 101):
                 os.ftruncate(mapper, 1)
@@ -428,15 +285,6 @@ def store_without_signal(mapping, offset):
             return False
 
 
-def check_store_is_durable_or_reported(mapping, other, offset):
-    try:
-        mapping.flush()
-    except OSError as error:
-        assert error.errno == errno.EIO
-    else:
-        assert os.pread(other, 8, offset) != bytes(8)
-
-
 @needs_shared_mappings
 def test_msync_succeeds_after_a_page_fault_that_follows_a_finished_truncation(mounts):
     size = 2 * mmap.PAGESIZE
@@ -451,7 +299,7 @@ def test_msync_succeeds_after_a_page_fault_that_follows_a_finished_truncation(mo
 
 
 @needs_shared_mappings
-def test_store_after_a_page_fault_beside_a_slow_truncation_is_durable_or_reported(mounts):
+def test_store_after_a_page_fault_beside_a_slow_truncation_is_durable(mounts):
     size, cpu = 96 << 20, max(os.sched_getaffinity(0))
 
     def occupy_cpu():
@@ -474,11 +322,12 @@ def test_store_after_a_page_fault_beside_a_slow_truncation_is_durable_or_reporte
                 assert mapping[0] == 0
                 assert store_without_signal(mapping, size - 8)
                 truncation.result()
-            check_store_is_durable_or_reported(mapping, other, size - 8)
+            mapping.flush()
+            assert os.pread(other, 8, size - 8) != bytes(8)
 
 
 @needs_shared_mappings
-def test_store_after_another_mounts_truncation_and_growth_beside_stats_is_durable_or_reported(mounts):
+def test_store_after_another_mounts_truncation_and_growth_beside_stats_is_durable(mounts):
     size = 2 * mmap.PAGESIZE
     with open_on_mounts(mounts, bytes(size)) as (mapper, other), mmap.mmap(mapper, size) as mapping:
         assert mapping[-1] == 0
@@ -487,13 +336,14 @@ def test_store_after_another_mounts_truncation_and_growth_beside_stats_is_durabl
             while time.monotonic() < deadline:
                 os.ftruncate(other, 0)
                 os.ftruncate(other, size)
-                if store_without_signal(mapping, size - 8):
-                    check_store_is_durable_or_reported(mapping, other, size - 8)
+                assert store_without_signal(mapping, size - 8)
+                mapping.flush()
+                assert os.pread(other, 8, size - 8) != bytes(8)
 
 
 @needs_shared_mappings
-def test_store_survives_a_slow_unidentified_stat_that_precedes_the_writable_mapping(shared_cluster):
-    name, size, cpu = create_tree(shared_cluster), 64 << 20, max(os.sched_getaffinity(0))
+def test_store_survives_a_slow_stat_that_precedes_the_writable_mapping(varied_mounts):
+    path, size, cpu = varied_mounts[0], 64 << 20, max(os.sched_getaffinity(0))
 
     def occupy_cpu():
         os.sched_setaffinity(0, {cpu})
@@ -503,8 +353,7 @@ def test_store_survives_a_slow_unidentified_stat_that_precedes_the_writable_mapp
         os.setpriority(os.PRIO_PROCESS, threading.get_native_id(), 19)
         os.fstat(reader.fileno())
 
-    with (mount_in_pid_namespace(shared_cluster, name, ()) as path,
-          open_on_mounts([shared_cluster.mount(name)]) as (other,), open(path / "file", "rb", 0) as reader):
+    with open_on_mounts(varied_mounts[1:]) as (other,), open(path / "file", "rb", 0) as reader:
         os.ftruncate(other, size)
         with mmap.mmap(reader.fileno(), size, prot=mmap.PROT_READ) as mapping:
             assert not any(mapping[::mmap.PAGESIZE])
@@ -522,25 +371,10 @@ def test_store_survives_a_slow_unidentified_stat_that_precedes_the_writable_mapp
 
 
 @needs_shared_mappings
-def test_short_page_read_keeps_the_kernels_size_while_later_pages_are_cached(mounts):
-    """The file can grow before the reply arrives, and a smaller size would discard the stores to those pages."""
-    size = 3 * mmap.PAGESIZE
-    with open_on_mounts(mounts, b"a" * size) as (mapper, other), mmap.mmap(mapper, size) as mapping:
-        mapping.madvise(mmap.MADV_RANDOM)
-        assert mapping[-1:] == b"a"
-        os.ftruncate(other, 1)
-        assert mapping[:2] == b"a\0"
-        assert not store_without_signal(mapping, mmap.PAGESIZE)
-        assert get_cached_mode_and_size(mapper)[1] == size
-        assert os.fstat(mapper).st_size == get_cached_mode_and_size(mapper)[1] == 1
-
-
-@needs_shared_mappings
-@pytest.mark.parametrize("fixture_name", ["restricted_mounts", "contained_mounts"])
-def test_sqlite_with_a_mapping_commits_on_a_mount_that_cannot_probe(request, fixture_name):
+def test_sqlite_with_a_mapping_commits_after_truncations(varied_mounts):
     with contextlib.ExitStack() as stack:
         first, second = (stack.enter_context(contextlib.closing(sqlite3.connect(path / "file", isolation_level=None)))
-                         for path in request.getfixturevalue(fixture_name))
+                         for path in varied_mounts)
         first.execute(f"PRAGMA mmap_size = {1 << 20}")
         first.execute("CREATE TABLE items (value)")
         for truncating, extending in [(first, second), (second, first), (second, second)] * 2:
@@ -552,9 +386,9 @@ def test_sqlite_with_a_mapping_commits_on_a_mount_that_cannot_probe(request, fix
 
 
 @needs_shared_mappings
-def test_sqlite_in_wal_mode_commits_on_a_mount_that_cannot_probe(contained_mounts):
+def test_sqlite_in_wal_mode_commits_after_truncations(varied_mounts):
     """WAL mode needs shared memory, so the mounts use the database in turn."""
-    for index, path in enumerate(contained_mounts * 3):
+    for index, path in enumerate(varied_mounts * 3):
         with contextlib.ExitStack() as stack:
             connections = [stack.enter_context(contextlib.closing(sqlite3.connect(path / "file", isolation_level=None)))
                            for _ in range(2)]
@@ -568,77 +402,23 @@ def test_sqlite_in_wal_mode_commits_on_a_mount_that_cannot_probe(contained_mount
 
 
 @needs_shared_mappings
-@pytest.mark.parametrize("has_write", [False, True])
-@pytest.mark.parametrize("truncating_mount", [0, 1])
-def test_unobservable_truncation_of_a_locked_file_fails_msync(contained_mounts, truncating_mount, has_write):
-    size = 2 * mmap.PAGESIZE
-    with open_on_mounts(contained_mounts, bytes(size)) as descriptors, mmap.mmap(descriptors[0], size) as mapping:
-        mapper, other = descriptors
-        fcntl.flock(mapper, fcntl.LOCK_EX)
-        os.pwrite(mapper, b"\0", 0)
-        os.fsync(mapper)
-        assert not any(mapping[:])
-        os.ftruncate(descriptors[truncating_mount], 1)
-        assert os.fstat(mapper).st_size == 1
-        os.ftruncate(other, size)
-        os.fstat(mapper)
-        if has_write:
-            os.pwrite(mapper, b"w", 0)
-        mapping[-1:] = b"s"
-        flush_with_conflict(mapping, mapper)
-        mapping[-1:] = b"t"
-        mapping.flush()
-        assert os.pread(other, 1, size - 1) == b"t"
-
-
-@needs_shared_mappings
-def test_unobservable_truncation_fails_msync_of_a_later_descriptor_after_the_timeout(contained_mounts):
-    size, timeout = 2 * mmap.PAGESIZE, 5
-    with open_on_mounts(contained_mounts, bytes(size)) as (earlier, other):
-        with mmap.mmap(earlier, size) as mapping:
-            assert not any(mapping[:])
-        os.ftruncate(other, 1)
-        assert os.fstat(earlier).st_size == 1
-        os.ftruncate(other, size)
-        deadline = time.monotonic() + timeout
-        os.fstat(earlier)
-        with open(contained_mounts[0] / "file", "r+b", 0) as file, mmap.mmap(file.fileno(), size) as mapping:
-            mapping[-1:] = b"s"
-            is_within_timeout = time.monotonic() < deadline
-            try:
-                mapping.flush()
-            except OSError as error:
-                assert error.errno == errno.EIO and time.monotonic() >= deadline
-            else:
-                assert not is_within_timeout
-            mapping[-1:] = b"t"
-            mapping.flush()
-        with expect_errno(errno.EIO):
-            os.fsync(earlier)
-        with open(contained_mounts[0] / "file", "r+b", 0) as file, mmap.mmap(file.fileno(), size) as mapping:
-            mapping[-2:-1] = b"u"
-            mapping.flush()
-        assert os.pread(other, 2, size - 2) == b"ut"
-
-
-@needs_shared_mappings
 @pytest.mark.parametrize("has_hot_journal", [False, True], ids=["unlocked-stat", "hot-journal"])
-def test_sqlite_gets_no_error_after_an_unobservable_truncation(contained_mounts, has_hot_journal):
+def test_sqlite_gets_no_error_after_another_mounts_vacuum(varied_mounts, has_hot_journal):
     with contextlib.ExitStack() as stack:
         local, other = (stack.enter_context(contextlib.closing(sqlite3.connect(path / "file", isolation_level=None)))
-                        for path in contained_mounts)
+                        for path in varied_mounts)
         other.executescript("CREATE TABLE items (value); INSERT INTO items VALUES (randomblob(40000))")
         local.executescript(f"PRAGMA mmap_size = {1 << 20}; SELECT * FROM items")
         other.executescript("DELETE FROM items; VACUUM")
         if has_hot_journal:
             assert local.execute("SELECT * FROM items").fetchall() == []
         else:
-            sqlite3.connect(contained_mounts[0] / "file").close()
+            sqlite3.connect(varied_mounts[0] / "file").close()
         other.execute("INSERT INTO items VALUES (randomblob(40000))")
         if has_hot_journal:
             # The rollback of a journal without page records calls fsync without a write.
             (page_count, page_size), = other.execute("SELECT * FROM pragma_page_count, pragma_page_size").fetchall()
             header = SQLITE_JOURNAL_MAGIC + struct.pack(">5I", 0, 0, page_count, 512, page_size)
-            (contained_mounts[1] / "file-journal").write_bytes(header.ljust(512, b"\0"))
+            (varied_mounts[1] / "file-journal").write_bytes(header.ljust(512, b"\0"))
         local.execute("INSERT INTO items VALUES (1)")
         assert other.execute("SELECT count(*) FROM items").fetchall() == [(2,)]

@@ -1,5 +1,6 @@
 """Capabilities, and groups that the mount cannot read, have the same effect as on a local file system."""
 
+import contextlib
 import errno
 import os
 import subprocess
@@ -89,3 +90,17 @@ def test_unidentified_open_is_denied_after_each_chmod_beside_writes(shared_clust
             os.fchmod(writer, 0o644)
             os.fchmod(other, 0o600)
             assert run_script(contained, f"{USER} --clear-groups cat file || echo denied") == "denied"
+
+
+def test_groups_and_capabilities_apply_after_another_mounts_chmod_or_chown(varied_mounts):
+    local, other = varied_mounts
+    run_script(local, "mkdir -m 700 d; chgrp 50 d; echo x > f")
+    with contextlib.chdir(local / "d"), (local / "f").open():
+        for change, script in [("chmod 770 d", f"{USER} --groups 50 mkdir d/child"),
+                               ("chgrp 50 f; chmod 660 f", f"{USER} --groups 50 sh -c 'echo y > f'"),
+                               ("chown 7 f", f"{grant_capability('fowner')} chmod 600 f"),
+                               ("chown 1000 d", f"{USER} --groups 51 chgrp 51 d"),
+                               ("chown 7:7 d", f"{grant_capability('dac_override')} touch d/file")]:
+            run_script(other, change)
+            assert run_script(local, f"{script} || echo denied") == "", script
+        assert run_script(local, f"{USER} --groups 50,51 mkdir d/last || echo denied") == "denied"

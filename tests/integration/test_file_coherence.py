@@ -3,7 +3,6 @@
 import concurrent.futures
 import contextlib
 import ctypes
-import errno
 import mmap
 import os
 import shutil
@@ -15,18 +14,18 @@ import pytest
 
 from harness.environment import read_process_state, wait_until
 from harness.files import LIBC, RETRY_OPTIONS, create_tree
-from harness.mounts import (KERNEL_VERSION, expect_errno, flush_with_conflict, needs_shared_mappings,
-                            needs_system_call_numbers, run_on_guest_mount)
+from harness.mounts import KERNEL_VERSION, needs_shared_mappings, needs_system_call_numbers, run_on_guest_mount
 
 pytestmark = pytest.mark.root
 
 PAGE_SIZE = mmap.PAGESIZE
 MIB = 1 << 20
 RWF_NOAPPEND = 0x20
-PRIVATE_MAPPING_PROGRAM = """
+COHERENCE_PROGRAM = """
 #include <assert.h>
 #include <fcntl.h>
-#include <sys/file.h>
+#include <stdio.h>
+#include <string.h>
 #include <sys/mman.h>
 #include <unistd.h>
 
@@ -34,9 +33,26 @@ int main(void) {
   const int descriptor = open("/mnt/file", O_RDWR);
   const volatile char* mapping = mmap(NULL, 1, PROT_READ, MAP_PRIVATE, descriptor, 0);
   assert(*mapping == 'o');
-  assert(write(descriptor, "new", 3) == 3 && flock(descriptor, LOCK_EX) == 0);
-  assert(*mapping == 'n');
+  assert(write(descriptor, "new", 3) == 3 && *mapping == 'n');
+
+  const int other = open("/tmp/other/file", O_RDWR);
+  assert(write(other, "longer", 6) == 6 && *mapping == 'l');
+  assert(fcntl(descriptor, F_SETFL, O_APPEND) == 0);
+  assert(write(descriptor, "a", 1) == 1 && lseek(descriptor, 0, SEEK_CUR) == 7);
+  assert(ftruncate(other, 2) == 0);
+  assert(write(descriptor, "a", 1) == 1 && lseek(descriptor, 0, SEEK_CUR) == 3);
+
+  char path[16];
+  assert(chdir("/mnt/old") == 0 && rename("/tmp/other/old", "/tmp/other/new") == 0);
+  assert(strcmp(getcwd(path, sizeof path), "/mnt/new") == 0);
 }
+"""
+COHERENCE_SCRIPT = """
+mkdir /tmp/other /mnt/old
+/bin/fhv mount tree /tmp/other --retry-timeout 60s &
+until grep -q ' /tmp/other ' /proc/mounts; do kill -0 $!; sleep 1; done
+echo old > /mnt/file
+/bin/check_coherence
 """
 PUNCH_HOLE_MODE = 3
 IO_SETUP, IO_DESTROY, IO_SUBMIT, IOCB_CMD_PWRITE = 206, 207, 209, 1
@@ -76,17 +92,14 @@ def test_kernel_copy_never_returns_overwritten_data(open_on_both_mounts, call):
 
     for _ in range(5):
         os.pwrite(writer, data := os.urandom(10_000), 0)
-        try:
-            assert copy_source() == data
-        except OSError as error:
-            assert error.errno == errno.EINVAL and call != "copy_file_range" and KERNEL_VERSION >= (6, 5)
+        assert copy_source() == data
 
 
-def test_sendfile_works_with_o_direct_or_a_cache_and_copy_tools_work_without(shared_cluster, tmp_path):
+def test_sendfile_and_copy_tools_work_with_and_without_a_cache(shared_cluster, tmp_path):
     name = create_tree(shared_cluster)
     default, cached = (shared_cluster.mount(name, *options) / "file" for options in ([], ["--cache-timeout", "1s"]))
     default.write_bytes(data := os.urandom(MIB))
-    for path, flags in ((default, os.O_DIRECT), (cached, 0)):
+    for path, flags in ((default, 0), (default, os.O_DIRECT), (cached, 0)):
         with open(os.open(path, flags), "rb") as source, (tmp_path / "sent").open("wb") as target:
             assert os.sendfile(target.fileno(), source.fileno(), 0, MIB) == MIB
         assert (tmp_path / "sent").read_bytes() == data
@@ -207,10 +220,7 @@ def test_writeback_keeps_bytes_that_were_appended_to_its_page(open_on_both_mount
         mapping[:3] = b"abc"
         file.write(b"appended")
         os.fstat(descriptors[0])
-        if appender:
-            flush_with_conflict(mapping, descriptors[0])
-        else:
-            mapping.flush()
+        mapping.flush()
     assert read_file(descriptors[1]) == b"abc3456789appended"
 
 
@@ -233,14 +243,13 @@ def test_store_into_a_punched_page_is_written(open_on_both_mounts):
         assert LIBC.fallocate(mapper, PUNCH_HOLE_MODE, 2, 2) == 0
         mapping[2:3] = b"2"
         os.pwrite(other, b"x", 3)
-        flush_with_conflict(mapping, mapper)
+        mapping.flush()
     assert read_file(other) == b"012x456789"
 
 
 @needs_shared_mappings
 @pytest.mark.parametrize("stride", [2, PAGE_SIZE // 2])
 def test_two_mounts_store_into_the_same_pages(open_on_both_mounts, stride):
-    """The second writeback finds the first one's bytes, and reports that conflict after it has merged the pages."""
     size = 16 * PAGE_SIZE
     descriptors = open_on_both_mounts(bytes(size))
     with mmap.mmap(descriptors[0], size) as first, mmap.mmap(descriptors[1], size) as second:
@@ -249,22 +258,19 @@ def test_two_mounts_store_into_the_same_pages(open_on_both_mounts, stride):
                 os.fstat(descriptors[index])
                 mapping[index::stride] = bytes([value]) * (size // stride)
             first.flush()
-            flush_with_conflict(second, descriptors[1])
+            second.flush()
             assert read_file(descriptors[0]) == (bytes([value] * 2) + bytes(stride - 2)) * (size // stride)
 
 
 @needs_shared_mappings
 @pytest.mark.parametrize("stride", [2, PAGE_SIZE // 2])
 def test_concurrent_writebacks_of_two_mounts_keep_each_others_bytes(open_on_both_mounts, stride):
-    """Neither mount reads the pages again after the other's first writeback, so every later one is a conflict."""
     size = 16 * PAGE_SIZE
     descriptors = open_on_both_mounts(bytes(size))
 
     def store_bytes(index, values):
         for value in values:
             mappings[index][index::stride] = bytes([value]) * (size // stride)
-            with expect_errno(errno.EIO) if (index, value) != (0, 1) else contextlib.nullcontext():
-                os.fsync(descriptors[index])
             os.fsync(descriptors[index])
             assert set(os.pread(descriptors[index], size, 0)[index::stride]) == {value}
 
@@ -289,32 +295,18 @@ def test_dense_writeback_ends_while_another_mount_appends_continuously(open_on_b
 
     with mmap.mmap(mapper, 0) as mapping, concurrent.futures.ThreadPoolExecutor(4) as executor:
         assert mapping[-1] == 0
-        os.pwrite(other, b"a", PAGE_SIZE + 1)  # The cached last page lacks this byte, so each writeback is a conflict.
+        os.pwrite(other, b"a", PAGE_SIZE + 1)
         counts = [executor.submit(append_bytes) for _ in range(4)]
         try:
             for value in range(1, 4):
                 mapping[::2] = bytes([value]) * (PAGE_SIZE // 2 + 1)
-                flush_with_conflict(mapping, mapper)
+                mapping.flush()
         finally:
             is_running = False
     assert read_file(other) == b"\3\0" * (PAGE_SIZE // 2) + b"\3a" + b"a" * sum(count.result() for count in counts)
 
 
-@needs_shared_mappings
-def test_writeback_without_a_saved_page_fails_only_if_that_page_changed(open_on_both_mounts):
-    mapper, other = open_on_both_mounts(b"")
-    os.ftruncate(mapper, size := 280 * MIB)  # The mount saves 256 MiB.
-    with mmap.mmap(mapper, size) as mapping:
-        assert not any(mapping[::PAGE_SIZE])
-        os.pwrite(other, b"other", MIB + 100)
-        mapping[:4] = b"kept"
-        mapping.flush()
-        mapping[MIB:MIB + 4] = b"lost"
-        flush_with_conflict(mapping, mapper)
-    assert (os.pread(other, 4, 0), os.pread(other, 105, MIB)) == (b"kept", bytes(100) + b"other")
-
-
-def test_locked_private_mapping_shows_writes_of_its_own_mount_on_debian_kernel(tmp_path):
-    program = tmp_path / "check_mapping"
-    subprocess.run(["cc", "-static", "-o", program, "-xc", "-"], input=PRIVATE_MAPPING_PROGRAM, text=True, check=True)
-    run_on_guest_mount(tmp_path, "echo old > /mnt/file\n/bin/check_mapping\n", {"/bin/check_mapping": program})
+def test_pages_sizes_and_paths_follow_changes_on_debian_kernel(tmp_path):
+    program = tmp_path / "check_coherence"
+    subprocess.run(["cc", "-static", "-o", program, "-xc", "-"], input=COHERENCE_PROGRAM, text=True, check=True)
+    run_on_guest_mount(tmp_path, COHERENCE_SCRIPT, {"/bin/check_coherence": program})

@@ -1,7 +1,6 @@
 """Mapped files whose callers are delayed in the kernel, or whose mount ends meanwhile."""
 
 import contextlib
-import errno
 import mmap
 import multiprocessing
 import os
@@ -42,10 +41,7 @@ def test_stat_that_overtakes_a_delayed_appender_zeroes_no_appended_byte(mounts):
             os.nice(niceness)
         deadline = time.monotonic() + 1.5
         while time.monotonic() < deadline:
-            try:
-                function(path, descriptor, mapping)
-            except OSError as error:
-                assert error.errno == errno.EIO
+            function(path, descriptor, mapping)
 
     def append_byte(_path, descriptor, _mapping):
         os.write(descriptor, b"r")
@@ -57,8 +53,7 @@ def test_stat_that_overtakes_a_delayed_appender_zeroes_no_appended_byte(mounts):
     def store_byte(_path, descriptor, mapping):
         mapping[:] = b"H"
         if random.random() < 0.001:
-            with contextlib.suppress(OSError):
-                mapping.flush()
+            mapping.flush()
             mapping.madvise(mmap.MADV_DONTNEED)
             os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_DONTNEED)
 
@@ -79,7 +74,7 @@ def test_stat_that_overtakes_a_delayed_appender_zeroes_no_appended_byte(mounts):
 
 
 @pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGKILL], ids=["SIGTERM", "SIGKILL"])
-def test_mount_and_caller_exit_after_a_signal_while_fstat_drops_dirty_pages(shared_cluster, tmp_path, signal_number):
+def test_mount_and_caller_exit_after_a_signal_while_a_recall_drops_dirty_pages(shared_cluster, tmp_path, signal_number):
     if signal_number == signal.SIGKILL and KERNEL_VERSION < (6, 9):
         pytest.skip("FUSE_NOTIFY_RESEND needs Linux 6.9")
     size = 16 << 20
@@ -101,7 +96,8 @@ def test_mount_and_caller_exit_after_a_signal_while_fstat_drops_dirty_pages(shar
                        for task in Path(f"/proc/{mount.process.pid}/task").iterdir())
 
     tree = create_tree(shared_cluster)
-    mount, other_path = shared_cluster.start_mount(tree, *RETRY_OPTIONS), shared_cluster.mount(tree, *RETRY_OPTIONS)
+    mount = shared_cluster.start_mount(tree, "--session-timeout", "5s", *RETRY_OPTIONS)
+    other_path = shared_cluster.mount(tree, *RETRY_OPTIONS)
     # After SIGTERM, only another path lets MNT_FORCE end a deadlock.
     assert LIBC.mount(bytes(mount.path), bytes(tmp_path), None, MS_BIND, None) == 0
     caller = start_child(store_and_stat)

@@ -2,7 +2,6 @@
 
 import contextlib
 import ctypes
-import errno
 import fcntl
 import functools
 import mmap
@@ -14,14 +13,12 @@ import pytest
 from harness.accepted_loss import lose_writes
 from harness.environment import wait_until
 from harness.files import LIBC, create_tree, send_verb
-from harness.mounts import (expect_errno, get_cached_mode_and_size, needs_shared_mappings, open_on_mounts,
-                            repeat_in_threads)
+from harness.mounts import get_cached_mode_and_size, needs_shared_mappings, open_on_mounts, repeat_in_threads
 
 pytestmark = [pytest.mark.root, needs_shared_mappings]
 
 MS_SYNC = 4
 PUNCH_HOLE_MODE = 3  # FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE
-MAX_SNAPSHOT_CONTENT_SIZE = 256 << 20
 
 
 @contextlib.contextmanager
@@ -69,26 +66,12 @@ def test_store_to_bytes_that_were_appended_before_the_page_was_read_is_written(m
         assert (sync_mapping(address), os.pread(other, 100, 0)) == (0, b"headerRecord")
 
 
-def test_store_to_bytes_that_were_appended_after_the_page_was_read_fails(mounts):
+def test_store_to_bytes_that_were_appended_after_the_page_was_read_is_written(mounts):
     with open_on_mounts(mounts, b"header") as (mapper, other), map_without_fstat(mapper, 12) as address:
         assert ctypes.string_at(address, 6) == b"header"
         os.pwrite(other, b"record", 6)
         ctypes.memmove(address + 6, b"R", 1)
-        assert (sync_mapping(address), os.pread(other, 100, 0)) == (errno.EIO, b"headerrecord")
-        os.fsync(mapper)
-
-
-def test_store_of_a_stale_pages_own_value_fails_until_fstat_refreshes_the_page(mounts):
-    with open_on_mounts(mounts, b"a") as (mapper, other), mmap.mmap(mapper, 0) as mapping:
-        assert mapping[:] == b"a"
-        os.pwrite(other, b"b", 0)
-        mapping[:] = b"a"
-        with expect_errno(errno.EIO):
-            mapping.flush()
-        os.fstat(mapper)
-        mapping[:] = b"a"
-        mapping.flush()
-        assert os.pread(other, 1, 0) == b"a"
+        assert (sync_mapping(address), os.pread(other, 100, 0)) == (0, b"headerRecord")
 
 
 def test_two_mounts_store_into_different_pages(mounts):
@@ -105,8 +88,7 @@ def test_two_mounts_store_into_different_pages(mounts):
 def test_stores_survive_the_same_mounts_changes_to_their_page(mounts, change):
     def change_page():
         if change == "copy_file_range":
-            with expect_errno(errno.EINVAL):
-                os.copy_file_range(source, target, 8, 0, 50)
+            assert os.copy_file_range(source, target, 8, 0, 50) == 8
         else:
             os.pwritev(target, [os.urandom(1)], 50, os.RWF_APPEND if change == "append" else 0)
 
@@ -121,29 +103,18 @@ def test_stores_survive_the_same_mounts_changes_to_their_page(mounts, change):
 
 
 def test_stores_beside_appends_and_stats_of_two_mounts_zero_no_appended_byte(mounts):
-    """The kernel's size changes while the page is being read. A conflict may fail any call on the mapping's mount."""
-    def ignore_conflict(function, *arguments):
-        def call_function():
-            try:
-                function(*arguments)
-            except OSError as error:
-                assert error.errno == errno.EIO
-
-        return call_function
-
+    """The kernel's size changes while the page is being read."""
     for name in "abcde":
         with contextlib.ExitStack() as stack:
             mapper, other = stack.enter_context(open_on_mounts(mounts, b"header", name))
-            stack.callback(os.fsync, mapper)
-            stack.callback(ignore_conflict(os.fsync, mapper))
             address = stack.enter_context(map_without_fstat(mapper, 1))
             for descriptor in (mapper, other):
-                append_record = ignore_conflict(os.pwritev, descriptor, [b"record"], 0, os.RWF_APPEND)
+                append_record = functools.partial(os.pwritev, descriptor, [b"record"], 0, os.RWF_APPEND)
                 stack.enter_context(repeat_in_threads(append_record, 1))
             stack.enter_context(repeat_in_threads((mounts[0] / name).stat, 2))
             for _ in range(100):
                 ctypes.memmove(address, b"H", 1)  # Unlike a store of the mmap module, this lets other threads run.
-                sync_mapping(address)
+                assert sync_mapping(address) == 0
         assert b"\0" not in (mounts[1] / name).read_bytes()
 
 
@@ -159,15 +130,11 @@ def test_new_private_mapping_shows_an_append_beside_overwrites(mounts, tmp_path)
                 assert (tmp_path / "page").read_bytes() == record
 
 
-def test_truncation_and_hole_punch_keep_stores_to_pages_with_evicted_snapshots(mounts):
+def test_truncation_and_hole_punch_keep_stores_to_their_boundary_pages(mounts):
     page_size = mmap.PAGESIZE
     expected = bytearray(b"o" * 3 * page_size)
     with open_on_mounts(mounts, expected) as (mapper, other), mmap.mmap(mapper, 0) as mapping:
         assert mapping[:] == expected
-        with open_on_mounts(mounts[:1], name="large") as (large_file,):
-            os.ftruncate(large_file, MAX_SNAPSHOT_CONTENT_SIZE)
-            with mmap.mmap(large_file, 0) as large_mapping:
-                assert not any(large_mapping[::page_size])
         mapping[2 * page_size] = expected[2 * page_size] = ord("T")
         del expected[2 * page_size + 100:]
         os.ftruncate(mapper, len(expected))
@@ -230,7 +197,9 @@ def test_lock_that_is_granted_just_before_a_detach_extends_a_mapping(shared_clus
     with contextlib.ExitStack() as stack:
         for index in range(8):
             mapper, other = stack.enter_context(open_on_mounts(paths, b"a", f"file{index}"))
-            assert stack.enter_context(mmap.mmap(mapper, 1))[:] == b"a"
+            mapping = stack.enter_context(mmap.mmap(mapper, 1))
+            if index % 2 == 0:  # The other files have no cached page.
+                assert mapping[:] == b"a"
             stack.enter_context(repeat_in_threads(functools.partial(extend_and_lock, mapper, other), 1))
         for _ in range(10):
             send_verb(shared_cluster, "detach", name)

@@ -18,7 +18,7 @@ import pytest
 
 from harness import reserve_port, wait_until
 from harness.files import RETRY_OPTIONS, Mover, create_tree, move_owner, read_mount_counter, send_verb, switch_user
-from harness.mounts import expect_errno
+from harness.mounts import expect_errno, start_process
 
 pytestmark = pytest.mark.root
 
@@ -234,6 +234,47 @@ def test_directory_lists_in_pages(mounts):
     for name in names:
         os.mknod(mounts[0] / name)
     assert os.listdir(mounts[1]) == names
+
+
+def test_listing_ends_although_its_reader_recreates_each_file(mounts):
+    names = [str(index) for index in range(1100)]  # More than one page.
+    for name in names:
+        os.mknod(mounts[0] / name)
+    with os.scandir(mounts[0]) as entries:
+        for name, entry in zip(names, entries, strict=True):
+            assert entry.name == name
+            os.unlink(entry.path)
+            os.mknod(entry.path)
+
+
+def test_killed_callers_exit_while_the_tree_is_unavailable(cluster):
+    name = create_tree(cluster)
+    mount = cluster.mount(name, "--retry-timeout", "10m")
+    calls = [os.fstat, lambda descriptor: os.pwrite(descriptor, bytes(2 * MIB), 0)]
+    has_called = mmap.mmap(-1, len(calls))
+
+    def repeat_call(index):
+        descriptor = os.open(mount / str(index), os.O_WRONLY | os.O_CREAT)
+        while True:
+            calls[index](descriptor)
+            has_called[index] = 1
+
+    process_ids = [start_process(lambda: repeat_call(index)) for index in range(len(calls))]
+    wait_until(lambda: all(has_called[:]), "the first calls")
+    volume = cluster.get_volume(name)
+    for role in "owner", "mirror":
+        cluster.pause(volume[role])
+    try:
+        time.sleep(0.2)  # Lets each caller reach the request that gets no answer.
+        for process_id in process_ids:
+            os.kill(process_id, signal.SIGKILL)
+        for process_id in process_ids:
+            wait_until(lambda: os.waitpid(process_id, os.WNOHANG)[0], "a killed caller to exit", timeout=30)
+    finally:
+        for role in "owner", "mirror":
+            cluster.resume(volume[role])
+    with (mount / "1").open("ab", 0) as file:
+        assert file.write(b"x") == 1 and file.tell() == 2 * MIB + 1
 
 
 @pytest.mark.skipif(tuple(map(int, os.uname().release.split(".")[:2])) < (6, 6), reason="needs Linux 6.6")

@@ -79,8 +79,7 @@ def test_parent_of_a_directory_that_another_mount_moved_is_never_the_old_one(mou
     with contextlib.ExitStack() as stack:
         stack.callback(os.close, directory := os.open(mounts[0] / "old/work", os.O_RDONLY))
         os.rename(mounts[1] / "old/work", mounts[1] / "new/work")
-        with expect_errno(errno.ESTALE):
-            os.readlink("../link", dir_fd=directory)
+        assert os.readlink("../link", dir_fd=directory) == "new"
         os.stat("child/..", dir_fd=directory)
         assert os.listdir(mounts[0] / "old") == ["link"]
         (mounts[0] / "new/work").stat()

@@ -114,10 +114,7 @@ class Side:
 
     def run_rename(self):
         paths = self.draw_path(), self.draw_path()
-        # Like mv. Inside rename(2), Linux cannot relocate its entry for a directory that the other mount has moved.
-        existence = [os.path.lexists(path) for path in paths]
         call_libc(LIBC.renameat2, AT_FDCWD, paths[0], AT_FDCWD, paths[1], self.generator.choice([0, 0, 0, 1, 2]))
-        return existence
 
     def run_link(self):
         os.link(self.draw_path(), self.draw_path(), follow_symlinks=False)

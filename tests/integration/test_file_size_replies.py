@@ -1,4 +1,4 @@
-"""Which replies change the kernel's size of an open file. Each one that does can zero mapped bytes, after any delay."""
+"""The kernel's size of an open file after sequences of lookups, seeks and another mount's changes."""
 
 import mmap
 import os
@@ -14,26 +14,6 @@ pytestmark = [pytest.mark.root, needs_shared_mappings]
 
 def look_up_path(path):
     os.close(os.open(path, os.O_PATH))
-
-
-def test_lookup_of_an_open_file_passes_on_the_mode_and_not_a_larger_size(mounts):
-    with open_on_mounts(mounts, b"header") as (mapper, other):
-        os.fstat(mapper)
-        os.pwrite(other, b"record", 6)
-        os.fchmod(other, 0o604)
-        look_up_path(mounts[0] / "file")
-        assert get_cached_mode_and_size(mapper) == (0o604, 6)
-        assert os.fstat(mapper).st_size == 12
-        assert get_cached_mode_and_size(mapper) == (0o604, 12)
-
-
-def test_lookup_after_the_mounts_own_append_does_not_pass_on_a_larger_size(mounts):
-    with open_on_mounts(mounts, b"header") as (mapper, other):
-        os.pwrite(mapper, b"record", 6)
-        os.pwrite(other, b"record", 12)
-        look_up_path(mounts[0] / "file")
-        assert get_cached_mode_and_size(mapper)[1] == 12
-        assert (mounts[0] / "file").stat().st_size == 18
 
 
 def test_mode_of_a_growing_file_reaches_the_kernel_after_an_ignored_reply(mounts):

@@ -8,6 +8,7 @@
 
 #include <algorithm>
 #include <charconv>
+#include <csignal>
 #include <filesystem>
 
 #include "io/event_loop.h"
@@ -19,9 +20,6 @@ namespace {
 constexpr std::size_t kMaxOpenFileCount = 256;
 constexpr Duration kMinPollInterval = 10us;
 constexpr Duration kMaxPollInterval = 200us;
-// A thread that waits for a reply sleeps within microseconds of CPU time, however long it is preempted.
-constexpr Duration kMaxCpuTimeBeforeSleep = 2ms;
-constexpr Duration kMaxTimeBeforeSleep = 2s;  // Only for a kernel that reports no CPU time.
 
 // NSpid has one number for each PID namespace from that of /proc down to the process's own.
 bool is_proc_of_own_namespace() {
@@ -31,10 +29,10 @@ bool is_proc_of_own_namespace() {
 // Returns the native number of a 32-bit program's call, if the mount needs to identify that call.
 long convert_32_bit_number([[maybe_unused]] long number) {
 #ifdef __x86_64__
-  constexpr std::pair<long, long> kNumbers[] = {{4, SYS_write},       {146, SYS_writev},          {181, SYS_pwrite64},
-                                                {187, SYS_sendfile},  {225, SYS_readahead},       {239, SYS_sendfile},
-                                                {250, SYS_fadvise64}, {272, SYS_fadvise64},       {313, SYS_splice},
-                                                {334, SYS_pwritev},   {377, SYS_copy_file_range}, {379, SYS_pwritev2}};
+  constexpr std::pair<long, long> kNumbers[] = {
+      {4, SYS_write},      {93, SYS_ftruncate},        {146, SYS_writev},   {181, SYS_pwrite64},
+      {187, SYS_sendfile}, {194, SYS_ftruncate},       {239, SYS_sendfile}, {313, SYS_splice},
+      {334, SYS_pwritev},  {377, SYS_copy_file_range}, {379, SYS_pwritev2}};
   for (const auto& [i386_number, native_number] : kNumbers) {
     if (number == i386_number) return native_number;
   }
@@ -42,56 +40,7 @@ long convert_32_bit_number([[maybe_unused]] long number) {
   return SystemCall::kUnknown;
 }
 
-}  // namespace
-
-bool SystemCall::is_stat() const {
-#ifdef SYS_stat
-  if (number == SYS_stat || number == SYS_lstat) return true;
-#endif
-  return number == SYS_newfstatat || number == SYS_statx;
-}
-
-bool SystemCall::is_checked_open() const { return number == SYS_openat && (arguments[2] & O_PATH) == 0; }
-
-bool SystemCall::is_cached_read() const {
-  return number == SYS_sendfile || number == SYS_splice || number == SYS_copy_file_range || number == SYS_readahead ||
-         number == SYS_fadvise64;
-}
-
-bool SystemCall::is_truncation() const {
-#ifdef SYS_open
-  if (number == SYS_open || number == SYS_creat) return true;
-#endif
-  return number == SYS_ftruncate || number == SYS_openat || number == SYS_openat2;
-}
-
-bool SystemCall::is_asynchronous_submission() const { return number == SYS_io_submit || number == SYS_io_uring_enter; }
-
-bool SystemCall::resolves_one_path() const {
-  if (number == SYS_newfstatat) return (arguments[3] & AT_EMPTY_PATH) == 0;
-  if (number == SYS_statx) return (arguments[2] & AT_EMPTY_PATH) == 0;
-  constexpr long kNumbers[] = {
-#ifdef SYS_open
-      SYS_open,      SYS_creat,    SYS_stat,      SYS_lstat,      SYS_access,  SYS_readlink, SYS_mkdir,
-      SYS_rmdir,     SYS_unlink,   SYS_symlink,   SYS_chmod,      SYS_chown,   SYS_lchown,
-#endif
-      SYS_openat,    SYS_openat2,  SYS_faccessat, SYS_readlinkat, SYS_mkdirat, SYS_mknodat,  SYS_unlinkat,
-      SYS_symlinkat, SYS_fchmodat, SYS_truncate,  SYS_chdir};
-  return std::ranges::count(kNumbers, number) != 0;
-}
-
-std::optional<std::uint64_t> SystemCall::get_write_flags() const {
-  if (number == SYS_pwritev2) return arguments[5];
-  const bool has_no_flags = number == SYS_write || number == SYS_pwrite64 || number == SYS_writev ||
-                            number == SYS_pwritev || number == SYS_sendfile || number == SYS_splice ||
-                            number == SYS_copy_file_range;
-  return has_no_flags ? std::optional<std::uint64_t>(0) : std::nullopt;
-}
-
-bool SystemCall::is_write_of_size(std::size_t size) const {
-  return (number == SYS_write || number == SYS_pwrite64) && arguments[2] == size;
-}
-
+// `text` is the content of a /proc/TID/syscall.
 SystemCall parse_system_call(std::string_view text) {
   if (text == "running\n") return {SystemCall::kRunning};
   // An io_uring worker shows the system call number of its creator, and a program counter of 0.
@@ -110,11 +59,30 @@ SystemCall parse_system_call(std::string_view text) {
   return call;
 }
 
-Duration read_cpu_time(pid_t thread) {
-  const std::string text = read_small_file(fmt::format("/proc/{}/schedstat", thread), kKiB).value_or("");
-  Duration::rep nanoseconds = 0;
-  std::from_chars(text.data(), text.data() + text.size(), nanoseconds);
-  return Duration(nanoseconds);
+}  // namespace
+
+bool SystemCall::is_stat() const {
+#ifdef SYS_stat
+  if (number == SYS_stat || number == SYS_lstat) return true;
+#endif
+  return number == SYS_newfstatat || number == SYS_statx;
+}
+
+bool SystemCall::is_checked_open() const { return number == SYS_openat && (arguments[2] & O_PATH) == 0; }
+
+bool SystemCall::is_truncation() const {
+#ifdef SYS_open
+  if (number == SYS_open || number == SYS_creat) return true;
+#endif
+  return number == SYS_ftruncate || number == SYS_openat || number == SYS_openat2;
+}
+
+std::optional<std::uint64_t> SystemCall::get_write_flags() const {
+  if (number == SYS_pwritev2) return arguments[5];
+  const bool has_no_flags = number == SYS_write || number == SYS_pwrite64 || number == SYS_writev ||
+                            number == SYS_pwritev || number == SYS_sendfile || number == SYS_splice ||
+                            number == SYS_copy_file_range;
+  return has_no_flags ? std::optional<std::uint64_t>(0) : std::nullopt;
 }
 
 CallInspector::CallInspector() : has_own_proc_(is_proc_of_own_namespace()) {}
@@ -132,49 +100,23 @@ SystemCall CallInspector::read_call(pid_t thread) {
   return size > 0 ? parse_system_call({text.data(), static_cast<std::size_t>(size)}) : SystemCall{};
 }
 
-Task<SystemCall> CallInspector::fetch_call(pid_t thread, bool is_synchronous) {
-  if (is_synchronous || !can_identify(thread)) co_return read_call(thread);
-  const auto call = std::make_shared<SystemCall>();
-  auto read_on_worker = [call, thread] {
-    *call = parse_system_call(read_small_file(fmt::format("/proc/{}/syscall", thread), kKiB).value_or(""));
-  };
-  co_await EventLoop::get_current().run_blocking(std::move(read_on_worker));
-  co_return *call;
-}
-
-Task<SystemCall> CallInspector::wait_for_call(pid_t thread, bool is_synchronous) {
-  SystemCall call = co_await fetch_call(thread, is_synchronous);
-  if (call.number != SystemCall::kRunning) co_return call;
-  ::sched_yield();  // The wake-up for the request has often preempted its sender.
-  call = co_await fetch_call(thread, is_synchronous);
-  if (call.number != SystemCall::kRunning) co_return call;
-
-  const Instant deadline = get_time() + kMaxTimeBeforeSleep;
-  const Duration cpu_time_limit = read_cpu_time(thread) + kMaxCpuTimeBeforeSleep;
+Task<SystemCall> CallInspector::wait_for_call(pid_t thread) {
   for (Duration interval = kMinPollInterval;; interval = std::min(2 * interval, kMaxPollInterval)) {
+    if (const SystemCall call = read_call(thread); call.number != SystemCall::kRunning) co_return call;
     co_await sleep_for(interval);
-    const Duration cpu_time = read_cpu_time(thread);
-    const bool is_late = !is_synchronous && (cpu_time > 0s ? cpu_time > cpu_time_limit : get_time() > deadline);
-    call = co_await fetch_call(thread, is_synchronous);
-    if (call.number != SystemCall::kRunning || is_late) co_return call;
   }
 }
 
-Task<bool> CallInspector::check_state(pid_t thread, std::string_view states) const {
-  if (!can_identify(thread)) co_return false;
-  const auto status = std::make_shared<std::string>();
-  // On a worker, because the read can drop the last reference to an address space, which writes its mappings back.
-  auto read_on_worker = [status, thread] {
-    *status = read_small_file(fmt::format("/proc/{}/status", thread), 64 * kKiB).value_or("");
-  };
-  co_await EventLoop::get_current().run_blocking(std::move(read_on_worker));
-  const auto has_state = [&](char state) { return status->contains(fmt::format("\nState:\t{}", state)); };
-  co_return std::ranges::any_of(states, has_state);
-}
-
-Task<bool> CallInspector::check_idle(pid_t thread) const {
-  const bool is_idle = co_await check_state(thread, "STtZ");
-  co_return is_idle || (can_identify(thread) && ::sched_getscheduler(thread) < 0 && errno == ESRCH);
+// The kernel adds SIGKILL to the pending signals of each thread whose process gets any fatal signal.
+bool CallInspector::has_fatal_signal(pid_t thread) const {
+  if (!can_identify(thread)) return false;
+  constexpr std::string_view kField = "\nSigPnd:\t";
+  const std::string status = read_small_file(fmt::format("/proc/{}/status", thread), 64 * kKiB).value_or("");
+  const std::size_t index = status.find(kField);
+  std::uint64_t signals = 0;
+  if (index != std::string::npos)
+    std::from_chars(&status[index + kField.size()], status.data() + status.size(), signals, 16);
+  return (signals >> (SIGKILL - 1) & 1) != 0;
 }
 
 bool CallInspector::has_capability(pid_t thread, std::initializer_list<int> capabilities) const {

@@ -6,9 +6,7 @@
 #include <sys/uio.h>
 #include <unistd.h>
 
-#include "gateway/fuse/attribute_refresh.h"
-#include "gateway/fuse/page_io.h"
-#include "gateway/fuse/size_refresh.h"
+#include "gateway/fuse/file_change.h"
 
 namespace fhv::file {
 namespace {
@@ -17,65 +15,33 @@ namespace {
 constexpr std::size_t kMinSharedWriteSize = kMaxFuseWriteSize / 4;
 constexpr std::uint64_t kNoAppendFlag = 0x20;  // RWF_NOAPPEND, of Linux 6.9.
 
-Task<> fill_page_cache(FuseRequest request, InodeNumber inode, std::uint32_t length, std::uint64_t offset) {
-  MountState& mount = request.mount;
-  mount.kernel_sizes.record_page_read(inode, mount.session.get_generation());
-  mount.kernel_sizes.record_request(inode, request.get_thread());
-  const auto reply = co_await read_pages(mount, inode, offset, length);
+Task<> read_directly(FuseRequest request, InodeNumber inode, std::uint64_t offset, std::uint32_t length) {
+  const auto reply = co_await request.mount.session.execute({}, Read{inode, offset, length, DataAccess::opened});
   if (!reply) co_return request.reply_status(reply);
-  // The kernel would answer the next sendfile or splice from these pages without a request, whatever another mount has
-  // written by then. EINVAL makes programs fall back to read.
-  if (mount.options.cache_timeout == 0s) {
-    const SystemCall call = co_await mount.call_inspector.wait_for_call(request.get_thread(), /*is_synchronous=*/false);
-    if (call.is_cached_read()) co_return request.reply_status(EINVAL);
-  }
-  co_await prepare_page_reply(mount, reply->attributes, offset + reply->data.size(), request.get_thread());
-  // A short read lowers the kernel's size. That would discard the stores that cached pages take after a later growth.
-  if (reply->data.size() < length && mount.may_have_stores(inode) &&
-      mount.kernel_sizes.may_have_truncated_pages(reply->attributes)) {
-    if (reply->data.empty()) co_return request.reply_status(EIO);  // The page fault gets SIGBUS.
-    invalidate_replies(mount, inode);
-    mount.kernel_sizes.record_padded_pages(inode, offset + length);
-  } else {
-    suppress_outdated_size(mount, reply->attributes);
-    mount.kernel_sizes.record_size(reply->attributes);
-  }
-  mount.page_snapshots.record_read(offset, length, *reply, mount.kernel_sizes.list_zeroings(inode));
   fuse_reply_buf(request.release(), reply->data.data(), reply->data.size());
 }
 
 Task<> read_file(FuseRequest request, InodeNumber inode, std::uint32_t length, std::uint64_t offset,
                  fuse_file_info file) {
   // Only a direct read names its lock owner.
-  if (file.lock_owner == 0) co_return co_await fill_page_cache(std::move(request), inode, length, offset);
-  const auto reply = co_await request.mount.session.execute({}, Read{inode, offset, length, DataAccess::opened});
-  if (!reply) co_return request.reply_status(reply);
-  fuse_reply_buf(request.release(), reply->data.data(), reply->data.size());
+  if (file.lock_owner == 0) return read_pages(std::move(request), inode, offset, length);
+  fuse_req_t raw_request = request.get();
+  return run_until_killed(raw_request, read_directly(std::move(request), inode, offset, length));
 }
 
-// Few writes depend on the supplementary groups, which are slow to read.
-Task<FileResult<Attributes>> execute_write(const FuseRequest& request, Write command, Bytes data,
-                                           std::optional<bool> keeps_privilege_bits, bool awaits_outcome = false) {
+// Precondition: `change` has begun. Few writes depend on the supplementary groups, which are slow to read.
+Task<FileResult<Attributes>> execute_write(const FuseRequest& request, FileChange& change, std::uint64_t offset,
+                                           Bytes data, std::optional<bool> keeps_privilege_bits, bool awaits_outcome) {
+  co_await change.drop_outdated_pages(offset, offset + data.size());
+  const Write command{change.file->inode, offset, DataAccess::opened};
   const fuse_ctx& context = *fuse_req_ctx(request.get());
-  MountSession& session = request.mount.session;
   Caller caller{
       .uid = context.uid, .gid = context.gid, .omits_groups = true, .keeps_privilege_bits = keeps_privilege_bits};
-  const auto reply = co_await session.execute(caller, command, data, awaits_outcome);
+  const auto reply = co_await change.execute(caller, command, data, awaits_outcome);
   if (reply || reply.error() != kGroupsRequired) co_return reply;
   caller.groups = request.get_caller().groups;
   caller.omits_groups = false;
-  co_return co_await session.execute(caller, command, data, awaits_outcome);
-}
-
-// Corrects the kernel's size, and yields the error on which the caller repeats its write. An append then has the
-// current size as its offset, and any other write no longer looks like one.
-Task<int> prepare_write_retry(MountState& mount, InodeNumber inode) {
-  const auto current = co_await fetch_current_state(mount, GetAttributes{inode});
-  if (!current) co_return current.error();
-  mount.kernel_sizes.record_inode_lock(inode);
-  co_await raise_kernel_size(mount, current->attributes, CachedPages::invalidate);
-  mount.kernel_sizes.discard_earlier_sizes(current->attributes);
-  co_return EINTR;
+  co_return co_await change.execute(caller, command, data, awaits_outcome);
 }
 
 // One request of a call, which the kernel splits after 256 pages.
@@ -84,58 +50,55 @@ struct WritePart {
   Bytes data;
   bool has_append_flag = false;  // O_APPEND.
   bool keeps_privilege_bits = false;
+  bool may_continue_call = false;
 };
 
+// Returns false if the write of [start, end) by `thread` is certainly the first part of its call.
+bool record_write_request(FileHandle& handle, pid_t thread, std::uint64_t start, std::uint64_t end) {
+  constexpr std::size_t kMaxThreadCount = 1024;
+  if (thread == 0 || (handle.write_ends.size() == kMaxThreadCount && !handle.write_ends.contains(thread))) return true;
+  return std::exchange(handle.write_ends[thread], end) == start && start != 0;
+}
+
+// The kernel gives an append its own size as the offset, before any request, so another client can append in between.
+// The request does not say whether the call has RWF_APPEND. If the call's flags cannot be read either, the result is
+// EINTR, and the repeated call has an offset that is right with or without that flag.
+Task<FileResult<std::uint64_t>> choose_offset(const FuseRequest& request, const CachedInode& file, WritePart part) {
+  const bool may_be_stale = part.has_append_flag ? part.offset != file.latest.size : file.is_stale_size(part.offset);
+  if (!may_be_stale) co_return part.offset;
+  const SystemCall call = co_await request.mount.call_inspector.wait_for_call(request.get_thread());
+  const std::optional<std::uint64_t> flags = call.get_write_flags();
+  if (!flags && !part.has_append_flag) co_return std::unexpected(EINTR);
+  const bool is_append = part.has_append_flag ? (flags.value_or(0) & kNoAppendFlag) == 0 : (*flags & RWF_APPEND) != 0;
+  co_return is_append ? file.latest.size : part.offset;
+}
+
 // Yields 0 or an errno value.
-Task<int> apply_write(const FuseRequest& request, InodeNumber inode, WritePart part) {
-  MountState& mount = request.mount;
-  const SystemCall call = co_await mount.call_inspector.wait_for_call(request.get_thread(), /*is_synchronous=*/true);
-  const Bytes& data = part.data;
-  Write command{inode, part.offset, DataAccess::opened};
-  // The kernel gives an append its own copy of the size as the offset, which another mount may have made obsolete.
-  const std::optional<std::uint64_t> call_flags = call.get_write_flags();
-  if (part.has_append_flag ? (call_flags.value_or(0) & kNoAppendFlag) == 0
-                           : (call_flags.value_or(0) & RWF_APPEND) != 0) {
-    command.offset.reset();
-  } else {
-    command.must_not_overwrite = !call_flags && mount.kernel_sizes.may_be_append_offset(inode, part.offset);
-  }
-  if (command.must_not_overwrite && mount.session.may_have_outdated_owner()) {
-    const auto current = co_await fetch_current_state(mount, GetAttributes{inode});
-    if (!current) co_return current.error();
-    if (current->attributes.size > part.offset) co_return co_await prepare_write_retry(mount, inode);
+Task<int> apply_write(const FuseRequest& request, FileChange& change, WritePart part) {
+  CachedInode& file = *change.file;
+  const FileResult<void> begun = co_await change.begin();
+  if (!begun) co_return begun.error();
+  const FileResult<std::uint64_t> offset = co_await choose_offset(request, file, part);
+  if (!offset) {
+    file.forget_former_sizes();
+    co_return offset.error();
   }
   // The kernel turns the error of any part but a call's first into a short count, which denies that the part ran.
-  const bool awaits_outcome = !call.is_write_of_size(data.size());
-  command.must_not_leave_hole = command.must_not_overwrite;
-  auto reply = co_await execute_write(request, command, data, part.keeps_privilege_bits, awaits_outcome);
-  if (!reply && reply.error() == kWouldLeaveHole) {
-    const auto lowered = co_await lower_kernel_size(mount, inode, request.get_thread());
-    if (lowered) co_return co_await prepare_write_retry(mount, inode);
-    if (lowered.error() != EOPNOTSUPP) co_return lowered.error();
-    command.must_not_leave_hole = false;  // The kernel keeps its size, so every repetition would be refused too.
-    reply = co_await execute_write(request, command, data, part.keeps_privilege_bits, awaits_outcome);
-  }
-  if (!reply && reply.error() == kWouldOverwrite) co_return co_await prepare_write_retry(mount, inode);
+  const auto reply =
+      co_await execute_write(request, change, *offset, part.data, part.keeps_privilege_bits, part.may_continue_call);
   if (!reply) co_return reply.error();
-  const std::uint64_t end = part.offset + data.size();
-  co_await wait_for_refresh(mount, inode);
-  co_await complete_data_change(mount, *reply, end);
-  if (command.must_not_overwrite) mount.kernel_sizes.add_append_offset(inode, end);
+  const std::uint64_t end = part.offset + part.data.size();
+  change.record_extension(end);
+  if (*offset != part.offset) file.size.former_values.insert(end);  // The offset of the next part.
   co_return 0;
 }
 
 Task<> send_write(FuseRequest request, InodeNumber inode, WritePart part) {
-  const int error_number = co_await apply_write(request, inode, part);
-  request.mount.truncation_intents.record_write(inode, request.get_thread(), error_number != 0);
+  FileChange change(request.mount, inode, FileChange::Type::write);
+  int error_number = kSessionFenced;
+  while (error_number == kSessionFenced) error_number = co_await apply_write(request, change, part);
   if (error_number != 0) co_return request.reply_status(error_number);
   fuse_reply_write(request.release(), part.data.size());
-}
-
-Task<> send_writeback(FuseRequest request, InodeNumber inode, std::uint64_t offset, Bytes data) {
-  const FileResult<void> written = co_await write_back_pages(request.mount, inode, offset, data);
-  if (!written) co_return request.reply_status(written);
-  fuse_reply_write(request.release(), data.size());
 }
 
 void write_file(fuse_req_t raw_request, InodeNumber inode, const char* data, std::size_t size, off_t offset,
@@ -145,84 +108,95 @@ void write_file(fuse_req_t raw_request, InodeNumber inode, const char* data, std
   mount.is_message_shared = size >= kMinSharedWriteSize;
   const Bytes payload =
       mount.is_message_shared ? mount.message.slice(data - mount.message.data(), size) : Bytes::copy_from({data, size});
-  if (file->writepage != 0) return mount.handlers.spawn(send_writeback(std::move(request), inode, offset, payload));
+  if (file->writepage != 0) return mount.handlers.spawn(write_back_pages(std::move(request), inode, offset, payload));
   // libfuse does not pass this flag on. Since Linux 5.2, it marks a caller without CAP_FSETID.
   const auto& arguments = *reinterpret_cast<const fuse_write_in*>(mount.message.data() + sizeof(fuse_in_header));
   const bool keeps_privilege_bits = (arguments.write_flags & FUSE_WRITE_KILL_SUIDGID) == 0 &&
                                     (fuse_req_ctx(raw_request)->uid == 0 || request.may_keep_privilege_bits() == true);
-  const WritePart part{static_cast<std::uint64_t>(offset), payload, (file->flags & O_APPEND) != 0,
-                       keeps_privilege_bits};
-  mount.handlers.spawn(send_write(std::move(request), inode, part));
+  FileHandle& handle = mount.inodes.get_inode(inode)->handles.at(file->fh);
+  const WritePart part{static_cast<std::uint64_t>(offset), payload, (file->flags & O_APPEND) != 0, keeps_privilege_bits,
+                       record_write_request(handle, request.get_thread(), offset, offset + size)};
+  mount.handlers.spawn(run_until_killed(raw_request, send_write(std::move(request), inode, part)));
 }
 
-// Without this handler the kernel copies from its page cache.
+// Yields the number of copied bytes.
+Task<FileResult<std::size_t>> copy_part(const FuseRequest& request, FileChange& change, Read source,
+                                        std::uint64_t target_offset) {
+  const auto part = co_await request.mount.session.execute({}, source);
+  if (!part) co_return std::unexpected(part.error());
+  while (!part->data.empty()) {
+    const FileResult<void> begun = co_await change.begin();
+    if (!begun) co_return std::unexpected(begun.error());
+    const auto written = co_await execute_write(request, change, target_offset, part->data,
+                                                request.may_keep_privilege_bits(), /*awaits_outcome=*/false);
+    if (written) break;
+    if (written.error() != kSessionFenced) co_return std::unexpected(written.error());
+  }
+  co_return part->data.size();
+}
+
+// After a copy, the kernel discards the whole pages of its range, with any concurrent store to their other bytes.
+bool may_discard_stores(const CachedInode& file, std::uint64_t start, std::uint64_t end) {
+  return file.dirtying_handle_count > 0 &&
+         (start % get_page_size() != 0 || (end % get_page_size() != 0 && end < file.latest.size));
+}
+
+// Without this handler the kernel copies through a pipe, with a durable round trip for every 16 pages.
 Task<> copy_range(FuseRequest request, InodeNumber source, std::uint64_t source_offset, fuse_file_info,
                   InodeNumber target, std::uint64_t target_offset, fuse_file_info, std::size_t length, int) {
-  MountState& mount = request.mount;
-  mount.truncation_intents.take_intent(target, request.get_thread());
-  // After a successful reply the kernel discards the target's pages, with any store to their other bytes.
-  if (mount.may_have_stores(target)) co_return request.reply_status(EINVAL);
-  Attributes result;
+  FileChange change(request.mount, target, FileChange::Type::resize);
+  // The kernel then copies through that pipe.
+  if (may_discard_stores(*change.file, target_offset, target_offset + length))
+    co_return request.reply_status(EOPNOTSUPP);
   std::size_t copied_size = 0;
-  int error_number = 0;
+  FileResult<std::size_t> copied;
   do {
     const auto part_size = static_cast<std::uint32_t>(std::min<std::size_t>(length - copied_size, kMaxTransferSize));
-    const auto part = co_await request.mount.session.execute(
-        {}, Read{source, source_offset + copied_size, part_size, DataAccess::opened});
-    if (!part) error_number = part.error();
-    if (!part || part->data.empty()) break;
-    const auto written = co_await execute_write(request, {target, target_offset + copied_size, DataAccess::opened},
-                                                part->data, request.may_keep_privilege_bits());
-    if (!written) error_number = written.error();
-    if (!written) break;
-    copied_size += part->data.size();
-    result = *written;
-  } while (copied_size < length && fuse_req_interrupted(request.get()) == 0);
+    const Read part{source, source_offset + copied_size, part_size, DataAccess::opened};
+    copied = co_await copy_part(request, change, part, target_offset + copied_size);
+    copied_size += copied.value_or(0);
+  } while (copied.value_or(0) > 0 && copied_size < length && fuse_req_interrupted(request.get()) == 0);
   // A short count promises that the rest of the target is unchanged.
-  if (error_number == kOutcomeUnknown || (error_number != 0 && copied_size == 0)) {
-    co_return request.reply_status(error_number);
-  }
-  if (mount.may_have_stores(target)) co_return request.reply_status(EIO);
-  if (copied_size > 0) co_await complete_data_change(mount, result, target_offset + copied_size);
+  if (!copied && (copied.error() == kOutcomeUnknown || copied_size == 0)) co_return request.reply_status(copied);
+  if (copied_size > 0) change.record_extension(target_offset + copied_size);
   fuse_reply_write(request.release(), copied_size);
 }
 
 Task<> allocate_range(FuseRequest request, InodeNumber inode, int mode, std::uint64_t offset, std::uint64_t length,
                       fuse_file_info) {
   constexpr int kPunchingModes = FALLOC_FL_PUNCH_HOLE | FALLOC_FL_ZERO_RANGE;
-  request.mount.truncation_intents.take_intent(inode, request.get_thread());
   if ((mode & ~(kPunchingModes | FALLOC_FL_KEEP_SIZE)) != 0) co_return request.reply_status(EOPNOTSUPP);
   const Allocate command{inode, offset, length, (mode & kPunchingModes) != 0, (mode & FALLOC_FL_KEEP_SIZE) == 0};
   Caller caller = request.get_caller();
   caller.keeps_privilege_bits = request.may_keep_privilege_bits();
-  if (command.punches_hole) {
-    const auto restored = co_await restore_boundary_snapshots(request.mount, inode, offset, offset + length);
-    if (!restored) co_return request.reply_status(restored);
+  FileChange change(request.mount, inode, FileChange::Type::resize);
+  FileResult<Attributes> reply = std::unexpected(kSessionFenced);
+  while (!reply && reply.error() == kSessionFenced) {
+    const FileResult<void> begun = co_await change.begin();
+    if (!begun) co_return request.reply_status(begun);
+    if (command.punches_hole) co_await change.drop_outdated_pages(offset, offset + length);
+    reply = co_await change.execute(caller, command);
   }
-  const auto reply = co_await request.mount.session.execute(caller, command);
-  // Recent kernels zero the cached bytes from their own size to the end of the range.
-  if (reply && request.mount.page_snapshots.may_be_mapped(inode)) {
-    co_await raise_kernel_size(request.mount, *reply, CachedPages::invalidate);
+  if (reply && command.extends_size) {
+    // Recent kernels drop the pages between their old size and the new one, with any concurrent store.
+    if (change.file->dirtying_handle_count > 0) co_await wait_for_sync(request.mount, change.file);
+    change.record_extension(offset + length);
   }
-  if (reply) co_await complete_data_change(request.mount, *reply, command.extends_size ? offset + length : 0);
-  if (reply && command.punches_hole) request.mount.page_snapshots.record_zeroing(inode, offset, offset + length);
   request.reply_status(reply);
 }
 
 // The kernel sends it only after an earlier fsync or msync of the handle has reported every failed writeback.
-Task<> sync_file(FuseRequest request, InodeNumber inode, int, fuse_file_info file) {
-  request.mount.kernel_sizes.record_inode_lock(inode);
-  // Neither a reported call nor a probe may drop the stores that the caller repeats after the error.
-  if (request.mount.page_snapshots.get_writeback_error(inode, file.fh) != 0) {
-    co_await wait_for_reported_zeroings(request.mount, inode);
-    co_await wait_for_refresh(request.mount, inode);
-  }
-  co_return request.reply_status(request.mount.page_snapshots.clear_writeback_error(inode, file.fh));
+Task<> sync_file(FuseRequest request, InodeNumber inode, int, fuse_file_info handle) {
+  request.mount.inodes.get_inode(inode)->handles.at(handle.fh).writeback_error = 0;
+  co_return request.reply_status(0);
 }
 
 Task<> seek_file(FuseRequest request, InodeNumber inode, std::uint64_t offset, int whence, fuse_file_info) {
   // The kernel writes no dirty page back for this call, so the owner would report its stores as a hole.
-  if (request.mount.may_have_stores(inode)) co_await invalidate_pages(request.mount, inode);
+  if (const InodePointer file = request.mount.inodes.get_inode(inode); file->dirtying_handle_count > 0) {
+    const PageBlock block(file, get_page_range(offset, kMaxFileSize));
+    co_await drop_pages(request.mount, block);
+  }
   FileResult<std::uint64_t> found = offset | Seek::kUnfinishedFlag;
   while (found && (*found & Seek::kUnfinishedFlag) != 0) {
     const Seek command{inode, *found & ~Seek::kUnfinishedFlag, whence == SEEK_HOLE, /*may_stop_early=*/true};
@@ -238,9 +212,9 @@ void add_data_handlers(fuse_lowlevel_ops& operations) {
   operations.fsync = start_handler<sync_file>;
   operations.read = start_handler<read_file>;
   operations.write = write_file;
-  operations.copy_file_range = start_handler<copy_range>;
-  operations.fallocate = start_handler<allocate_range>;
-  operations.lseek = start_handler<seek_file>;
+  operations.copy_file_range = start_killable_handler<copy_range>;
+  operations.fallocate = start_killable_handler<allocate_range>;
+  operations.lseek = start_killable_handler<seek_file>;
 }
 
 }  // namespace fhv::file

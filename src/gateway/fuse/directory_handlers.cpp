@@ -3,16 +3,34 @@
 #include <algorithm>
 #include <cstdio>
 
-#include "gateway/fuse/attribute_refresh.h"
+#include "gateway/fuse/attribute_sync.h"
+#include "io/scoped_amount.h"
 
 namespace fhv::file {
 namespace {
 
-void reply_entry(FuseRequest& request, const EntryReply& reply, bool is_lookup = false) {
-  if (S_ISDIR(reply.attributes.mode))
-    request.mount.kernel_names.add_lookup(reply.attributes.inode, reply.directory.inode);
-  const fuse_entry_param entry = issue_entry(request, reply.attributes, is_lookup);
+void reply_entry(FuseRequest& request, const InodePointer& file, EntryName name, bool is_lookup = false) {
+  if (S_ISDIR(file->latest.mode) && file->inode != kRootInode) file->entry = std::move(name);
+  const fuse_entry_param entry = issue_entry(request, file, is_lookup);
   fuse_reply_entry(request.release(), &entry);
+}
+
+// It stays in the kernel's cache, so that a probe seldom needs the lock of the root.
+void reply_reserved_directory(FuseRequest& request) {
+  constexpr double kCacheSeconds = 1e9;
+  const Attributes attributes{KernelChannel::kReservedDirectory, S_IFDIR | S_IXUSR, 1, ::geteuid(), ::getegid()};
+  const fuse_entry_param entry{attributes.inode, 0, convert_attributes(attributes), kCacheSeconds, kCacheSeconds};
+  fuse_reply_entry(request.release(), &entry);
+}
+
+// The kernel checks the ownership for a chmod, a chown or a sticky directory without a getattr.
+Task<> prepare_lookup_reply(const FuseRequest& request, InodePointer file) {
+  MountState& mount = request.mount;
+  const bool needs_barrier = file->lookup_count > 0 && file->permissions.has_recent_owner_change &&
+                             !mount.call_inspector.can_identify(request.get_thread());
+  if (needs_barrier || (file->is_regular() && file->permissions.is_outdated)) co_await wait_for_attributes(mount, file);
+  if (needs_barrier) co_await wait_for_barrier(mount, file);
+  co_await wait_for_probe(file);
 }
 
 // A rename looks up its source and then its target, and succeeds without a request if both are one inode. Fails with
@@ -33,29 +51,38 @@ Task<FileResult<void>> check_rename_source(const FuseRequest& request, EntryName
 
 Task<> look_up_entry(FuseRequest request, InodeNumber directory, std::string name) {
   MountState& mount = request.mount;
+  const Probe* probe = mount.channel.find_probe(request.get_thread());
+  if (directory == KernelChannel::kReservedDirectory) {
+    if (probe == nullptr) co_return request.reply_status(ENOENT);
+    co_return reply_entry(request, mount.inodes.get_inode(probe->attributes.inode), {});
+  }
+  const bool is_probe = probe != nullptr;
+  if (is_probe && name == mount.channel.get_reserved_name()) co_return reply_reserved_directory(request);
+  if (directory == kRootInode) mount.channel.cache_reserved_directory(mount.inodes.get_inode(kRootInode));
   const std::uint64_t epoch = mount.session.get_lookup_epoch();
   const Lookup command{{directory, std::move(name)}};
   // As root, because Linux 6.1 drops an entry whose lookup is denied, with its submounts, for all users.
   const auto reply = co_await mount.session.execute({}, command);
   const InodeNumber inode = reply ? reply->attributes.inode : 0;
+  const InodePointer file = reply ? record_attributes(mount, reply->attributes) : nullptr;
   if (reply) {
     const FileResult<void> checked = co_await check_rename_source(request, command.entry, inode);
     if (!checked) co_return request.reply_status(checked);
-    co_await apply_truncation(mount, reply->attributes, request.get_thread());
+    if (!is_probe) co_await prepare_lookup_reply(request, file);
   }
   mount.kernel_names.record_step(request.get_thread(), {inode, command.entry});
   if (!reply) co_return request.reply_status(reply);
   mount.session.record_reply(request.get_thread(), epoch, {ThreadReply::Type::lookup, reply->attributes});
-  reply_entry(request, *reply, /*is_lookup=*/true);
+  reply_entry(request, file, command.entry, /*is_lookup=*/true);
 }
 
 // `source` is the existing file of a Link.
 template <typename Request>
 Task<> add_entry(FuseRequest request, Request command, InodeNumber source = 0) {
   const Caller caller = request.get_caller(KernelCheck::write_access, {command.entry.directory, source});
-  const auto reply = co_await request.mount.session.execute(caller, std::move(command));
+  const auto reply = co_await request.mount.session.execute(caller, command);
   if (!reply) co_return request.reply_status(reply);
-  reply_entry(request, *reply);
+  reply_entry(request, record_attributes(request.mount, reply->attributes), std::move(command.entry));
 }
 
 Task<> create_node(FuseRequest request, InodeNumber directory, std::string name, mode_t mode, dev_t device) {
@@ -99,10 +126,13 @@ void forget_inode(fuse_req_t request, InodeNumber inode, std::uint64_t lookup_co
   MountState& mount = *static_cast<MountState*>(fuse_req_userdata(request));
   mount.removed_special_files.erase(inode);
   mount.kernel_inodes.remove_lookups(inode, lookup_count);
-  mount.kernel_names.remove_lookups(inode, lookup_count);
-  mount.kernel_permissions.remove_lookups(inode, lookup_count);
-  mount.kernel_sizes.remove_lookups(inode, lookup_count);
+  mount.inodes.remove_lookups(inode, lookup_count);
   fuse_reply_none(request);
+}
+
+InodePointer find_directory(const MountState& mount, InodeNumber inode) {
+  InodePointer file = mount.inodes.find_inode(inode);
+  return file && S_ISDIR(file->latest.mode) ? file : nullptr;
 }
 
 Task<> rename_entry(FuseRequest request, InodeNumber directory, std::string name, InodeNumber target_directory,
@@ -121,11 +151,14 @@ Task<> rename_entry(FuseRequest request, InodeNumber directory, std::string name
   const InodeNumber exchanged = command.mode == Rename::Mode::exchange ? target : 0;
   if (command.mode == Rename::Mode::replace) command.expected_target = target;
   const Caller caller = request.get_caller(KernelCheck::write_access, {directory, target_directory, source, target});
-  const auto reply = co_await request.mount.session.execute(caller, std::move(command));
-  if (reply) {
-    names.set_parent(source, target_directory);
-    names.set_parent(exchanged, directory);
-  }
+  const InodePointer moved_directory = find_directory(request.mount, source);
+  const InodePointer exchanged_directory = find_directory(request.mount, exchanged);
+  Signal rename_ended;
+  const ScopedAmount renaming(request.mount.directory_rename_count, moved_directory || exchanged_directory ? 1 : 0,
+                              rename_ended);
+  const auto reply = co_await request.mount.session.execute(caller, command);
+  if (reply && moved_directory) moved_directory->entry = command.target;
+  if (reply && exchanged_directory) exchanged_directory->entry = command.source;
   if (reply && reply->orphan != 0) request.mount.session.add_orphan(reply->orphan);
   if (reply) record_freed_special_file(request, reply->freed_special_file);
   request.reply_status(reply);
@@ -154,7 +187,11 @@ Task<> read_directory(FuseRequest request, InodeNumber inode, std::size_t capaci
     auto reply = co_await request.mount.session.execute(
         {}, ListDirectory{.inode = inode, .after_cookie = cookie, .is_opened = true});
     if (!reply) co_return request.reply_status(reply.error() == ESTALE ? ENOENT : reply.error());
+    // A listing omits the entries that were created after its start, or a reader that creates some would never finish.
+    if (cookie != 0 && page.next_cookie != 0) reply->next_cookie = page.next_cookie;
     page = std::move(*reply);
+    const auto is_later = [&](const ListDirectory::Entry& entry) { return entry.cookie >= page.next_cookie; };
+    if (std::erase_if(page.entries, is_later) > 0) page.is_last_page = true;
   }
 
   const Bytes output = Bytes::allocate(capacity);
@@ -177,18 +214,18 @@ Task<> release_directory(FuseRequest request, InodeNumber, fuse_file_info file) 
 }  // namespace
 
 void add_directory_handlers(fuse_lowlevel_ops& operations) {
-  operations.lookup = start_handler<look_up_entry>;
+  operations.lookup = start_killable_handler<look_up_entry>;
   operations.forget = forget_inode;
-  operations.mknod = start_handler<create_node>;
-  operations.mkdir = start_handler<create_directory>;
-  operations.symlink = start_handler<create_symlink>;
-  operations.link = start_handler<create_link>;
-  operations.readlink = start_handler<read_link>;
+  operations.mknod = start_killable_handler<create_node>;
+  operations.mkdir = start_killable_handler<create_directory>;
+  operations.symlink = start_killable_handler<create_symlink>;
+  operations.link = start_killable_handler<create_link>;
+  operations.readlink = start_killable_handler<read_link>;
   operations.unlink = start_handler<remove_entry<false>>;
   operations.rmdir = start_handler<remove_entry<true>>;
-  operations.rename = start_handler<rename_entry>;
-  operations.opendir = start_handler<open_directory>;
-  operations.readdir = start_handler<read_directory>;
+  operations.rename = start_killable_handler<rename_entry>;
+  operations.opendir = start_killable_handler<open_directory>;
+  operations.readdir = start_killable_handler<read_directory>;
   operations.releasedir = start_handler<release_directory>;
 }
 

@@ -4,8 +4,9 @@
 #include <sys/file.h>
 #include <unistd.h>
 
-#include "gateway/fuse/attribute_refresh.h"
-#include "gateway/fuse/size_refresh.h"
+#include "gateway/fuse/attribute_sync.h"
+#include "gateway/fuse/grants.h"
+#include "io/scoped_amount.h"
 
 namespace fhv::file {
 namespace {
@@ -13,8 +14,6 @@ namespace {
 constexpr int kExecuteFlag = 040;  // The kernel's __FMODE_EXEC, which marks an open by execve.
 constexpr Duration kMinLockPollInterval = 500us;
 constexpr Duration kMaxLockPollInterval = 50ms;
-// Every SQLite process locks exactly this range of the lock-byte page before it reads a database.
-constexpr OffsetRange kSqliteSharedLockRange{0x4000'0002, 0x4000'01ff};
 
 std::uint32_t get_access_mask(int flags) {
   if ((flags & kExecuteFlag) != 0) return X_OK;
@@ -22,76 +21,118 @@ std::uint32_t get_access_mask(int flags) {
   return (mode != O_WRONLY ? R_OK : 0) | (mode != O_RDONLY || (flags & O_TRUNC) != 0 ? W_OK : 0);
 }
 
-// The caller must reply with `file` before it suspends.
-void assign_handle(const FuseRequest& request, InodeNumber inode, fuse_file_info& file) {
-  MountState& mount = request.mount;
-  file.fh = ++mount.last_handle;
-  mount.opening_threads[{inode, file.fh}] = request.get_thread();
-  mount.kernel_sizes.add_handle(inode);
-  if ((file.flags & O_ACCMODE) == O_RDWR) mount.page_snapshots.add_handle(inode, file.fh);
-  file.direct_io = 1;
+// With it, the first write needs no round trip of its own.
+Capability get_preferred_capability(int flags) {
+  return (flags & O_ACCMODE) == O_RDONLY ? Capability::attributes : Capability::write;
+}
+
+// Call it while `file` counts as opening. On success, the kernel has its attributes, and the owner sends their updates.
+Task<FileResult<void>> prepare_open(MountState& mount, InodePointer file, int flags) {
+  if (file->handles.empty() && (file->size.has_changed || file->is_unreachable)) file->size.needs_confirmation = true;
+  const auto acquired =
+      co_await acquire_capability(mount, file, Capability::attributes, get_preferred_capability(flags));
+  // A tree without room for the grant stays readable.
+  if (!acquired && acquired.error() != ENOSPC) co_return acquired;
+  co_await wait_for_attributes(mount, file);
+  while (file->is_probing) co_await file->changed.wait();  // It depends on the kinds of the handles.
+  co_return FileResult<void>{};
+}
+
+// The caller must reply with `handle` before it suspends.
+void add_handle(MountState& mount, const InodePointer& file, fuse_file_info& handle) {
+  const int mode = handle.flags & O_ACCMODE;
+  const FileHandle state{mode != O_RDONLY, mode == O_RDWR && mount.has_shared_mappings};
+  handle.fh = ++mount.last_handle;
+  handle.direct_io = 1;
+  file->handles[handle.fh] = state;
+  file->writable_handle_count += state.is_writable ? 1 : 0;
+  file->dirtying_handle_count += state.may_dirty_pages ? 1 : 0;
+  request_sync(mount, file);
   mount.is_next_reply_an_open = true;
 }
 
-void discard_handle(MountState& mount, InodeNumber inode, const fuse_file_info& file) {
-  mount.opening_threads.erase({inode, file.fh});
-  mount.kernel_sizes.remove_handle(inode);
-  mount.page_snapshots.remove_handle(inode, file.fh);
-  if (mount.kernel_sizes.is_open(inode)) return;
-  mount.truncation_intents.remove_file(inode);
-  mount.created_files.erase(mount.created_files.lower_bound({inode, 0}),
-                            mount.created_files.lower_bound({inode + 1, 0}));
+void remove_handle(MountState& mount, const InodePointer& file, const fuse_file_info& handle) {
+  const FileHandle state = file->handles.extract(handle.fh).mapped();
+  file->writable_handle_count -= state.is_writable ? 1 : 0;
+  file->dirtying_handle_count -= state.may_dirty_pages ? 1 : 0;
+  file->changed.notify_all();
+  mount.session.remove_open_file(file->inode);
+  if (!file->handles.empty()) return;
+  KernelSize& size = file->size;
+  if (std::exchange(size.has_pending_extension, false))
+    size.lower_bound = std::min(size.upper_bound, file->latest.size);
+  size.former_values.clear();
+  file->cached_pages.clear();  // The next open drops them.
+  mount.created_files.erase(mount.created_files.lower_bound({file->inode, 0}),
+                            mount.created_files.lower_bound({file->inode + 1, 0}));
+  schedule_idle_release(mount, file);
 }
 
-Task<> open_file(FuseRequest request, InodeNumber inode, fuse_file_info file) {
-  MountSession& session = request.mount.session;
-  if (!session.can_open_file()) co_return request.reply_status(ENFILE);
-  session.add_open_file(inode);
-  request.mount.kernel_inodes.add_reference(inode);
-  if (const auto attributes = co_await check_open(request, inode, get_access_mask(file.flags)); attributes) {
-    co_await raise_kernel_size(request.mount, *attributes, CachedPages::ignore);
-    assign_handle(request, inode, file);
-    if (fuse_reply_open(request.release(), &file) == 0) co_return;
-    discard_handle(request.mount, inode, file);
-  } else {
-    request.reply_status(attributes);
+Task<> open_file(FuseRequest request, InodeNumber inode, fuse_file_info handle) {
+  MountState& mount = request.mount;
+  if (!mount.session.can_open_file()) co_return request.reply_status(ENFILE);
+  mount.session.add_open_file(inode);
+  mount.kernel_inodes.add_reference(inode);
+  const InodePointer file = mount.inodes.get_inode(inode);
+  const FileResult<Attributes> checked = co_await check_open(request, inode, get_access_mask(handle.flags));
+  FileResult<void> prepared = std::unexpected(checked ? 0 : checked.error());
+  if (checked) {
+    const ScopedAmount opening(file->opening_count, 1, file->changed);
+    record_attributes(mount, *checked);
+    prepared = co_await prepare_open(mount, file, handle.flags);
   }
-  session.remove_open_file(inode);
+  if (!prepared) {
+    mount.session.remove_open_file(inode);
+    schedule_idle_release(mount, file);
+    co_return request.reply_status(prepared);
+  }
+  add_handle(mount, file, handle);
+  if (fuse_reply_open(request.release(), &handle) != 0) remove_handle(mount, file, handle);
 }
 
-Task<> create_file(FuseRequest request, InodeNumber directory, std::string name, mode_t mode, fuse_file_info file) {
-  MountSession& session = request.mount.session;
-  if (!session.can_open_file()) co_return request.reply_status(ENFILE);
+Task<> create_file(FuseRequest request, InodeNumber directory, std::string name, mode_t mode, fuse_file_info handle) {
+  MountState& mount = request.mount;
+  if (!mount.session.can_open_file()) co_return request.reply_status(ENFILE);
   const Caller caller = request.get_caller(KernelCheck::write_access, {directory});
   Create command{{directory, std::move(name)}, mode};
-  const bool is_exclusive = (file.flags & O_EXCL) != 0;
-  if (!is_exclusive) command.existing_file_access = get_access_mask(file.flags);
-  if ((file.flags & O_TRUNC) != 0) command.changes.size = 0;
-  const auto reply = co_await session.create_open_file(caller, std::move(command));
+  const bool is_exclusive = (handle.flags & O_EXCL) != 0;
+  if (!is_exclusive) command.existing_file_access = get_access_mask(handle.flags);
+  if ((handle.flags & O_TRUNC) != 0) command.changes.size = 0;
+  command.capability = make_capability_request(mount, Capability::attributes, get_preferred_capability(handle.flags));
+  const auto get_notice_state = [&] {
+    return std::pair(mount.session.get_grant_epoch(), mount.closed_file_notice_count);
+  };
+  const auto notice_state = get_notice_state();
+  const auto reply = co_await mount.session.create_open_file(caller, std::move(command));
   // If another mount has just created a link or a directory there, ESTALE makes the kernel resolve the path again.
   if (!reply) co_return request.reply_status(reply.error() == EEXIST && !is_exclusive ? ESTALE : reply.error());
 
-  const fuse_entry_param entry = issue_entry(request, reply->attributes);
-  assign_handle(request, entry.ino, file);
-  if (request.mount.options.cache_timeout == 0s) {
-    request.mount.created_files[{entry.ino, request.get_thread()}] = reply->attributes;
+  const InodePointer file = record_attributes(mount, reply->attributes);
+  const ScopedAmount opening(file->opening_count, 1, file->changed);
+  if (reply->grant && get_notice_state() == notice_state) record_grant(mount, file, *reply->grant);
+  // The create may have taken effect, so it cannot be refused. The grant then follows.
+  const FileResult<void> prepared = co_await prepare_open(mount, file, handle.flags);
+  if (!prepared) start_acquisition(mount, file, Capability::attributes);
+  const fuse_entry_param entry = issue_entry(request, file);
+  add_handle(mount, file, handle);
+  if (mount.options.cache_timeout == 0s) mount.created_files.emplace(file->inode, request.get_thread());
+  if (fuse_reply_create(request.release(), &entry, &handle) != 0) remove_handle(mount, file, handle);
+}
+
+Task<> flush_file(FuseRequest request, InodeNumber inode, fuse_file_info handle) {
+  const InodePointer file = request.mount.inodes.get_inode(inode);
+  if (request.get_thread() != 0 && file->size.pending_setattr_thread == request.get_thread()) {
+    record_setattr_end(request.mount, file);
   }
-  if (fuse_reply_create(request.release(), &entry, &file) == 0) co_return;
-  discard_handle(request.mount, entry.ino, file);
-  session.remove_open_file(entry.ino);
+  co_await request.mount.locks.release_owner({inode, false, handle.lock_owner});
+  request.reply_status(file->handles.at(handle.fh).writeback_error);
 }
 
-Task<> flush_file(FuseRequest request, InodeNumber inode, fuse_file_info file) {
-  request.mount.kernel_sizes.record_request(inode, request.get_thread());
-  co_await request.mount.locks.release_owner({inode, false, file.lock_owner});
-  request.reply_status(request.mount.page_snapshots.get_writeback_error(inode, file.fh));
-}
-
-Task<> release_file(FuseRequest request, InodeNumber inode, fuse_file_info file) {
-  co_await request.mount.locks.release_handle(inode, file.fh);
-  request.mount.session.remove_open_file(inode);
-  discard_handle(request.mount, inode, file);
-  request.mount.kernel_inodes.schedule_pruning(inode);
+Task<> release_file(FuseRequest request, InodeNumber inode, fuse_file_info handle) {
+  MountState& mount = request.mount;
+  co_await mount.locks.release_handle(inode, handle.fh);
+  remove_handle(mount, mount.inodes.get_inode(inode), handle);
+  mount.kernel_inodes.schedule_pruning(inode);
   request.reply_status(0);
 }
 
@@ -105,10 +146,10 @@ Lock convert_lock(const struct flock& range) {
 }
 
 Task<> get_lock(FuseRequest request, InodeNumber inode, fuse_file_info file, struct flock range) {
-  const auto conflict = co_await request.mount.locks.test_lock({inode, false, file.lock_owner}, convert_lock(range));
-  if (!conflict) co_return request.reply_status(conflict);
+  const auto reply = co_await request.mount.locks.test_lock({inode, false, file.lock_owner}, convert_lock(range));
+  if (!reply) co_return request.reply_status(reply);
   range.l_type = F_UNLCK;
-  if (const std::optional<Lock>& held = *conflict) {
+  if (const std::optional<Lock>& held = reply->conflict) {
     range.l_type = held->type == Lock::Type::exclusive ? F_WRLCK : F_RDLCK;
     range.l_start = static_cast<off_t>(held->first_byte);
     range.l_len = held->last_byte == kMaxFileSize ? 0 : static_cast<off_t>(held->last_byte - held->first_byte + 1);
@@ -117,43 +158,22 @@ Task<> get_lock(FuseRequest request, InodeNumber inode, fuse_file_info file, str
   fuse_reply_lock(request.release(), &range);
 }
 
-// The lock has taken effect, so it cannot report a refusal. If `inode` has cached pages, it waits as a page fault
-// would.
-Task<FileResult<Attributes>> refresh_locked_file(const FuseRequest& request, InodeNumber inode) {
-  for (Duration interval = kMinLockPollInterval;; interval = std::min(2 * interval, kMaxLockPollInterval)) {
-    const FileResult<Attributes> file = co_await drop_outdated_pages(request.mount, inode, request.get_thread());
-    if (file || file.error() != kRefused || !request.mount.kernel_sizes.may_have_cached_pages(inode) ||
-        fuse_req_interrupted(request.get()) != 0) {
-      co_return file;
-    }
-    co_await sleep_for(draw_jitter(interval));
-  }
-}
-
 Task<> acquire_lock(FuseRequest request, LockOwner owner, std::uint64_t handle, Lock lock, bool may_wait) {
-  request.mount.kernel_sizes.record_request(owner.inode, request.get_thread());
-  if (OffsetRange{lock.first_byte, lock.last_byte} == kSqliteSharedLockRange) {
-    request.mount.kernel_sizes.mark_sqlite_database(owner.inode);
-    request.mount.page_snapshots.clear_dropped_stores(owner.inode);
-  }
   LockTable& locks = request.mount.locks;
-  auto conflict = co_await locks.set_lock(owner, handle, lock);
+  FileResult<LockReply> reply = co_await locks.set_lock(owner, handle, lock);
   // A waiter polls with reads, which cost no disk write.
-  for (Duration interval = kMinLockPollInterval; may_wait && conflict && *conflict;
+  for (Duration interval = kMinLockPollInterval; may_wait && reply && reply->conflict;
        interval = std::min(2 * interval, kMaxLockPollInterval)) {
     co_await sleep_for(draw_jitter(interval));
     if (fuse_req_interrupted(request.get()) != 0) co_return request.reply_status(EINTR);
-    conflict = co_await locks.test_lock(owner, lock);
-    if (conflict && !*conflict) conflict = co_await locks.set_lock(owner, handle, lock);
+    reply = co_await locks.test_lock(owner, lock);
+    if (reply && !reply->conflict) reply = co_await locks.set_lock(owner, handle, lock);
   }
-  if (conflict && !*conflict && lock.type != Lock::Type::unlocked) {
-    const FileResult<Attributes> file = co_await refresh_locked_file(request, owner.inode);
-    if (file && may_overtake_setattr(request.mount, *file)) {
-      co_await wait_for_setattr(request.mount, *file, request.get_thread());
-    }
-    if (file) co_await wait_for_truncating_callers(request.mount, *file);
-  }
-  request.reply_status(!conflict ? conflict.error() : *conflict ? EAGAIN : 0);
+  if (!reply) co_return request.reply_status(reply);
+  // An update can lag if its client has version 0.4, or if this mount was fenced.
+  if (reply->attributes)
+    co_await wait_for_attributes(request.mount, record_attributes(request.mount, *reply->attributes));
+  request.reply_status(reply->conflict ? EAGAIN : 0);
 }
 
 Task<> set_lock(FuseRequest request, InodeNumber inode, fuse_file_info file, struct flock range, int may_wait) {

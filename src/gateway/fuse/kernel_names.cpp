@@ -45,26 +45,4 @@ InodeNumber KernelNames::take_lookup(pid_t thread, const EntryName& entry) {
   return inode;
 }
 
-void KernelNames::add_lookup(InodeNumber directory, InodeNumber parent) {
-  ++directories_[directory].lookup_count;
-  set_parent(directory, parent);
-}
-
-void KernelNames::remove_lookups(InodeNumber inode, std::uint64_t lookup_count) {
-  const auto directory = directories_.find(inode);
-  if (directory == directories_.end()) return;
-  directory->second.lookup_count -= lookup_count;
-  if (directory->second.lookup_count == 0) directories_.erase(directory);
-}
-
-void KernelNames::set_parent(InodeNumber inode, InodeNumber parent) {
-  if (const auto directory = directories_.find(inode); directory != directories_.end())
-    directory->second.parent = parent;
-}
-
-InodeNumber KernelNames::find_former_parent(InodeNumber directory, InodeNumber parent) const {
-  const auto state = directories_.find(directory);
-  return parent != 0 && state != directories_.end() && state->second.parent != parent ? state->second.parent : 0;
-}
-
 }  // namespace fhv::file

@@ -14,12 +14,10 @@ namespace fhv::file {
 // Thread 0 stands for every caller outside the mount's PID namespace, so its requests can be of different calls.
 class KernelNames {
  public:
-  // A thread's answered lookup or getattr.
+  // A thread's answered lookup.
   struct Step {
-    InodeNumber inode = 0;           // 0 if the name does not exist.
-    std::optional<EntryName> entry;  // Of a lookup.
-    // Of a getattr: the directory that the kernel wrongly takes for the parent of `inode`, or 0.
-    InodeNumber former_parent = 0;
+    InodeNumber inode = 0;  // 0 if the name does not exist.
+    std::optional<EntryName> entry;
   };
 
   void record_step(pid_t thread, Step step);
@@ -27,14 +25,6 @@ class KernelNames {
   Step take_previous_step(pid_t thread);
   // Returns the result of the recent lookup of `entry` by `thread`, or 0, for a request that changes `entry`.
   InodeNumber take_lookup(pid_t thread, const EntryName& entry);
-
-  // Call it before each reply that gives `directory` to the kernel.
-  void add_lookup(InodeNumber directory, InodeNumber parent);
-  void remove_lookups(InodeNumber inode, std::uint64_t lookup_count);
-  // For a rename by this mount.
-  void set_parent(InodeNumber inode, InodeNumber parent);
-  // Returns the kernel's parent of `directory` if that is known not to be `parent`, and otherwise 0.
-  InodeNumber find_former_parent(InodeNumber directory, InodeNumber parent) const;
 
  private:
   static constexpr std::size_t kMaxThreadCount = 1 << 16;
@@ -44,14 +34,9 @@ class KernelNames {
     std::uint64_t step_number = 0;
     std::vector<Step> lookups;  // The latest is last.
   };
-  struct Directory {
-    InodeNumber parent = 0;
-    std::uint64_t lookup_count = 0;
-  };
 
   std::unordered_map<pid_t, Thread> threads_;
   std::uint64_t step_count_ = 0;
-  std::unordered_map<InodeNumber, Directory> directories_;
 };
 
 }  // namespace fhv::file

@@ -9,18 +9,16 @@ constexpr Duration kUnlockRetryInterval = 20ms;
 
 }  // namespace
 
-Task<FileResult<std::optional<Lock>>> LockTable::test_lock(LockOwner owner, Lock lock) {
+Task<FileResult<LockReply>> LockTable::test_lock(LockOwner owner, Lock lock) {
   const auto entry = entries_.find(owner);
   lock.owner = entry == entries_.end() ? 0 : entry->second.token;
-  const FileResult<LockReply> reply = co_await session_.execute({}, TestLock{owner.inode, lock});
-  if (!reply) co_return std::unexpected(reply.error());
-  co_return reply->conflict;
+  return session_.execute({}, TestLock{owner.inode, lock});
 }
 
-Task<FileResult<std::optional<Lock>>> LockTable::set_lock(LockOwner owner, std::uint64_t handle, Lock lock) {
+Task<FileResult<LockReply>> LockTable::set_lock(LockOwner owner, std::uint64_t handle, Lock lock) {
   if (lock.type == Lock::Type::unlocked && lock.first_byte == 0 && lock.last_byte == kMaxFileSize) {
     co_await release_owner(owner);
-    co_return std::nullopt;
+    co_return LockReply{};
   }
   co_await wait_until_idle(owner);
   Entry& entry = entries_.try_emplace(owner, Entry{++last_token_}).first->second;
@@ -47,8 +45,7 @@ Task<FileResult<std::optional<Lock>>> LockTable::set_lock(LockOwner owner, std::
   const bool is_lost = entry.session != 0 && entry.session != session_.get_id();
   if (entry.session == 0) entries_.erase(owner);
   if (is_lost || has_lost_locks_) update_lost_locks();
-  if (!reply) co_return std::unexpected(reply.error());
-  co_return reply->conflict;
+  co_return reply;
 }
 
 Task<> LockTable::release_owner(LockOwner owner) {

@@ -20,9 +20,9 @@ class LockTable {
  public:
   explicit LockTable(MountSession& session) : session_(session) {}
 
-  // Both yield the conflicting lock, if any. `handle` is the open file through which the lock is set.
-  Task<FileResult<std::optional<Lock>>> test_lock(LockOwner owner, Lock lock);
-  Task<FileResult<std::optional<Lock>>> set_lock(LockOwner owner, std::uint64_t handle, Lock lock);
+  // `handle` is the open file through which the lock is set.
+  Task<FileResult<LockReply>> test_lock(LockOwner owner, Lock lock);
+  Task<FileResult<LockReply>> set_lock(LockOwner owner, std::uint64_t handle, Lock lock);
 
   // Both yield after one attempt to unlock, and retry in the background if it is refused.
   Task<> release_owner(LockOwner owner);

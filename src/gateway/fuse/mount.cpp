@@ -6,14 +6,18 @@
 
 #include <array>
 
-#include "gateway/fuse/size_refresh.h"
+#include "base/try.h"
+#include "gateway/fuse/grants.h"
+#include "gateway/fuse/notices.h"
 #include "io/event_loop.h"
 #include "io/threads.h"
 
 namespace fhv::file {
 namespace {
 
-constexpr unsigned kMaxBackgroundRequestCount = 256;
+// The maximum. Page reads that wait for a capability count, and must not hold up the writebacks of a recall.
+constexpr unsigned kMaxBackgroundRequestCount = 65535;
+constexpr unsigned kCongestionThreshold = 256;
 // The commands of a pass leave together at its end. A short pass lets the owner work while the mount reads further
 // messages and wakes their callers (journal/file-throughput.md).
 constexpr int kMaxMessagesPerPass = 8;
@@ -21,11 +25,14 @@ constexpr int kMaxMessagesPerPass = 8;
 constexpr std::uint32_t kAllowSharedMappings = 1U << (36 - 32);
 // FOPEN_PARALLEL_DIRECT_WRITES, of Linux 6.2. Without it, a file has one write in progress at a time.
 constexpr std::uint32_t kParallelDirectWrites = 1U << 6;
-// The minor FUSE version of Linux 6.6, since which a direct write drops the cached pages of its range.
-constexpr unsigned kWriteInvalidationVersion = 39;
+constexpr unsigned kSharedMappingVersion = 39;                    // The minor FUSE version of Linux 6.6.
+constexpr const char* kThreadDirectory = "/proc/thread-self/fd";  // For probes.
 
 void configure_connection(void* user_data, fuse_conn_info* connection) {
-  static_cast<MountState*>(user_data)->writes_keep_cached_pages = connection->proto_minor < kWriteInvalidationVersion;
+  static_cast<MountState*>(user_data)->has_shared_mappings = connection->proto_minor >= kSharedMappingVersion;
+  // Only recalls and changes drop pages, and no new size or time does.
+  connection->want &= ~FUSE_CAP_AUTO_INVAL_DATA;
+  connection->want |= connection->capable & FUSE_CAP_EXPLICIT_INVAL_DATA;
   connection->want &= ~FUSE_CAP_SPLICE_READ;
   // With it, the parts of an asynchronous write run in any order, without the inode's lock, and one part's error
   // becomes that of the whole call.
@@ -34,7 +41,7 @@ void configure_connection(void* user_data, fuse_conn_info* connection) {
   connection->want &= ~FUSE_CAP_ATOMIC_O_TRUNC;
   connection->max_write = kMaxFuseWriteSize;
   connection->max_background = kMaxBackgroundRequestCount;
-  connection->congestion_threshold = kMaxBackgroundRequestCount;
+  connection->congestion_threshold = kCongestionThreshold;
 }
 
 // libfuse 3.14 cannot request these capabilities, so they are added to its replies.
@@ -64,7 +71,8 @@ class KernelMount final : public FuseMount {
     if (const FileResult<void> started = co_await state_.session.start(); !started) {
       co_return describe_failure(get_volume_name(), started.error());
     }
-    const Status mounted = mount_in_kernel();
+    Status mounted = check_owner_version();
+    if (mounted) mounted = mount_in_kernel();
     if (!mounted) co_await state_.session.close();
     co_return mounted;
   }
@@ -75,6 +83,8 @@ class KernelMount final : public FuseMount {
       TaskScope scope;
       scope.spawn(dispatch_requests(result));
       scope.spawn(state_.kernel_inodes.run_pruning(fuse_session_fd(session_)));
+      scope.spawn(run_releases(state_));
+      if (!state_.session.get_client().is_snapshot()) scope.spawn(run_notice_polls(state_));
       scope.spawn(complete_at_termination(result));
       co_await result.wait_until(Instant::max());
     }
@@ -86,12 +96,21 @@ class KernelMount final : public FuseMount {
  private:
   std::string get_volume_name() const { return state_.session.get_client().get_name(); }
 
+  Status check_owner_version() const {
+    if (!state_.session.has_outdated_owner()) return {};
+    return make_error(
+        ErrorCode::unsupported,
+        "node {}, which owns file tree '{}', has a version before 0.5; upgrade every node before the mounts",
+        state_.session.get_client().get_volume().get_configuration().owner.name, get_volume_name());
+  }
+
   Status mount_in_kernel() {
     fuse_lowlevel_ops operations{.init = configure_connection};
     add_attribute_handlers(operations);
     add_data_handlers(operations);
     add_directory_handlers(operations);
     add_file_handlers(operations);
+    add_setattr_handler(operations);
     const bool is_snapshot = state_.session.get_client().is_snapshot();
     if (is_snapshot) {  // The kernel then keeps the locks.
       operations.getlk = nullptr;
@@ -114,8 +133,7 @@ class KernelMount final : public FuseMount {
                         path);
     }
     const int descriptor = fuse_session_fd(session_);
-    state_.device = descriptor;
-    state_.file_system = find_file_system(path);
+    FHV_TRY(return, state_.channel.connect(descriptor, path));
     state_.reply_router.emplace(descriptor, count_available_cpus(), PollPolicy::create());
     const fuse_custom_io custom_io{.writev = write_reply, .read = read_request};
     if (fuse_session_custom_io(session_, &custom_io, descriptor) != 0 ||
@@ -128,7 +146,9 @@ class KernelMount final : public FuseMount {
   void unmount() {
     if (session_ == nullptr) return;
     if (state_.reply_router) state_.reply_router->stop();
+    state_.is_stopping = true;
     state_.handlers.cancel();
+    state_.channel.disconnect();
     EventLoop::get_current().forget_descriptor(fuse_session_fd(session_));
     fuse_session_unmount(session_);
     fuse_session_destroy(std::exchange(session_, nullptr));
@@ -181,9 +201,9 @@ Task<Result<std::unique_ptr<FuseMount>>> mount_file_tree(FileClient client, Moun
     co_return make_error(ErrorCode::io_error, "mountpoint '{}': {}{}", options.mountpoint.string(),
                          error ? error.message() : "not a directory", hint);
   }
-  if (!std::filesystem::exists(kThreadStatusPath, error)) {
+  if (!std::filesystem::exists(kThreadDirectory, error)) {
     co_return make_error(ErrorCode::io_error, "a mount needs {}; mount the /proc of its PID namespace",
-                         kThreadStatusPath);
+                         kThreadDirectory);
   }
   options.mountpoint = path;
   auto mount = std::make_unique<KernelMount>(std::move(client), std::move(options));

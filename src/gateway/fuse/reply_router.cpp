@@ -55,7 +55,7 @@ ssize_t ReplyRouter::write_reply(std::span<const iovec> parts) {
   const auto caller = std::ranges::find(callers_, request_id, &RecentCaller::last_request_id);
   if (caller != callers_.end()) caller->is_waiting = false;
   std::size_t size = 0;
-  if (shared_writer_ && may_poll()) {
+  if (!std::exchange(is_next_reply_direct_, false) && shared_writer_ && may_poll()) {
     if (caller != callers_.end() && synchronous_request_count_ >= kMinSynchronousRequestCount) {
       size = caller->writer.offer_reply(static_cast<pid_t>(caller->thread), parts);
     } else if (contended_request_count_ > 0) {

@@ -26,6 +26,8 @@ class ReplyRouter {
   // `parts` starts with a fuse_out_header. Returns as writev does, except that another thread's write counts as
   // successful: it fails only if the kernel has aborted the connection.
   ssize_t write_reply(std::span<const iovec> parts);
+  // The kernel has then processed the next reply when write_reply returns.
+  void write_next_reply_directly() { is_next_reply_direct_ = true; }
   // Completes the pending writes. The calling thread writes all later replies.
   void stop();
 
@@ -46,6 +48,7 @@ class ReplyRouter {
   const int descriptor_;
   PollPolicy poll_policy_;
   Instant last_reply_time_;
+  bool is_next_reply_direct_ = false;
   std::optional<ReplyWriter> shared_writer_;  // Empty after stop, and with too few CPUs for any writer.
   std::list<RecentCaller> callers_;           // The most recent is first.
   // The number of consecutive requests from `callers_`, none of which had another request in progress.

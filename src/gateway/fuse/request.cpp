@@ -2,7 +2,8 @@
 
 #include <linux/capability.h>
 
-#include "gateway/fuse/size_refresh.h"
+#include "gateway/fuse/attribute_sync.h"
+#include "gateway/fuse/grants.h"
 #include "volume/file/permissions.h"
 
 namespace fhv::file {
@@ -17,17 +18,48 @@ timespec convert_time(Timestamp time) {
   return {seconds.count(), (Duration(time) % 1s + 1s) % 1s / 1ns};
 }
 
-bool is_check_reliable(const FuseRequest& request, KernelCheck check, const KernelPermissions::Entry& entry) {
-  if (!entry.is_uncertain) return true;
+// True if the owner may accept the kernel's `check` of `file`, provided that the confirmed permissions are current.
+bool is_check_reliable(const FuseRequest& request, KernelCheck check, const CachedInode& file) {
+  const KernelPermissions& permissions = file.permissions;
+  if (!(check == KernelCheck::ownership ? permissions.has_recent_owner_change : permissions.has_recent_change))
+    return true;
   const MountState& mount = request.mount;
   const pid_t thread = request.get_thread();
+  // Only the kernel knows such a caller's groups. Its check has used permissions from within this call.
+  if (!mount.call_inspector.can_identify(thread)) {
+    return check != KernelCheck::ownership && mount.options.cache_timeout == 0s && !file.is_unreachable;
+  }
   // With these capabilities, the result does not depend on the attributes.
   if (check == KernelCheck::ownership) return mount.call_inspector.has_capability(thread, {CAP_FOWNER, CAP_CHOWN});
   return mount.call_inspector.has_capability(
       thread, {CAP_DAC_OVERRIDE, check == KernelCheck::read_access ? CAP_DAC_READ_SEARCH : CAP_DAC_OVERRIDE});
 }
 
+struct HandlerState {
+  bool is_interrupted = false;  // By any signal. The kernel reports only the first.
+  bool is_finished = false;
+  Signal changed;
+};
+
+void record_interrupt(fuse_req_t, void* data) {
+  HandlerState& state = *static_cast<HandlerState*>(data);
+  state.is_interrupted = true;
+  state.changed.notify_all();
+}
+
+Task<> run_handler(Task<> handler, HandlerState& state) {
+  co_await handler;
+  state.is_finished = true;
+  state.changed.notify_all();
+}
+
 }  // namespace
+
+MountState::MountState(FileClient client, MountOptions mount_options)
+    : options(std::move(mount_options)), session(std::move(client), options.session_timeout, [this] {
+        locks.update_lost_locks();
+        discard_grants(*this);
+      }) {}
 
 FuseRequest::FuseRequest(fuse_req_t request)
     : mount(*static_cast<MountState*>(fuse_req_userdata(request))),
@@ -52,9 +84,11 @@ Caller FuseRequest::get_caller(KernelCheck check, std::initializer_list<InodeNum
   Caller caller = get_caller();
   if (is_root(caller)) return caller;
   for (const InodeNumber inode : inodes) {
-    const KernelPermissions::Entry* entry = mount.kernel_permissions.find_entry(inode);
-    if (entry != nullptr && is_check_reliable(*this, check, *entry))
-      caller.checked_inodes.push_back(entry->permissions);
+    const InodePointer file = mount.inodes.find_inode(inode);
+    if (file && is_check_reliable(*this, check, *file)) {
+      caller.checked_inodes.push_back(check == KernelCheck::ownership ? get_permissions(file->latest)
+                                                                      : file->permissions.confirmed);
+    }
   }
   return caller;
 }
@@ -62,6 +96,21 @@ Caller FuseRequest::get_caller(KernelCheck check, std::initializer_list<InodeNum
 std::optional<bool> FuseRequest::may_keep_privilege_bits() const {
   if (!mount.call_inspector.can_identify(get_thread())) return std::nullopt;
   return mount.call_inspector.has_capability(get_thread(), {CAP_FSETID});
+}
+
+Task<> run_until_killed(fuse_req_t request, Task<> handler) {
+  constexpr Duration kSignalCheckInterval = 100ms;
+  const CallInspector& inspector = static_cast<MountState*>(fuse_req_userdata(request))->call_inspector;
+  const pid_t thread = fuse_req_ctx(request)->pid;
+  HandlerState state;
+  fuse_req_interrupt_func(request, record_interrupt, &state);
+  TaskScope scope;
+  scope.spawn(run_handler(std::move(handler), state));
+  while (!state.is_finished) {
+    const bool has_changed =
+        co_await state.changed.wait_until(state.is_interrupted ? get_time() + kSignalCheckInterval : Instant::max());
+    if (!has_changed && !state.is_finished && inspector.has_fatal_signal(thread)) break;
+  }
 }
 
 struct stat convert_attributes(const Attributes& attributes) {
@@ -81,19 +130,18 @@ struct stat convert_attributes(const Attributes& attributes) {
   return status;
 }
 
-fuse_entry_param issue_entry(const FuseRequest& request, const Attributes& attributes, bool is_lookup) {
+void reply_attributes(FuseRequest& request, const Attributes& attributes) {
+  const struct stat status = convert_attributes(attributes);
+  fuse_reply_attr(request.release(), &status, get_cache_seconds(request.mount));
+}
+
+fuse_entry_param issue_entry(const FuseRequest& request, const InodePointer& file, bool is_lookup) {
   MountState& mount = request.mount;
-  struct stat status = convert_attributes(attributes);
-  // Without a cache timeout, a stat takes no size from this reply. With the kernel's own size it needs no cancellation,
-  // and so still passes on the permissions.
-  const std::optional<std::uint64_t> kernel_size = mount.kernel_sizes.find_exact_size(attributes.inode);
-  if (mount.options.cache_timeout == 0s && kernel_size && *kernel_size < attributes.size) {
-    status.st_size = static_cast<off_t>(*kernel_size);
-  } else {
-    prepare_attribute_reply(mount, attributes, request.get_thread());
-  }
-  if (S_ISREG(attributes.mode)) mount.kernel_sizes.add_lookup(attributes);
-  mount.kernel_permissions.add_lookup(attributes);
+  mount.inodes.add_lookup(file);
+  Attributes attributes = file->latest;
+  const bool is_applicable = prepare_attribute_reply(mount, *file);
+  // A kernel that has evicted the inode takes the attributes nevertheless.
+  if (!is_applicable) attributes.size = file->size.upper_bound;
   std::uint64_t generation = 0;
   if (mount.options.cache_timeout == 0s && !S_ISDIR(attributes.mode)) {
     const SystemCall call = is_lookup && !mount.kernel_inodes.may_be_referenced(attributes.inode)
@@ -104,20 +152,14 @@ fuse_entry_param issue_entry(const FuseRequest& request, const Attributes& attri
   }
   return {.ino = attributes.inode,
           .generation = generation,
-          .attr = status,
-          .attr_timeout = get_cache_seconds(mount),
+          .attr = convert_attributes(attributes),
+          .attr_timeout = is_applicable ? get_cache_seconds(mount) : 0,
           .entry_timeout = get_cache_seconds(mount)};
 }
 
 Task<FileResult<Attributes>> check_open(const FuseRequest& request, InodeNumber inode, std::uint32_t mask) {
-  Caller caller = request.get_caller(mask == R_OK ? KernelCheck::read_access : KernelCheck::write_access, {inode});
-  // The groups of thread 0 are unknown. The kernel's check holds if it has used permissions from within this call,
-  // since a local open also survives a chmod that follows its check.
-  const KernelPermissions::Entry* entry = request.mount.kernel_permissions.find_entry(inode);
-  if (request.get_thread() == 0 && request.mount.options.cache_timeout == 0s && entry != nullptr &&
-      !entry->is_unconfirmed && !entry->has_unconfirmed_check) {
-    caller.checked_inodes = {entry->permissions};
-  }
+  const Caller caller =
+      request.get_caller(mask == R_OK ? KernelCheck::read_access : KernelCheck::write_access, {inode});
   // With a cache_timeout, the reply can belong to an earlier system call, so only current attributes deny access.
   if (request.follows_reply_for(inode) && has_access(caller, request.previous_reply->attributes, mask)) {
     co_return request.previous_reply->attributes;

@@ -4,40 +4,33 @@
 
 #include <fuse3/fuse_lowlevel.h>
 
-#include "gateway/fuse/attribute_probe.h"
+#include <deque>
+
 #include "gateway/fuse/call_inspector.h"
-#include "gateway/fuse/cleanup_process.h"
+#include "gateway/fuse/kernel_channel.h"
 #include "gateway/fuse/kernel_inodes.h"
 #include "gateway/fuse/kernel_names.h"
-#include "gateway/fuse/kernel_permissions.h"
-#include "gateway/fuse/kernel_sizes.h"
 #include "gateway/fuse/lock_table.h"
 #include "gateway/fuse/mount.h"
-#include "gateway/fuse/page_snapshots.h"
 #include "gateway/fuse/reply_router.h"
-#include "gateway/fuse/truncation_intents.h"
 
 namespace fhv::file {
 
 inline constexpr std::size_t kMaxFuseWriteSize = kMiB;
 inline constexpr std::size_t kMessageBufferSize = kMaxFuseWriteSize + 4 * kKiB;
 
-// A call of refresh_kernel_attributes in progress.
-struct AttributeRefresh {
-  std::shared_ptr<AttributeProbe> probe;
-  FileResult<Attributes> last_reply = std::unexpected(EOPNOTSUPP);
+// The delays between the attempts of a command that must eventually succeed.
+class RetryDelay {
+ public:
+  WaitOperation wait() { return sleep_for(draw_jitter(std::exchange(delay_, std::min<Duration>(2 * delay_, 200ms)))); }
+
+ private:
+  Duration delay_ = 1ms;
 };
 
 // The libfuse session's user data.
 struct MountState {
-  MountState(FileClient client, MountOptions mount_options)
-      : options(std::move(mount_options)),
-        session(std::move(client), options.session_timeout, [this] { locks.update_lost_locks(); }) {}
-
-  // True if the kernel's cache of `inode` can hold stores through a mapping.
-  bool may_have_stores(InodeNumber inode) const {
-    return page_snapshots.may_be_mapped(inode) && kernel_sizes.may_have_cached_pages(inode);
-  }
+  MountState(FileClient client, MountOptions mount_options);
 
   const MountOptions options;
   MountSession session;
@@ -45,29 +38,27 @@ struct MountState {
   CallInspector call_inspector;
   KernelInodes kernel_inodes;  // Empty with a cache timeout, since the kernel then skips lookups.
   KernelNames kernel_names;
-  KernelPermissions kernel_permissions;
-  KernelSizes kernel_sizes;
-  TruncationIntents truncation_intents;
-  PageSnapshots page_snapshots;
-  CleanupProcess cleanup_process;
-  std::map<int, std::size_t> notification_counts;  // Of those in progress, by FUSE_NOTIFY_ code.
-  std::unordered_map<InodeNumber, AttributeRefresh> attribute_refreshes;
-  bool may_open_by_handle = true;  // False once an AttributeProbe has failed because the kernel denies that.
-  dev_t file_system = 0;           // The st_dev of the mount's files.
-  // If true, cached pages can lack this mount's own writes too. Such a kernel has no shared mappings.
-  bool writes_keep_cached_pages = false;
+  InodeTable inodes;
+  KernelChannel channel;
+  bool has_shared_mappings = false;  // The kernel supports them.
+  bool has_reported_probe_failure = false;
+  std::deque<ReleaseCapabilities::Release> queued_releases;  // Until the owner has answered.
+  Signal releases_changed;
+  std::size_t stalled_read_count = 0;
+  std::size_t directory_rename_count = 0;  // Of those in progress.
+  // Such a notice can concern a file whose create is in progress, and whose grant is then out of date.
+  std::uint64_t closed_file_notice_count = 0;
   std::uint64_t last_handle = 0;
-  std::map<std::pair<InodeNumber, std::uint64_t>, pid_t> opening_threads;   // By inode and handle.
   std::unordered_map<std::uint64_t, ListDirectory::Reply> directory_pages;  // The latest page of each handle.
   // FIFOs, directories and the like that this mount has removed, and that the kernel may still have open.
   std::unordered_map<InodeNumber, Attributes> removed_special_files;
-  // By inode and thread, the replies to the creates whose open has yet to send its getattr.
-  std::map<std::pair<InodeNumber, pid_t>, Attributes> created_files;
-  int device = -1;  // The mount's /dev/fuse.
-  Bytes message;    // The kernel message that is being dispatched. A large write shares it.
+  // The inode and thread of each create whose open has yet to send its getattr.
+  std::set<std::pair<InodeNumber, pid_t>> created_files;
+  Bytes message;  // The kernel message that is being dispatched. A large write shares it.
   bool is_message_shared = false;
   bool is_initializing = true;         // The first message is FUSE_INIT.
   bool is_next_reply_an_open = false;  // It then ends with a fuse_open_out.
+  bool is_stopping = false;            // No task may start.
   std::optional<ReplyRouter> reply_router;
   TaskScope handlers;
 };
@@ -141,20 +132,33 @@ void start_handler(fuse_req_t raw_request, Arguments... arguments) {
   handlers.spawn(kHandler(std::move(request), copy_argument(arguments)...));
 }
 
+// Runs the `handler` of `request`, and cancels it if the caller is killed: the kernel lets that exit only after a
+// reply. The handler must be safe to cancel at each suspension, and must end with its reply.
+Task<> run_until_killed(fuse_req_t request, Task<> handler);
+
+template <auto kHandler, typename... Arguments>
+void start_killable_handler(fuse_req_t raw_request, Arguments... arguments) {
+  FuseRequest request(raw_request);
+  TaskScope& handlers = request.mount.handlers;
+  handlers.spawn(run_until_killed(raw_request, kHandler(std::move(request), copy_argument(arguments)...)));
+}
+
 struct stat convert_attributes(const Attributes& attributes);
 // The caller must reply with the result, since it counts as one of the kernel's lookups of the inode.
-fuse_entry_param issue_entry(const FuseRequest& request, const Attributes& attributes, bool is_lookup = false);
+fuse_entry_param issue_entry(const FuseRequest& request, const InodePointer& file, bool is_lookup = false);
+void reply_attributes(FuseRequest& request, const Attributes& attributes);
 inline double get_cache_seconds(const MountState& mount) {
   return std::chrono::duration<double>(mount.options.cache_timeout).count();
 }
 
 // Checks that `inode` exists and grants the access mask `mask`, without a round trip if the same system call read its
-// attributes. The kernel's own check can use an old mode, since it ignores attributes that arrive during a write.
+// attributes.
 Task<FileResult<Attributes>> check_open(const FuseRequest& request, InodeNumber inode, std::uint32_t mask);
 
 void add_attribute_handlers(fuse_lowlevel_ops& operations);
 void add_data_handlers(fuse_lowlevel_ops& operations);
 void add_directory_handlers(fuse_lowlevel_ops& operations);
 void add_file_handlers(fuse_lowlevel_ops& operations);
+void add_setattr_handler(fuse_lowlevel_ops& operations);
 
 }  // namespace fhv::file

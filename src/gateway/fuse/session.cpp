@@ -17,7 +17,9 @@ MountSession::MountSession(FileClient client, Duration timeout, std::function<vo
 
 Task<FileResult<void>> MountSession::start() {
   const FileResult<void> opened = co_await ensure_open();
-  if (opened) scope_.spawn(run_renewals());
+  if (!opened) co_return opened;
+  co_await renew();
+  scope_.spawn(run_renewals());
   co_return opened;
 }
 
@@ -35,11 +37,11 @@ Task<FileResult<void>> MountSession::ensure_open() {
 
 Task<Done> MountSession::open_session() {
   const auto timeout_ms = static_cast<std::uint32_t>(timeout_ / 1ms);
-  auto session = co_await client_.execute({}, OpenSession{timeout_ms, previous_id_});
+  auto session = co_await client_.execute({}, OpenSession{timeout_ms, previous_id_, /*polls_notices=*/true});
   if (!session && session.error() == kTreeRestored) {
     for (const auto& [inode, count] : open_counts_) stale_inodes_.insert(inode);
     previous_id_ = 0;
-    session = co_await client_.execute({}, OpenSession{timeout_ms, previous_id_});
+    session = co_await client_.execute({}, OpenSession{timeout_ms, previous_id_, /*polls_notices=*/true});
   }
   id_ = session.value_or(0);
   // A session that was opened unknowingly expires, so to a waiting command this is a refusal.
@@ -53,9 +55,15 @@ void MountSession::record_fence(SessionId session) {
               "mount session {} was fenced by a restore, or after {} ms without a renewal; starting a new session",
               session, timeout_ / 1ms);
   previous_id_ = std::exchange(id_, 0);
-  handle_fence_();
   ended_sessions_.push_back(session);
   next_orphan_ = 0;
+  ++grant_epoch_;
+  handle_fence_();
+}
+
+void MountSession::request_renewal() {
+  is_renewal_due_ = true;
+  renewal_requested_.notify_all();
 }
 
 Task<> MountSession::run_renewals() {
@@ -88,6 +96,9 @@ Task<> MountSession::renew() {
   if (next_orphan_ == 0) ended_sessions_.clear();
   shortest_timeout_ = std::min<Duration>(timeout_, reply->shortest_timeout_ms * 1ms);
   is_renewal_due_ |= reply->has_recent_orphans || reply->has_obsolete_locks || next_orphan_ != 0;
+  if (std::exchange(loss_generation_, reply->loss_generation) == reply->loss_generation) co_return;
+  ++grant_epoch_;
+  handle_fence_();
 }
 
 std::vector<InodeNumber> MountSession::list_open_inodes() {
@@ -108,8 +119,7 @@ void MountSession::add_orphan(InodeNumber inode) {
   if (open_counts_.contains(inode)) {
     open_orphans_.insert(inode);
   } else {
-    is_renewal_due_ = true;
-    renewal_requested_.notify_all();
+    request_renewal();
   }
 }
 

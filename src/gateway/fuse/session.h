@@ -20,32 +20,51 @@ struct ThreadReply {
 // The mount of a snapshot has none.
 class MountSession {
  public:
-  // `handle_fence` is called when the session turns out to have ended, and with it all of its locks.
+  // `handle_fence` is called at each change of get_grant_epoch.
   MountSession(FileClient client, Duration timeout, std::function<void()> handle_fence);
 
   Task<FileResult<void>> start();
   Task<> close();
 
-  // Runs `command` in the current session, and again in a new one if that was fenced. `awaits_outcome` is as in IoCall,
-  // and `previous` as in FileClient::execute.
+  // Changes when the session turns out to have ended, and with it its locks and grants, or when an accepted loss may
+  // have changed the files under those grants.
+  std::uint64_t get_grant_epoch() const { return grant_epoch_; }
+
+  // Fails with kSessionFenced, and has no effect, if `epoch` has ended. `awaits_outcome` is as in IoCall.
   template <typename Request>
-  Task<FileResult<typename Request::Reply>> execute(Caller caller, Request command, Bytes payload = {},
-                                                    bool awaits_outcome = false,
-                                                    std::vector<PreviousAttributes>* previous = nullptr) {
-    constexpr bool kMayRelyOnLocks = Request::kIsMutation || std::is_same_v<Request, Read>;
+  Task<FileResult<typename Request::Reply>> execute_in_epoch(std::uint64_t epoch, Caller caller, Request command,
+                                                             Bytes payload = {}, bool awaits_outcome = false) {
+    constexpr bool kChangesGrant =
+        std::is_same_v<Request, AcquireCapability> || std::is_same_v<Request, ReleaseCapabilities>;
+    constexpr bool kMayRelyOnLocks = (Request::kIsMutation && !kChangesGrant) || std::is_same_v<Request, Read>;
+    if (const FileResult<void> opened = co_await ensure_open(); !opened) co_return std::unexpected(opened.error());
+    if (epoch != grant_epoch_) co_return std::unexpected(kSessionFenced);
+    if (kMayRelyOnLocks && has_lost_locks_) co_return std::unexpected(EIO);
+    if constexpr (requires { command.inode; }) {
+      // Attributes stay readable, so that the file's path still resolves.
+      const bool uses_content = !std::is_same_v<Request, GetAttributes>;
+      if (uses_content && stale_inodes_.contains(command.inode)) co_return std::unexpected(ESTALE);
+    }
+    caller.session = id_;
+    if (id_ != 0) caller.loss_generation = loss_generation_;
+    auto reply = co_await (awaits_outcome ? resending_client_ : client_).execute(caller, std::move(command), payload);
+    if (!reply && reply.error() == kChangesLost) {
+      request_renewal();  // Its reply starts the next epoch.
+      if (epoch == grant_epoch_) co_await renewal_ended_.wait();
+      co_return std::unexpected(kSessionFenced);
+    }
+    if (!reply && reply.error() == kSessionFenced) record_fence(caller.session);
+    co_return reply;
+  }
+
+  // Runs `command` in the current epoch, and again in the next one if that has ended.
+  template <typename Request>
+  Task<FileResult<typename Request::Reply>> execute(Caller caller, Request command) {
     while (true) {
-      if (const FileResult<void> opened = co_await ensure_open(); !opened) co_return std::unexpected(opened.error());
-      if (kMayRelyOnLocks && has_lost_locks_) co_return std::unexpected(EIO);
-      if constexpr (requires { command.inode; }) {
-        // Attributes stay readable, so that the file's path still resolves.
-        const bool uses_content = !std::is_same_v<Request, GetAttributes>;
-        if (uses_content && stale_inodes_.contains(command.inode)) co_return std::unexpected(ESTALE);
-      }
-      caller.session = id_;
-      auto reply =
-          co_await (awaits_outcome ? resending_client_ : client_).execute(caller, command, payload, {}, previous);
-      if (reply || reply.error() != kSessionFenced) co_return reply;
-      record_fence(caller.session);
+      const std::uint64_t epoch = grant_epoch_;
+      auto reply = co_await execute_in_epoch(epoch, caller, command);
+      const bool may_be_lost = !Request::kIsMutation && epoch != grant_epoch_;
+      if (reply ? !may_be_lost : reply.error() != kSessionFenced) co_return reply;
     }
   }
 
@@ -57,8 +76,8 @@ class MountSession {
   SessionId get_id() const { return id_; }
   const FileClient& get_client() const { return client_; }
   Generation get_generation() const { return client_.get_volume().get_configuration().generation; }
-  // False if the owner that answered the last renewal implements the must_not_ fields of Write and SetAttributes.
-  bool may_have_outdated_owner() const { return owner_level_ < FeatureLevel::strict_fencing; }
+  // True if the owner that answered the last renewal has no capabilities.
+  bool has_outdated_owner() const { return owner_level_ < FeatureLevel::release_0_5; }
   // While set, reads and mutations fail with EIO, since a lock on one file may protect any other.
   void set_lost_locks(bool has_lost_locks) { has_lost_locks_ = has_lost_locks; }
 
@@ -84,6 +103,7 @@ class MountSession {
   Task<FileResult<void>> ensure_open();
   Task<Done> open_session();
   void record_fence(SessionId session);
+  void request_renewal();
   Task<> run_renewals();
   Task<> renew();
   std::vector<InodeNumber> list_open_inodes();
@@ -98,7 +118,9 @@ class MountSession {
   std::optional<Future<Done>> opening_;
   int open_error_ = 0;
   bool has_lost_locks_ = false;
-  FeatureLevel owner_level_ = FeatureLevel::base;
+  FeatureLevel owner_level_ = kFeatureLevel;
+  std::uint64_t grant_epoch_ = 0;
+  Generation loss_generation_ = 0;
 
   std::unordered_map<InodeNumber, std::size_t> open_counts_;
   std::unordered_set<InodeNumber> open_orphans_;

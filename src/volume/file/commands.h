@@ -17,6 +17,7 @@ namespace fhv::file {
 
 using InodeNumber = std::uint64_t;  // Never reused within a volume.
 using SessionId = std::uint64_t;    // Never reused within a volume; 0 means none.
+using GrantId = std::uint64_t;      // Increases within a volume; 0 means none.
 using Timestamp = std::int64_t;     // Nanoseconds since the Unix epoch.
 
 inline constexpr InodeNumber kRootInode = 1;
@@ -33,6 +34,10 @@ inline constexpr std::size_t kMaxLockCount = 4096;  // Per file.
 inline constexpr std::size_t kMaxSessionCount = 256;
 inline constexpr std::size_t kMaxOpenInodeCount = 65536;  // Per session.
 inline constexpr std::size_t kMaxExportRuleCount = 256;
+inline constexpr std::size_t kMaxReleaseCount = 256;  // Per ReleaseCapabilities.
+// Above the largest valid command, which is a renewal with kMaxOpenInodeCount inodes.
+inline constexpr std::size_t kMaxCommandSize = kMiB;
+inline constexpr std::uint32_t kNoticePollDurationMs = 2000;
 inline constexpr std::uint32_t kMaxRenewalIntervalMs = 2000;
 inline constexpr std::uint32_t kMinSessionTimeoutMs = 1000;
 inline constexpr std::uint32_t kMaxSessionTimeoutMs = 3'600'000;
@@ -45,6 +50,7 @@ inline constexpr int kWouldLeaveHole = EADDRNOTAVAIL;
 inline constexpr int kExportDenied = ECONNREFUSED;
 inline constexpr int kGroupsRequired = ENOKEY;
 inline constexpr int kTreeRestored = EREMCHG;
+inline constexpr int kChangesLost = ENOTRECOVERABLE;
 
 // The error is an errno value.
 template <typename T>
@@ -75,6 +81,8 @@ struct Caller {
   std::vector<InodePermissions> checked_inodes;
   // CAP_FSETID, with which a change of a file's data keeps its set-user-ID and set-group-ID bits. nullopt: root has it.
   std::optional<bool> keeps_privilege_bits;
+  // If set, the command fails with kChangesLost unless this is the generation of the volume's latest accepted loss.
+  std::optional<std::uint64_t> loss_generation;
 };
 
 struct Attributes {
@@ -113,11 +121,32 @@ struct EntryName {
 
 struct EmptyReply {};
 
+// What a mount's kernel may do with a regular file without a request. Each value includes the earlier ones.
+enum class Capability : std::uint8_t {
+  none,
+  attributes,  // Uses the size, the mode and the owner. A change of those is acknowledged once the mount has applied
+               // it.
+  read,        // Caches pages. No other client changes the data or the size.
+  write,       // Caches dirty pages, and splits a write into several commands. No other mount caches pages.
+};
+
+struct CapabilityRequest {
+  Capability required = Capability::attributes;
+  Capability preferred = Capability::attributes;  // Granted too if that needs no recall.
+  bool caches_attributes = false;                 // The mount needs an Update after every change of the file.
+};
+
+struct Grant {
+  Capability capability = Capability::none;
+  GrantId id = 0;
+};
+
 // The attributes after the command.
 struct EntryReply {
   Attributes attributes;
   Attributes directory;
   std::uint64_t restore_sequence = 0;  // For a caller with an export_address: that of the tree's latest restore, or 0.
+  std::optional<Grant> grant;          // For Create::capability, if the file is new.
 };
 
 // Who may read or write a file's data.
@@ -173,6 +202,7 @@ struct Create {
   std::optional<std::uint32_t> existing_file_access;
   // An existing file is returned if the caller created it with the same value, and nothing has changed it since.
   std::optional<std::uint64_t> verifier;
+  std::optional<CapabilityRequest> capability;  // For a regular file.
 };
 
 struct Link {
@@ -238,6 +268,7 @@ struct ListDirectory {
     std::vector<Entry> entries;
     bool is_last_page = false;
     std::uint64_t restore_sequence = 0;  // As in EntryReply.
+    std::uint64_t next_cookie = 0;       // Every later entry gets this cookie or a higher one.
   };
   InodeNumber inode = 0;
   std::uint64_t after_cookie = 0;
@@ -344,6 +375,7 @@ struct OpenSession {
   // The mount's session that has ended, or 0. The command fails with kTreeRestored if a restore has followed that
   // session's start. A mount of version 0.3 or earlier omits the field, and so cannot use a restored tree.
   std::optional<SessionId> previous_session;
+  bool polls_notices = false;  // Unset by a mount of version 0.4, which holds no capability.
 };
 
 // Renews Caller::session, ends the expired sessions, and releases one page of the unlinked files that are not open.
@@ -353,10 +385,11 @@ struct RenewSession {
     std::uint64_t sequence = 0;
     InodeNumber next_orphan = 0;      // The next `first_orphan`; 0 after the last page.
     bool has_recent_orphans = false;  // A renewal with this reply's `sequence` would release more files.
-    bool has_obsolete_locks = false;  // A further renewal may delete more locks of ended sessions.
+    bool has_obsolete_locks = false;  // A further renewal may delete more locks or capabilities.
     // Of all sessions. One expires on time only if the others renew as often as it would.
     std::uint32_t shortest_timeout_ms = kMaxSessionTimeoutMs;
-    std::uint8_t feature_level = 0;  // The owner's FeatureLevel, since version 0.4.
+    std::uint8_t feature_level = 0;     // The owner's FeatureLevel, since version 0.4.
+    std::uint64_t loss_generation = 0;  // For Caller::loss_generation.
   };
   std::vector<InodeNumber> open_inodes;
   std::uint64_t observed_sequence = 0;  // From a reply that was received before `open_inodes` was collected.
@@ -368,14 +401,16 @@ struct RenewSession {
 struct ExpireSessions {
   static constexpr bool kIsMutation = true;
   struct Reply {
-    InodeNumber next_orphan = 0;     // As in RenewSession::Reply.
-    bool is_finished = false;        // Nothing is left to free.
-    std::uint64_t last_renewal = 0;  // The sequence of the latest RenewSession.
+    InodeNumber next_orphan = 0;            // As in RenewSession::Reply.
+    bool is_finished = false;               // Nothing is left to free.
+    std::uint64_t last_renewal = 0;         // The sequence of the latest RenewSession.
+    std::vector<SessionId> ended_sessions;  // Those of `checked_sessions` that are not open.
   };
   InodeNumber first_orphan = 0;
+  std::vector<SessionId> checked_sessions;
 };
 
-// Ends Caller::session, and with it the session's locks.
+// Ends Caller::session, and with it the session's locks and capabilities.
 struct CloseSession {
   static constexpr bool kIsMutation = true;
   using Reply = EmptyReply;
@@ -395,6 +430,7 @@ struct Lock {
 struct LockReply {
   std::optional<Lock> conflict;
   SessionId holding_session = 0;  // Caller::session if the owner holds a lock on this file after the command, else 0.
+  std::optional<Attributes> attributes;  // Of the file, if a SetLock has taken a lock.
 };
 
 struct TestLock {
@@ -449,10 +485,86 @@ struct RecountExtents {
   InodeNumber inode = 0;
 };
 
-using Command = std::variant<Lookup, GetAttributes, SetAttributes, Create, Link, Remove, Rename, ReadLink,
-                             ListDirectory, Read, Write, Allocate, Seek, GetXattr, ListXattrs, SetXattr, GetUsage,
-                             OpenSession, RenewSession, CloseSession, TestLock, SetLock, GetExportRules, SetExportRules,
-                             ExpireSessions, RecordExport, RecountExtents>;
+// Replaces the grant of Caller::session with one that has a new id, and no lower capability. The owner first recalls
+// the grants that conflict with the required capability.
+struct AcquireCapability {
+  static constexpr bool kIsMutation = true;
+  struct Reply {
+    Grant grant;
+    Attributes attributes;
+  };
+  InodeNumber inode = 0;
+  CapabilityRequest request;
+};
+
+struct ReleaseCapabilities {
+  static constexpr bool kIsMutation = true;
+  using Reply = EmptyReply;
+  // Has no effect if a later grant has replaced `grant`.
+  struct Release {
+    InodeNumber inode = 0;
+    GrantId grant = 0;
+    bool keeps_attributes = false;  // Lowers the grant to Capability::attributes instead of deleting it.
+  };
+  std::vector<Release> releases;
+};
+
+// Asks a mount to lower `grant` to Capability::attributes.
+struct Recall {
+  InodeNumber inode = 0;
+  GrantId grant = 0;
+};
+
+// Asks a mount to pass a file's attributes, or a directory's path, on to its kernel, and to send AcknowledgeUpdate.
+struct Update {
+  Attributes attributes;
+  // No mount holds Capability::write, so none is certain to block an AcquireCapability until the acknowledgement.
+  bool may_acquire = false;
+  std::string name;  // Of a directory, if the owner knows it.
+};
+
+struct Notice {
+  std::uint64_t id = 0;  // Increases within a generation.
+  std::variant<Recall, Update> event;
+};
+
+// Waits up to kNoticePollDurationMs for notices to Caller::session that follow `last_notice_id` of `generation`.
+struct PollNotices {
+  static constexpr bool kIsMutation = false;
+  struct Reply {
+    std::uint64_t generation = 0;
+    std::vector<Notice> notices;
+  };
+  std::uint64_t generation = 0;
+  std::uint64_t last_notice_id = 0;
+};
+
+struct AcknowledgeUpdate {
+  static constexpr bool kIsMutation = false;
+  using Reply = EmptyReply;
+  std::uint64_t generation = 0;
+  std::uint64_t notice_id = 0;
+};
+
+// Sends an Update with the current state of `inode` to the other mounts that may use it, and awaits those.
+struct AwaitUpdates {
+  static constexpr bool kIsMutation = false;
+  struct Reply {
+    bool is_shared = false;  // There was such a mount.
+  };
+  InodeNumber inode = 0;
+};
+
+template <typename Request>
+inline constexpr bool kIsNoticeCommand =
+    std::is_same_v<Request, PollNotices> || std::is_same_v<Request, AcknowledgeUpdate> ||
+    std::is_same_v<Request, AwaitUpdates>;
+
+using Command =
+    std::variant<Lookup, GetAttributes, SetAttributes, Create, Link, Remove, Rename, ReadLink, ListDirectory, Read,
+                 Write, Allocate, Seek, GetXattr, ListXattrs, SetXattr, GetUsage, OpenSession, RenewSession,
+                 CloseSession, TestLock, SetLock, GetExportRules, SetExportRules, ExpireSessions, RecordExport,
+                 RecountExtents, AcquireCapability, ReleaseCapabilities, PollNotices, AcknowledgeUpdate, AwaitUpdates>;
 
 // The encoding of IoRequest::command.
 struct FileRequest {
@@ -468,6 +580,11 @@ struct PreviousAttributes {
   Timestamp change_time = 0;
 };
 
+struct PendingUpdate {
+  Update update;
+  std::vector<SessionId> sessions;
+};
+
 // The encoding of IoReply::result.
 template <typename Reply>
 struct FileResponse {
@@ -478,6 +595,9 @@ struct FileResponse {
   std::vector<PreviousAttributes> previous_attributes;
   // A changed file whose `allocated_bytes` is an overestimate. The client sends RecountExtents while this is set.
   std::optional<InodeNumber> overcounted_inode;
+  // What other mounts must apply before the change counts as acknowledged. The owner waits for that and clears the
+  // list, unless its generation ends first. The client then sends AwaitUpdates.
+  std::vector<PendingUpdate> pending_updates;
 };
 
 }  // namespace fhv::file

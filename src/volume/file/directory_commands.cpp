@@ -230,6 +230,7 @@ void move_file(Tree& tree, Inode& directory, const EntryName& entry, std::uint64
   insert_entry(tree, directory, entry, cookie, file);
   tree.update_change_time(file);
   tree.store_inode(file);
+  if (is_directory(file)) add_directory_update(tree, file.attributes, entry.name);
 }
 
 Rename::Reply apply_rename(Tree& tree, Slot& source, Slot& target, const Rename& command) {
@@ -268,6 +269,10 @@ FileResult<EntryReply> run_command(Tree& tree, const Lookup& command) {
 FileResult<EntryReply> run_command(Tree& tree, const Create& command) {
   FileResult<Slot> slot = resolve_slot(tree, command.entry);
   FHV_RETURN_IF_ERROR(slot);
+  if (command.capability) {
+    if (!S_ISREG(command.mode)) return std::unexpected(EINVAL);
+    FHV_RETURN_IF_ERROR(check_capability_request(tree.caller, *command.capability));
+  }
   if (slot->file && S_ISREG(command.mode)) return open_existing_file(tree, *slot, command);
   FHV_RETURN_IF_ERROR(check_insertion(tree, *slot));
   FHV_RETURN_IF_ERROR(check_file_type(tree.caller, command));
@@ -282,7 +287,9 @@ FileResult<EntryReply> run_command(Tree& tree, const Create& command) {
     tree.transaction.put_value(make_key(KeyType::content, file.attributes.inode),
                                Bytes::copy_from(command.link_target));
   }
-  return add_link(tree, *slot, file);
+  EntryReply reply = add_link(tree, *slot, file);
+  if (command.capability) reply.grant = grant_capability(tree, file.attributes.inode, *command.capability);
+  return reply;
 }
 
 FileResult<EntryReply> run_command(Tree& tree, const Link& command) {
@@ -340,7 +347,7 @@ FileResult<ListDirectory::Reply> run_command(Tree& tree, const ListDirectory& co
   if (!command.is_opened && !has_access(tree.caller, directory->attributes, R_OK)) return std::unexpected(EACCES);
 
   const std::size_t max_count = std::clamp<std::size_t>(command.max_count, 1, kMaxPageEntryCount);
-  ListDirectory::Reply page{directory->attributes};
+  ListDirectory::Reply page{.directory = directory->attributes, .next_cookie = directory->next_cookie};
   if (command.after_cookie < 1) page.entries.push_back({".", command.inode, S_IFDIR, 1});
   if (command.after_cookie < 2) page.entries.push_back({"..", directory->parent, S_IFDIR, 2});
   if (directory->entry_count > 0 && command.after_cookie < directory->next_cookie) {

@@ -25,6 +25,9 @@ FileResult<typename Request::Reply> run_exported_command(Tree& tree, const Reque
 template <typename Request>
 FileResult<typename Request::Reply> authorize_and_run(Tree& tree, const Request& command) {
   if (tree.caller.session != 0 && !is_session_open(tree, tree.caller.session)) return std::unexpected(kSessionFenced);
+  if (tree.caller.loss_generation && *tree.caller.loss_generation != tree.transaction.get_loss_generation()) {
+    return std::unexpected(kChangesLost);
+  }
   return tree.caller.export_address.empty() ? run_command(tree, command) : run_exported_command(tree, command);
 }
 
@@ -35,9 +38,13 @@ Result<Bytes> execute_request(Tree& tree, const Request& command) {
                       Request::kIsMutation ? "with" : "without");
   }
   FileResult<typename Request::Reply> reply = authorize_and_run(tree, command);
+  // A mount does not know which file its Create truncates, so that counts as another client's change.
+  if (reply) check_capabilities(tree, std::is_same_v<Request, Create> ? 0 : tree.caller.session);
   if (tree.format_error) return std::unexpected(std::move(*tree.format_error));
+  if (tree.capability_error) return std::unexpected(std::move(*tree.capability_error));
   using Response = FileResponse<typename Request::Reply>;
-  return encode(reply ? Response{0, std::move(*reply), std::move(tree.previous_attributes), tree.overcounted_inode}
+  return encode(reply ? Response{0, std::move(*reply), std::move(tree.previous_attributes), tree.overcounted_inode,
+                                 std::move(tree.pending_updates)}
                       : Response{static_cast<std::uint32_t>(reply.error())});
 }
 
@@ -45,11 +52,9 @@ Result<Bytes> execute_request(Tree& tree, const Request& command) {
 }  // namespace file
 
 Result<Bytes> execute_file_command(Transaction& transaction, const Bytes& command, const Bytes& data) {
-  // Above the largest valid command, which is a renewal with kMaxOpenInodeCount inodes.
-  constexpr std::size_t kMaxCommandSize = kMiB;
-  if (command.size() > kMaxCommandSize) {
+  if (command.size() > file::kMaxCommandSize) {
     return make_error(ErrorCode::invalid_argument, "the file command has {} bytes; the limit is {}", command.size(),
-                      kMaxCommandSize);
+                      file::kMaxCommandSize);
   }
   Result<file::FileRequest> request = decode<file::FileRequest>(command);
   if (!request) return make_error(ErrorCode::invalid_argument, "file command: {}", request.error().message);

@@ -132,7 +132,11 @@ FileResult<LockReply> run_command(Tree& tree, const SetLock& command) {
   if (locks.size() > kMaxLockCount || (needs_space && !tree.check_quota(kMaxEncodedLockSize)))
     return std::unexpected(ENOLCK);
   store_locks(tree, command.inode, locks);
-  return make_reply(conflict, locks, *requested);
+  LockReply reply = make_reply(conflict, locks, *requested);
+  if (requested->type != Lock::Type::unlocked) {
+    if (const FileResult<Inode> inode = tree.load_inode(command.inode)) reply.attributes = inode->attributes;
+  }
+  return reply;
 }
 
 }  // namespace fhv::file

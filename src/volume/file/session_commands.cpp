@@ -8,6 +8,7 @@
 // to have open are retained for kRetentionMs, in which its next session can take them over.
 
 #include <algorithm>
+#include <ranges>
 #include <set>
 
 #include "volume/file/tree.h"
@@ -29,6 +30,7 @@ struct Session {
   // From the latest RenewSession. Only the first kMaxStoredInodeCount inodes are stored, in ascending order.
   Sequence observed_sequence = 0;
   std::vector<InodeNumber> open_inodes;
+  bool polls_notices = false;
 };
 
 // Advances only while commands run, so a detached volume or a new owner's wrong clock expires no session.
@@ -39,6 +41,7 @@ struct ServiceClock {
   Sequence tree_version = 0;  // Version 0.3 takes it for the latest change before `last_renewal`.
   InodeNumber next_locked_inode =
       kRootInode;  // For delete_obsolete_locks; 0 if no session has ended since its last pass.
+  InodeNumber next_held_inode = kRootInode;  // The same for delete_obsolete_capabilities.
 };
 
 struct Orphan {
@@ -68,6 +71,13 @@ ServiceClock load_clock(Tree& tree) {
 
 void store_clock(Tree& tree, const ServiceClock& clock) { tree.store_record(make_key(KeyType::service_clock), clock); }
 
+// Deletes one page of the locks and of the capabilities of ended sessions. Returns true if more may be left.
+bool delete_obsolete_records(Tree& tree, ServiceClock& clock) {
+  clock.next_locked_inode = delete_obsolete_locks(tree, clock.next_locked_inode);
+  clock.next_held_inode = delete_obsolete_capabilities(tree, clock.next_held_inode);
+  return clock.next_locked_inode != 0 || clock.next_held_inode != 0;
+}
+
 // The open sessions, and the expired ones that still retain files.
 class SessionTable {
  public:
@@ -91,7 +101,7 @@ class SessionTable {
         tree_.transaction.delete_key(make_key(KeyType::session, session.id));
         tree_.store_record(make_key(KeyType::expired_session, session.id), session);
         expired_.push_back(std::move(session));
-        clock.next_locked_inode = kRootInode;
+        clock.next_locked_inode = clock.next_held_inode = kRootInode;
       } else {
         if (excess_ms > 0) tree_.store_record(make_key(KeyType::session, session.id), session);
         open_.push_back(std::move(session));
@@ -169,6 +179,14 @@ std::uint32_t get_longest_session_timeout_ms(Tree& tree) {
   return timeout_ms;
 }
 
+std::vector<SessionId> list_polling_sessions(Tree& tree) {
+  std::vector<SessionId> ids;
+  for (const Session& session : load_sessions(tree)) {
+    if (session.polls_notices) ids.push_back(session.id);
+  }
+  return ids;
+}
+
 bool release_unlinked_file(Tree& tree, const Inode& inode, const OpenInodes& open_inodes) {
   const InodeNumber number = inode.attributes.inode;
   const SessionTable sessions(tree);
@@ -204,7 +222,8 @@ FileResult<SessionId> run_command(Tree& tree, const OpenSession& command) {
   const ServiceClock clock = sessions.advance_clock();
   store_clock(tree, clock);
   if (sessions.get_open_sessions().size() >= kMaxSessionCount) return std::unexpected(EUSERS);
-  const Session session{tree.get_unique_sequence(), command.timeout_ms, clock.elapsed_ms};
+  Session session{tree.get_unique_sequence(), command.timeout_ms, clock.elapsed_ms};
+  session.polls_notices = command.polls_notices;
   tree.store_record(make_key(KeyType::session, session.id), session);
   return session.id;
 }
@@ -216,11 +235,14 @@ FileResult<RenewSession::Reply> run_command(Tree& tree, const RenewSession& comm
   std::ranges::sort(open_inodes);
   SessionTable sessions(tree);
   ServiceClock clock = sessions.advance_clock();
-  RenewSession::Reply reply{.sequence = tree.get_unique_sequence(), .feature_level = std::to_underlying(kFeatureLevel)};
+  RenewSession::Reply reply{.sequence = tree.get_unique_sequence(),
+                            .feature_level = std::to_underlying(kFeatureLevel),
+                            .loss_generation = tree.transaction.get_loss_generation()};
   for (const Session& session : sessions.get_open_sessions()) {
     reply.shortest_timeout_ms = std::min(reply.shortest_timeout_ms, session.timeout_ms);
     if (session.id != id) continue;
-    Session renewed{id, session.timeout_ms, clock.elapsed_ms, command.observed_sequence, open_inodes};
+    Session renewed{id,          session.timeout_ms,   clock.elapsed_ms, command.observed_sequence,
+                    open_inodes, session.polls_notices};
     renewed.open_inodes.resize(std::min(open_inodes.size(), kMaxStoredInodeCount));
     tree.store_record(make_key(KeyType::session, id), renewed);
   }
@@ -243,8 +265,7 @@ FileResult<RenewSession::Reply> run_command(Tree& tree, const RenewSession& comm
       tree.transaction.delete_key(make_key(KeyType::expired_session, ended));
   }
 
-  clock.next_locked_inode = delete_obsolete_locks(tree, clock.next_locked_inode);
-  reply.has_obsolete_locks = clock.next_locked_inode != 0;
+  reply.has_obsolete_locks = delete_obsolete_records(tree, clock);
   clock.last_renewal = clock.tree_version = reply.sequence;
   store_clock(tree, clock);
   return reply;
@@ -253,13 +274,18 @@ FileResult<RenewSession::Reply> run_command(Tree& tree, const RenewSession& comm
 FileResult<ExpireSessions::Reply> run_command(Tree& tree, const ExpireSessions& command) {
   SessionTable sessions(tree);
   ServiceClock clock = sessions.advance_clock();
-  clock.next_locked_inode = delete_obsolete_locks(tree, clock.next_locked_inode);
+  const bool has_obsolete_records = delete_obsolete_records(tree, clock);
   store_clock(tree, clock);
   const InodeNumber next_orphan =
       release_orphan_page(tree, command.first_orphan, [&](Orphan& orphan) { sessions.remove_ended_holders(orphan); });
-  const bool is_finished = sessions.get_open_sessions().empty() && clock.next_locked_inode == 0 &&
+  const bool is_finished = sessions.get_open_sessions().empty() && !has_obsolete_records &&
                            scan_from<Orphan>(tree, KeyType::orphan, 0, 1).empty();
-  return ExpireSessions::Reply{next_orphan, is_finished, clock.last_renewal};
+  ExpireSessions::Reply reply{next_orphan, is_finished, clock.last_renewal};
+  for (const SessionId id : command.checked_sessions | std::views::take(kMaxSessionCount)) {
+    if (!std::ranges::binary_search(sessions.get_open_sessions(), id, {}, &Session::id))
+      reply.ended_sessions.push_back(id);
+  }
+  return reply;
 }
 
 FileResult<EmptyReply> run_command(Tree& tree, const CloseSession&) {
@@ -267,7 +293,8 @@ FileResult<EmptyReply> run_command(Tree& tree, const CloseSession&) {
   tree.transaction.delete_key(make_key(KeyType::session, tree.caller.session));
   release_orphan_page(tree, 0, [&](Orphan& orphan) { std::erase(orphan.holders, tree.caller.session); });
   ServiceClock clock = load_clock(tree);
-  clock.next_locked_inode = delete_obsolete_locks(tree, kRootInode);
+  clock.next_locked_inode = clock.next_held_inode = kRootInode;
+  delete_obsolete_records(tree, clock);
   store_clock(tree, clock);
   return EmptyReply{};
 }

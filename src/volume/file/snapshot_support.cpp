@@ -5,7 +5,7 @@
 namespace fhv::file {
 namespace {
 
-// Further lock records stay. They have no effect without their sessions.
+// Further locks and capabilities stay. They have no effect without their sessions.
 constexpr std::size_t kMaxDeletedKeyCount = 4096;
 
 }  // namespace
@@ -15,7 +15,7 @@ bool is_restored_key(std::string_view key) {
   const auto type = static_cast<KeyType>(key.front());
   return type != KeyType::session && type != KeyType::expired_session && type != KeyType::service_clock &&
          type != KeyType::locks && type != KeyType::export_rules && type != KeyType::loss_offset &&
-         type != KeyType::restore;
+         type != KeyType::restore && type != KeyType::capabilities;
 }
 
 Status restore_key(Transaction& transaction, const std::string& key, std::optional<Bytes> value) {
@@ -45,7 +45,7 @@ void end_all_sessions(Transaction& transaction) {
   const Bytes payload;
   Tree tree(transaction, {}, payload);
   tree.store_record(make_key(KeyType::restore), tree.get_unique_sequence());
-  for (const KeyType type : {KeyType::session, KeyType::expired_session, KeyType::locks}) {
+  for (const KeyType type : {KeyType::session, KeyType::expired_session, KeyType::locks, KeyType::capabilities}) {
     const std::string end = make_key(type, std::numeric_limits<std::uint64_t>::max());
     for (KeyValue& row : transaction.scan_keys(make_key(type), end, kMaxDeletedKeyCount))
       transaction.delete_key(std::move(row.key));

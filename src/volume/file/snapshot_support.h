@@ -6,7 +6,8 @@
 
 namespace fhv::file {
 
-// False for the sessions, their locks, the export rules and the NFS mounts, which keep their current values.
+// False for the sessions, their locks and capabilities, the export rules and the NFS mounts, which keep their current
+// values.
 //
 // The records of unlinked open files are restored together with the inodes. A file that was open and unlinked in the
 // snapshot returns with holders that have ended, so the next renewal frees it, and a file that has been unlinked since

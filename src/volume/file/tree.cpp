@@ -36,6 +36,13 @@ Inode make_initial_root(const VolumeProperties& properties) {
           .are_mounts_counted = true};
 }
 
+AccessedFile* find_accessed_file(Tree& tree, InodeNumber inode) {
+  for (AccessedFile& file : tree.accessed_files) {
+    if (file.loaded.inode == inode) return &file;
+  }
+  return nullptr;
+}
+
 }  // namespace
 
 std::string make_key(KeyType type, std::uint64_t number) {
@@ -72,6 +79,9 @@ FileResult<Inode> Tree::load_inode(InodeNumber number) {
     const Attributes& attributes = inode->attributes;
     loaded_attributes_.push_back({number, attributes.size, attributes.modify_time, attributes.change_time});
   }
+  if (S_ISREG(inode->attributes.mode) && !transaction.is_read_only() && find_accessed_file(*this, number) == nullptr) {
+    accessed_files.push_back({inode->attributes});
+  }
   return *inode;
 }
 
@@ -80,6 +90,7 @@ void Tree::store_inode(const Inode& inode) {
   const auto loaded = std::ranges::find(loaded_attributes_, number, &PreviousAttributes::inode);
   if (loaded != loaded_attributes_.end()) previous_attributes.push_back(*loaded);
   if (inode.recount) overcounted_inode = number;
+  if (AccessedFile* file = find_accessed_file(*this, number)) file->stored = inode.attributes;
   store_record(make_key(KeyType::inode, number), inode);
 }
 
@@ -116,7 +127,8 @@ Timestamp Tree::get_foreign_change_time(const Inode& inode) const {
                                                                     : inode.attributes.change_time;
 }
 
-void Tree::update_modify_time(Inode& inode) const {
+void Tree::update_modify_time(Inode& inode) {
+  if (AccessedFile* file = find_accessed_file(*this, inode.attributes.inode)) file->has_changed_data = true;
   if (S_ISREG(inode.attributes.mode)) {
     inode.foreign_change_time = caller.session != 0 ? get_foreign_change_time(inode) : 0;
     inode.last_writer = caller.session;

@@ -9,6 +9,7 @@
 //   d SESSION            an expired session, whose mount may still return
 //   t                    the service clock e         export rules
 //   r                    the sequence of the latest restore
+//   k INODE              the capabilities of mounts
 //
 // The data of a file that is not inline is the extent object with its inode number, and ends at or before its size.
 
@@ -30,6 +31,7 @@ enum class KeyType : char {
   expired_session = 'd',
   export_rules = 'e',
   inode = 'i',
+  capabilities = 'k',
   locks = 'l',
   name = 'n',
   orphan = 'o',
@@ -83,6 +85,13 @@ struct NameRecord {
   std::uint64_t cookie = 0;
 };
 
+// A regular file that a mutation has loaded.
+struct AccessedFile {
+  Attributes loaded;
+  std::optional<Attributes> stored;
+  bool has_changed_data = false;  // Or the size.
+};
+
 // One command's access to the tree. A command that fails with an errno value must not have changed any file.
 class Tree {
  public:
@@ -123,7 +132,7 @@ class Tree {
 
   void update_change_time(Inode& inode) const;
   // Updates the change time too.
-  void update_modify_time(Inode& inode) const;
+  void update_modify_time(Inode& inode);
   // The current time, for the modification or access time of `inode`. Precondition: its change time is updated.
   Timestamp get_file_time(const Inode& inode) const;
   // As in Read::Reply.
@@ -139,6 +148,9 @@ class Tree {
   std::optional<Error> format_error;
   std::vector<PreviousAttributes> previous_attributes;  // See FileResponse.
   std::optional<InodeNumber> overcounted_inode;         // See FileResponse.
+  std::vector<PendingUpdate> pending_updates;           // See FileResponse.
+  std::vector<AccessedFile> accessed_files;
+  std::optional<Error> capability_error;  // From make_conflict_error. It discards the transaction.
 
  private:
   template <typename Record>
@@ -171,6 +183,20 @@ bool is_orphan_held_by_caller(Tree& tree, InodeNumber inode);
 // 0 stands for the end.
 InodeNumber delete_obsolete_locks(Tree& tree, InodeNumber first_inode);
 
+// The open sessions with OpenSession::polls_notices.
+std::vector<SessionId> list_polling_sessions(Tree& tree);
+
+FileResult<void> check_capability_request(const Caller& caller, const CapabilityRequest& request);
+// Precondition: check_capability_request succeeded. Sets Tree::capability_error on a conflict.
+Grant grant_capability(Tree& tree, InodeNumber inode, const CapabilityRequest& request);
+// Call it after a successful mutation. Sets Tree::capability_error if that has changed data which a session other than
+// `changing_session` may cache, and adds the updates for such sessions.
+void check_capabilities(Tree& tree, SessionId changing_session);
+// For a directory that now has the `name`. A kernel enters a directory without a request, so every mount gets it.
+void add_directory_update(Tree& tree, const Attributes& directory, std::string name);
+// Like delete_obsolete_locks.
+InodeNumber delete_obsolete_capabilities(Tree& tree, InodeNumber first_inode);
+
 // Checks Caller::export_address against the export rules, and squashes root in `tree.caller`.
 FileResult<void> apply_export_rules(Tree& tree, bool is_mutation);
 
@@ -196,6 +222,11 @@ FileResult<OpenSession::Reply> run_command(Tree& tree, const OpenSession& comman
 FileResult<RenewSession::Reply> run_command(Tree& tree, const RenewSession& command);
 FileResult<ExpireSessions::Reply> run_command(Tree& tree, const ExpireSessions& command);
 FileResult<CloseSession::Reply> run_command(Tree& tree, const CloseSession& command);
+FileResult<AcquireCapability::Reply> run_command(Tree& tree, const AcquireCapability& command);
+FileResult<ReleaseCapabilities::Reply> run_command(Tree& tree, const ReleaseCapabilities& command);
+FileResult<PollNotices::Reply> run_command(Tree& tree, const PollNotices& command);
+FileResult<AcknowledgeUpdate::Reply> run_command(Tree& tree, const AcknowledgeUpdate& command);
+FileResult<AwaitUpdates::Reply> run_command(Tree& tree, const AwaitUpdates& command);
 FileResult<TestLock::Reply> run_command(Tree& tree, const TestLock& command);
 FileResult<SetLock::Reply> run_command(Tree& tree, const SetLock& command);
 FileResult<GetExportRules::Reply> run_command(Tree& tree, const GetExportRules& command);

@@ -37,9 +37,9 @@ def upgrade_node(campaign, name, index):
     campaign.workload.history.add_event("fault", start, time.monotonic(), name="maintenance", nodes=[name])
 
 
-def upgrade_clients(campaign):
+def upgrade_clients(campaign, servers):
     start = time.monotonic()
-    for server in campaign.workload.servers:
+    for server in servers:
         server.kill()
         restart_server(server)
     campaign.workload.history.add_event("fault", start, time.monotonic(), name="gateway_restart")
@@ -67,10 +67,12 @@ def run(cluster, options, history):
         start_load(workload, options, operator_count=3, defers_snapshots=True)
         for index, name in enumerate(campaign.generator.sample(machines.names, options.nodes)):
             if index == options.nodes // 2:
-                upgrade_clients(campaign)
+                upgrade_clients(campaign, [server for server in workload.servers if server not in cluster.mounts])
             campaign.run_fault(campaign.generator.choice(MIXED_VERSION_FAULTS))
             workload.wait_until_redundant()
             upgrade_node(campaign, name, index)
+        # A mount needs upgraded nodes.
+        upgrade_clients(campaign, [server for server in workload.servers if server in cluster.mounts])
         shard_buckets(workload)
         if options.snapshots or options.clones:
             start_snapshots(workload, options)

@@ -6,7 +6,6 @@ import json
 import os
 import shutil
 import signal
-import struct
 import subprocess
 import sys
 import tempfile
@@ -17,8 +16,6 @@ from pathlib import Path
 BINARY = os.path.abspath(os.environ.get("FHV_BINARY", "build/fhv"))
 KIB, MIB = 1 << 10, 1 << 20
 MNT_FORCE = 1
-# A command prefix under which a mount may not call open_by_handle_at, as that of an ordinary user may not.
-WITHOUT_PROBE = ["setpriv", "--bounding-set", "-dac_read_search,-sys_ptrace"]
 
 
 class HarnessError(Exception):
@@ -125,16 +122,3 @@ def run_test(test_function):
     except BaseException:
         traceback.print_exc()
         os._exit(2)
-
-
-def write_with_io_submit(descriptor, address, size, offset, flags=0):
-    """Returns the byte count or a negated errno value. `flags` are RWF_ values. Requires x86-64."""
-    io_setup, io_getevents, io_submit, pwrite_opcode = 206, 208, 209, 1
-    call_kernel, context, event = ctypes.CDLL(None).syscall, ctypes.c_ulong(), ctypes.create_string_buffer(32)
-    block = struct.pack("12xIHhIQQq16x", flags, pwrite_opcode, 0, descriptor, address, size, offset)
-    count = ctypes.c_long(1)
-    call_kernel(io_setup, count, ctypes.byref(context))
-    if call_kernel(io_submit, context, count, ctypes.byref(ctypes.c_char_p(block))) != 1:
-        raise HarnessError("io_submit failed")
-    call_kernel(io_getevents, context, count, count, event, None)
-    return struct.unpack_from("q", event, 16)[0]

@@ -1,0 +1,163 @@
+#include "gateway/fuse/page_cache.h"
+
+#include <algorithm>
+
+#include "base/log.h"
+#include "gateway/fuse/attribute_sync.h"
+#include "gateway/fuse/grants.h"
+#include "io/scoped_amount.h"
+
+namespace fhv::file {
+namespace {
+
+constexpr Duration kQueueCheckInterval = 20us;
+// The capability excludes other writers, so a writeback needs no condition.
+constexpr Timestamp kUnconditional = std::numeric_limits<Timestamp>::max();
+
+// True if the kernel's size agrees with the data below `end`. The kernel zeroes the bytes of a page that lie beyond its
+// size, and takes the padding of a short read for data if its size is larger.
+bool is_size_ready(const CachedInode& file, std::uint64_t end) {
+  const KernelSize& size = file.size;
+  if (size.lower_bound < std::min(end, file.latest.size)) return false;
+  // The caller that has yet to apply a reply can be waiting for these pages.
+  return end <= file.latest.size || size.upper_bound == file.latest.size || size.has_pending_reply();
+}
+
+bool is_blocked(const CachedInode& file, PageRange pages) {
+  return std::ranges::any_of(file.blocked_pages, [&](PageRange blocked) { return intersects(blocked, pages); });
+}
+
+bool may_supply_pages(const CachedInode& file, PageRange pages, std::uint64_t end) {
+  return file.has_capability(file.get_page_capability()) && is_size_ready(file, end) && !is_blocked(file, pages);
+}
+
+Task<> count_stalled_read(MountState& mount, InodePointer file) {
+  co_await sleep_for(kStalledReadTimeout);
+  const ScopedAmount stalled(mount.stalled_read_count, 1, file->changed);
+  co_await sleep_until(Instant::max());
+}
+
+Task<FileResult<void>> wait_until_suppliable(MountState& mount, InodePointer file, PageRange pages, std::uint64_t end) {
+  // The kernel keeps these pages locked and empty, so an invalidation must not wait for them, and need not.
+  file->cached_pages -= pages;
+  file->changed.notify_all();
+  const ScopedAmount waiting(file->waiting_read_count, 1, file->changed);
+  TaskScope scope;
+  scope.spawn(count_stalled_read(mount, file));
+  request_sync(mount, file);
+  while (!may_supply_pages(*file, pages, end)) {
+    if (file->has_capability(file->get_page_capability()) || is_blocked(*file, pages)) {
+      co_await file->changed.wait();
+      continue;
+    }
+    const FileResult<void> acquired = co_await acquire_capability(mount, file, file->get_page_capability());
+    if (!acquired) co_return acquired;
+  }
+  co_return FileResult<void>{};
+}
+
+Task<FileResult<Read::Reply>> fetch_pages(MountState& mount, InodePointer file, Read command) {
+  const std::uint64_t end = command.offset + command.length;
+  const PageRange pages = get_page_range(command.offset, end);
+  if (!may_supply_pages(*file, pages, end)) {
+    const FileResult<void> ready = co_await wait_until_suppliable(mount, file, pages, end);
+    if (!ready) co_return std::unexpected(ready.error());
+  }
+  file->cached_pages += pages;
+  const std::uint64_t epoch = mount.session.get_grant_epoch();
+  FileResult<Read::Reply> reply = co_await mount.session.execute_in_epoch(epoch, {}, command);
+  if (epoch != mount.session.get_grant_epoch()) co_return std::unexpected(kRefused);
+  if (reply && !file->first_page_time) file->first_page_time = get_time();
+  co_return reply;
+}
+
+// Returns the Write::writeback_base under which the file's dirty pages can overwrite no other client's change.
+std::optional<Timestamp> find_writeback_base(const CachedInode& file) {
+  if (file.stale_drop_count > 0) return file.stale_page_time;
+  return file.grant.capability == Capability::write ? std::optional(kUnconditional) : std::nullopt;
+}
+
+// Yields 0 or an errno value.
+Task<int> send_writeback(MountState& mount, InodePointer file, std::uint64_t offset, Bytes data) {
+  for (RetryDelay delay; find_writeback_base(*file); co_await delay.wait()) {
+    const Write command{file->inode, offset, DataAccess::opened, find_writeback_base(*file)};
+    const std::uint64_t epoch = mount.session.get_grant_epoch();
+    const auto reply = co_await mount.session.execute_in_epoch(epoch, {}, command, data, /*awaits_outcome=*/true);
+    if (reply && epoch == mount.session.get_grant_epoch()) {
+      record_attributes(mount, *reply);
+    } else if (reply && file->stale_page_time) {
+      file->stale_page_time = std::max(*file->stale_page_time, reply->change_time);  // It ran before the fence.
+    }
+    if (reply) co_return 0;
+    if (reply.error() == ECANCELED) break;
+    if (reply.error() != kRefused && reply.error() != kSessionFenced) co_return reply.error();
+  }
+  log_message(LogLevel::error,
+              "failing the writeback of {} bytes at offset {} of inode {}: the file has changed since the mount lost "
+              "its capability; repeat the stores",
+              data.size(), offset, file->inode);
+  co_return EIO;
+}
+
+}  // namespace
+
+PageRange get_page_range(std::uint64_t start, std::uint64_t end) {
+  return PageRange::right_open(start / get_page_size(), (end + get_page_size() - 1) / get_page_size());
+}
+
+PageRange get_all_pages() { return get_page_range(0, kMaxFileSize); }
+
+Task<> drop_pages(MountState& mount, const PageBlock& block) {
+  CachedInode& file = *block.file;
+  if (!intersects(file.cached_pages, block.get_range()) && file.writeback_count == 0) co_return;
+  for (PageRanges pages; !(pages = file.cached_pages & block.get_range()).empty();) {
+    const Future<int> result = mount.channel.invalidate_pages(block.file, pages);
+    // The notification can be waiting for a page that a new read has locked. Another one then takes the rest.
+    while (!result.is_ready() && contains(file.cached_pages, pages)) co_await file.changed.wait();
+    if (result.is_ready()) file.cached_pages -= pages;
+  }
+  // Before Linux 6.16 a writeback uses a copy of its page, so the invalidation does not wait for it.
+  while (file.dirtying_handle_count > 0 && (file.writeback_count > 0 || mount.channel.has_unread_request())) {
+    co_await file.changed.wait_until(file.writeback_count > 0 ? Instant::max() : get_time() + kQueueCheckInterval);
+  }
+}
+
+Task<> drop_stale_pages(MountState& mount, InodePointer file) {
+  const ScopedAmount stale(file->stale_drop_count, 1, file->changed);
+  const PageBlock block(file, get_all_pages());
+  co_await drop_pages(mount, block);
+}
+
+Task<> read_pages(FuseRequest request, InodeNumber inode, std::uint64_t offset, std::uint32_t length) {
+  MountState& mount = request.mount;
+  const InodePointer file = mount.inodes.get_inode(inode);
+  const ScopedAmount reading(file->page_read_count, 1, file->changed);
+  mount.channel.prepare_for_cached_pages();
+  for (RetryDelay delay;; co_await delay.wait()) {
+    const auto reply = co_await fetch_pages(mount, file, {inode, offset, length, DataAccess::opened});
+    if (!reply && reply.error() == kRefused) continue;
+    if (!reply) co_return request.reply_status(reply);
+    fuse_reply_buf(request.release(), reply->data.data(), reply->data.size());
+    co_return;
+  }
+}
+
+Task<> write_back_pages(FuseRequest request, InodeNumber inode, std::uint64_t offset, Bytes data) {
+  MountState& mount = request.mount;
+  const InodePointer file = mount.inodes.get_inode(inode);
+  const ScopedAmount writing(file->writeback_count, 1, file->changed);
+  const int error_number = co_await send_writeback(mount, file, offset, data);
+  // The reply can release a further writeback of the same page, which drop_pages must find in the queue.
+  mount.reply_router->write_next_reply_directly();
+  if (error_number == 0) {
+    fuse_reply_write(request.release(), data.size());
+    co_return;
+  }
+  // For close. The kernel keeps one such error for the whole file, which any process's read or write consumes.
+  for (auto& [id, handle] : file->handles) {
+    if (handle.may_dirty_pages) handle.writeback_error = error_number;
+  }
+  request.reply_status(error_number);
+}
+
+}  // namespace fhv::file

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <atomic>
+#include <string>
+
+#include "volume/file/commands.h"
+
+namespace fhv::file {
+
+// Returns the st_dev of `path`, or 0 after an error. It sends no FUSE request for the last component.
+dev_t find_file_system(const std::string& path);
+
+// How a probe reaches the mount's root.
+struct MountLocation {
+  std::string mountpoint;
+  dev_t file_system = 0;
+  // The name of a directory in the root that only probes can look up. It has each file under its inode number.
+  std::string reserved_name;
+};
+
+// System calls that a thread of the mount makes on one of the mount's own inodes, for what no notification can do.
+//
+// It reaches the inode by open_by_handle_at, which takes no lock. Without CAP_DAC_READ_SEARCH it resolves a path: that
+// of a directory, or else the file's name in the reserved directory.
+struct Probe {
+  enum class Action : std::uint8_t {
+    // Sends a getattr, which must be answered with `attributes`. Fails with EAGAIN unless the kernel then has their
+    // size, mode and owner.
+    apply_attributes,
+    // These fail with EAGAIN unless the kernel's size is at least, or at most, that of `attributes`.
+    check_raised_size,
+    check_lowered_size,
+    // Removes the extended attribute kBarrierName. That request holds the inode's lock until it is answered.
+    take_inode_lock,
+    resolve_path,  // The kernel then has the directory under that path.
+  };
+  static constexpr const char* kBarrierName = "system.fhv";
+
+  // Call it on a new thread, whose only descriptor afterwards is `kept_descriptor`. Returns 0 or an errno value.
+  int run(const MountLocation& location, int kept_descriptor);
+
+  const Action action;
+  const Attributes attributes;
+  const std::uint32_t generation = 0;   // With which the kernel holds the inode.
+  const std::vector<std::string> path;  // Of a directory.
+  int mount_clone = -1;                 // If valid, it replaces the mount point.
+  std::atomic<pid_t> thread = 0;
+  bool is_abandoned = false;  // Only for the event loop. Its requests must then fail.
+};
+
+}  // namespace fhv::file
