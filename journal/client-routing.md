@@ -25,3 +25,7 @@ anyway.
 volume at 1,000 nodes, so 2,000 volumes would take about 500,000 (estimated). Searches now join one cyclic sweep, and each
 node gets all pending names in one `FindNamesRequest`. The unit test finds 2,000 volumes with at most 1,000 requests, 32
 at a time. A tenant credential may not send that request and falls back to one per name.
+
+## Since 0.5
+
+The polls are [batched per node](stalled-clients.md), and a sweep is the fallback of [location hints](location-hints.md).
