@@ -56,6 +56,8 @@ exists only while a file is open. Every kind of mount passes the same tests, so 
 - `copy_file_range` discards whole pages. If one of those can hold other stores, the mount answers `EOPNOTSUPP`, and the kernel
   copies through a pipe.
 - If a node's reserve is exhausted, no grant can be stored. `open` and `read` then work without one, and a page read fails.
+- Two fallbacks give up the order between a size and the pages: a mount that cannot reach its own mount point, and a recall that
+  proceeds without the inode's lock. By reading, a caller that is then delayed in the kernel while it applies a size can still drop a store.
 
 ## Failed
 
