@@ -48,3 +48,8 @@ volume returned. Four runs failed a check at the erasure, and four more in a lat
 | A configuration listed an earlier disk under the drained name (two runs) | The check compared names instead of ids |
 | The node was a member of an orphaned shard whose state was unknown | Intended: no volume needs that shard |
 | A creator with an outdated view claimed a name on an erased node. The claim's witness stopped, and was drained while the mirror was cut off | Open, in one of 1,500 runs. The drain cannot see a claim that is not registered. No data is involved, but the mirror lists the claim as `unknown`, and keeps the name, until `fhv node retire` names the two erased nodes. The step now leaves such a node unerased |
+
+A third campaign of 1,200 runs had 6,280 erasures, and none failed a check at the erasure. In one run the fault injector erased a
+move's destination just before the handoff and then the witness, so the complete owner waited for `retire --powered-off`. One run with
+over 70 shards exceeded the CPU limit, so the fault phase is no longer twice as long as in other runs. Without the copying of deletion
+records, 9 of the 58 runs in `simulation_test` failed.

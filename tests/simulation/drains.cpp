@@ -82,7 +82,6 @@ void enable_drains(Scenario& scenario, std::uint64_t seed) {
   cluster.machine_count = 4 + random.draw_below(5);
   cluster.node_count = cluster.machine_count * (1 + random.draw_below(2));
   cluster.rack_count = 2 + random.draw_below(3);
-  scenario.fault_phase_duration *= 2;
   const auto get_weight = [&](OperatorAction action) -> unsigned& {
     return scenario.action_weights[std::to_underlying(action)];
   };
