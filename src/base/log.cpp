@@ -6,8 +6,9 @@
 #include <array>
 #include <atomic>
 #include <chrono>
-#include <cstdio>
 #include <cstdlib>
+
+#include "base/log_output.h"
 
 namespace fhv {
 namespace {
@@ -48,11 +49,12 @@ void write_log_line(LogLevel level, std::string_view message) {
     }
   }
   line += '\n';
-  std::fwrite(line.data(), 1, line.size(), stderr);
+  send_log_line(line);
 }
 
 void fail_check(const char* condition, const char* file, int line) {
   write_log_line(LogLevel::error, fmt::format("invariant violated at {}:{}: {}", file, line, condition));
+  flush_log_lines();
   std::abort();
 }
 

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/try.h"
+#include "http/certificate_files.h"
 #include "http/connection.h"
 
 namespace fhv {
@@ -9,11 +11,11 @@ namespace {
 
 class SocketHttpServer final : public HttpServer {
  public:
-  SocketHttpServer(HttpServerOptions options, HttpHandler handler, TlsContext tls_context,
+  SocketHttpServer(HttpServerOptions options, HttpHandler handler, CertificateFiles certificate_files,
                    std::unique_ptr<Listener> listener)
       : options_(std::move(options)),
         handler_(std::move(handler)),
-        tls_context_(std::move(tls_context)),
+        certificate_files_(std::move(certificate_files)),
         listener_(std::move(listener)) {
     scope_.spawn(accept_connections());
   }
@@ -33,14 +35,15 @@ class SocketHttpServer final : public HttpServer {
 
   Task<> serve_connection(std::unique_ptr<Stream> socket) {
     ++connection_count_;
-    co_await serve_http_connection(*socket, tls_context_, options_, handler_, connection_count_);
+    const TlsContext tls_context = certificate_files_.get_context();
+    co_await serve_http_connection(*socket, tls_context, options_, handler_, connection_count_);
     --connection_count_;
     connection_closed_.notify_one();
   }
 
   HttpServerOptions options_;
   HttpHandler handler_;
-  TlsContext tls_context_;
+  CertificateFiles certificate_files_;
   std::unique_ptr<Listener> listener_;
   std::size_t connection_count_ = 0;
   Signal connection_closed_;
@@ -82,12 +85,12 @@ Result<std::unique_ptr<HttpServer>> start_http_server(const HttpServerOptions& o
     return make_error(ErrorCode::invalid_argument, "HTTPS needs both a certificate and a key, but only '{}{}' is given",
                       options.certificate_file.string(), options.key_file.string());
   }
-  Result<TlsContext> tls_context;
-  if (!options.key_file.empty()) tls_context = load_tls_server_context(options.certificate_file, options.key_file);
-  if (!tls_context) return std::unexpected(std::move(tls_context.error()));
+  CertificateFiles certificate_files(options.certificate_file, options.key_file);
+  FHV_TRY(return, certificate_files.load_context());
   Result<std::unique_ptr<Listener>> listener = open_listener(options.address, options.is_shared);
   if (!listener) return std::unexpected(std::move(listener.error()));
-  return std::make_unique<SocketHttpServer>(options, std::move(handler), std::move(*tls_context), std::move(*listener));
+  return std::make_unique<SocketHttpServer>(options, std::move(handler), std::move(certificate_files),
+                                            std::move(*listener));
 }
 
 }  // namespace fhv

@@ -39,11 +39,32 @@ Task<S3Status> Context::send_response(HttpResponse response, Bytes body) const {
 }
 
 Task<S3Status> Context::send_document(Bytes document, HttpResponse response) {
+  if (has_started_document) {
+    static_cast<void>(co_await exchange.write_body({document.slice(kXmlDeclaration.size())}));
+    co_return S3Status();
+  }
   response.headers.push_back({"Content-Type", "application/xml"});
   if (request.http->method == "GET" && document.size() > memory.get_size()) {
     FHV_TRY(co_return, memory.add_bytes(document.size() - memory.get_size()));
   }
   co_return co_await send_response(std::move(response), std::move(document));
+}
+
+Task<> Context::send_keepalives() {
+  constexpr int kPrefixByteCount = 3;
+  constexpr Duration kPrefixInterval = 3s;
+  constexpr Duration kInterval = 1s;  // These bytes also serve a LivenessProof.
+  for (int count = 0; count < kPrefixByteCount; ++count) {
+    co_await sleep_for(kPrefixInterval);
+    exchange.send_probe(ProbeKind::acceleration);
+  }
+  co_await sleep_for(kPrefixInterval);
+  has_started_document = true;
+  HttpResponse response = create_response();
+  response.headers.push_back({"Content-Type", "application/xml"});
+  exchange.start_response(response, std::nullopt);
+  if (!co_await exchange.write_body({Bytes::copy_from(kXmlDeclaration)})) co_return;
+  while (co_await exchange.write_body({Bytes::copy_from(" ")})) co_await sleep_for(kInterval);
 }
 
 Task<S3Status> Context::check_access_key() {

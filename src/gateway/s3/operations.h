@@ -24,6 +24,7 @@ struct Context {
   CallerConnection& connection = get_caller_connection(exchange);
   BucketHandle bucket{gateway, authentication.key, request.bucket, &connection};
   DocumentMemory memory{authentication.key};
+  bool has_started_document = false;  // The status 200 is sent, so an error must follow as the document.
 
   // Returns a response with the headers that every response has.
   HttpResponse create_response(int status = 200) const;
@@ -35,6 +36,9 @@ struct Context {
   }
   // A GET extends `memory` to the document. Any other request has had its effect, so it must do that beforehand.
   Task<S3Status> send_document(Bytes document, HttpResponse response);
+  // Keeps the client's read timeout from expiring, until the task is cancelled. It sends the first bytes of the
+  // status line, which leave the status open. After 12 s it answers 200 and sends white space, as Amazon S3 does.
+  Task<> send_keepalives();
   Task<S3Status> check_access_key();
   // Fails with `conflict` unless the client had its connection open after this call (R11). For the operations that an
   // owner cannot compare with later writes.

@@ -152,17 +152,22 @@ Task<S3Status> copy_object(Context& context) {
   BucketHandle source_bucket(context.gateway, context.authentication.key, address.bucket);
   // A copy in place would erase a write that lands between its read and its publication, so it starts again after one.
   std::optional<bucket::ObjectInfo> previous_source;
+  TaskScope keepalive_scope;
   for (int attempt = 0; attempt < kMaxCopyAttempts; ++attempt) {
     FHV_TRY_VALUE(co_return, source, co_await open_copy_source(context, source_bucket, {address.key}));
     const bucket::ObjectInfo& info = source.reply.info;
     // With an unchanged source, it was the request's own condition that failed.
     if (previous_source == info) co_return translate_outcome(bucket::Outcome::precondition_failed, "");
+    if (info.size > bucket::kChunkSize && keepalive_scope.is_empty()) keepalive_scope.spawn(context.send_keepalives());
     ObjectReader reader(source_bucket, address.key, source);
     const Content content{reader, info.size,
                           algorithm == ChecksumAlgorithm::none ? info.attributes.checksum.algorithm : algorithm};
     auto stored = co_await store_object(context, content, directive == "COPY" ? info.attributes.headers : headers,
                                         is_in_place ? &info : nullptr);
-    if (stored) co_return co_await send_copy_result(context, "CopyObjectResult", *stored);
+    if (stored) {
+      keepalive_scope.cancel();
+      co_return co_await send_copy_result(context, "CopyObjectResult", *stored);
+    }
     if (!is_in_place || !stored.error().has_kind(kPreconditionFailed))
       co_return std::unexpected(std::move(stored.error()));
     previous_source = info;
@@ -185,8 +190,11 @@ Task<S3Status> copy_part(Context& context) {
     co_return make_s3_error(kInvalidArgument, "The range '{}' is outside the source's {} bytes.", *range_text,
                             source.reply.info.size);
   }
+  TaskScope keepalive_scope;
+  if (source.reply.selection.length > bucket::kChunkSize) keepalive_scope.spawn(context.send_keepalives());
   ObjectReader reader(source_bucket, address.key, source);
   FHV_TRY_VALUE(co_return, stored, co_await store_part(context, {reader, source.reply.selection.length}));
+  keepalive_scope.cancel();
   co_return co_await send_copy_result(context, "CopyPartResult", stored);
 }
 

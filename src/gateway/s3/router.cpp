@@ -106,20 +106,6 @@ void count_request(const Route& route) {
   counters[&route - std::begin(kRoutes)]->fetch_add(1, std::memory_order_relaxed);
 }
 
-Task<S3Status> run_operation(Gateway& gateway, HttpExchange& exchange, std::string_view request_id) {
-  FHV_TRY_VALUE(co_return, request, parse_request(exchange.get_request(), gateway.options.domains));
-  FHV_TRY_VALUE(co_return, authentication,
-                gateway.authenticator.authenticate_request(request, get_unix_milliseconds() / 1000));
-  FHV_TRY_VALUE(co_return, route, find_route(request));
-  if (authentication.key.is_read_only && route->method != "GET" && route->method != "HEAD") {
-    co_return make_s3_error(kAccessDenied, "The access key is read-only, so it does not permit {}.", route->name);
-  }
-  FHV_TRY(co_return, check_supported_headers(request));
-  count_request(*route);
-  Context context{gateway, exchange, request, authentication, request_id};
-  co_return co_await route->handler(context);
-}
-
 // A message can quote any bytes of the request, and must stay well-formed XML.
 std::string make_printable(std::string_view text) {
   const auto is_control = [](char character) { return static_cast<std::uint8_t>(character) < ' '; };
@@ -132,8 +118,8 @@ std::string make_printable(std::string_view text) {
   return result;
 }
 
-Task<> send_error(HttpExchange& exchange, S3Error error, std::string_view request_id) {
-  const HttpRequest& http = exchange.get_request();
+// Counts and logs `error`, and returns its document.
+Bytes report_error(const S3Error& error, const HttpRequest& http, std::string_view request_id) {
   get_metric(MetricType::counter, "fhv_s3_errors_total", "S3 error responses",
              format_metric_label("code", error.kind.code)) += 1;
   // The query is left out, because a presigned one grants access.
@@ -142,11 +128,32 @@ Task<> send_error(HttpExchange& exchange, S3Error error, std::string_view reques
   XmlWriter writer("Error", false);
   writer.add_text("Code", error.kind.code).add_text("Message", make_printable(error.message));
   writer.add_text("Resource", make_printable(http.get_path())).add_text("RequestId", request_id);
+  return writer.finish();
+}
+
+Task<S3Status> run_operation(Gateway& gateway, HttpExchange& exchange, std::string_view request_id) {
+  FHV_TRY_VALUE(co_return, request, parse_request(exchange.get_request(), gateway.options.domains));
+  FHV_TRY_VALUE(co_return, authentication,
+                gateway.authenticator.authenticate_request(request, get_unix_milliseconds() / 1000));
+  FHV_TRY_VALUE(co_return, route, find_route(request));
+  if (authentication.key.is_read_only && route->method != "GET" && route->method != "HEAD") {
+    co_return make_s3_error(kAccessDenied, "The access key is read-only, so it does not permit {}.", route->name);
+  }
+  FHV_TRY(co_return, check_supported_headers(request));
+  count_request(*route);
+  Context context{gateway, exchange, request, authentication, request_id};
+  const S3Status status = co_await route->handler(context);
+  if (status || !context.has_started_document) co_return status;
+  co_return co_await context.send_document(report_error(status.error(), exchange.get_request(), request_id), {});
+}
+
+Task<> send_error(HttpExchange& exchange, S3Error error, std::string_view request_id) {
+  const HttpRequest& http = exchange.get_request();
   HttpResponse response{error.kind.status, std::move(error.headers)};
   response.headers.push_back({"x-amz-request-id", std::string(request_id)});
   response.headers.push_back({"Content-Type", "application/xml"});
   if (error.has_kind(kSlowDown)) response.headers.push_back({"Retry-After", "1"});
-  static_cast<void>(co_await exchange.send_response(response, {writer.finish()}));
+  static_cast<void>(co_await exchange.send_response(response, {report_error(error, http, request_id)}));
 }
 
 }  // namespace

@@ -24,8 +24,7 @@ bool has_invalid_character(std::string_view text) {
 
 }  // namespace
 
-XmlWriter::XmlWriter(std::string_view root_name, bool has_namespace)
-    : output_("<?xml version=\"1.0\" encoding=\"UTF-8\"?>\n") {
+XmlWriter::XmlWriter(std::string_view root_name, bool has_namespace) : output_(kXmlDeclaration) {
   open_element(root_name, has_namespace ? R"( xmlns="http://s3.amazonaws.com/doc/2006-03-01/")" : "");
 }
 

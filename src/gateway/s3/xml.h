@@ -6,6 +6,8 @@
 
 namespace fhv::s3 {
 
+inline constexpr std::string_view kXmlDeclaration = "<?xml version=\"1.0\" encoding=\"UTF-8\"?>\n";
+
 // Builds a response document. pugixml's writer leaves a carriage return in text as it is, which a parser then turns
 // into a line feed, so it cannot list every key.
 class XmlWriter {
