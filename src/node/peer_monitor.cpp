@@ -25,7 +25,7 @@ constexpr Duration kIdleSyncStallLimit = 10s;
 constexpr int kMaxSendCount = 4;
 constexpr std::size_t kPaddingSize = 9216;  // The largest common jumbo frame.
 constexpr Duration kPaddedTickInterval = 1s;
-constexpr int kPaddedTickLimit = 30, kPaddedBulkProbeTick = 5;
+constexpr int kPaddedTickLimit = 60, kLostTickLimit = 30, kPaddedBulkProbeTick = 5;
 constexpr Duration kPaddedAnswerLifetime = 5s;
 // Between the padded probes to all peers. Overload makes clients report every owner, and each probe costs 18 KiB.
 constexpr Duration kPaddedProbeInterval = 250ms;
@@ -124,17 +124,23 @@ Task<> PeerMonitor::run_padded_probe(std::string node_name, Future<Result<ProbeR
   const Instant start_time = std::max(get_time(), next_padded_probe_time_);
   next_padded_probe_time_ = start_time + kPaddedProbeInterval;
   co_await sleep_until(start_time);
-  TaskScope data_probe, bulk_probe;
-  for (int tick_count = 0; tick_count < kPaddedTickLimit && !answer.is_ready(); ++tick_count) {
+  TaskScope data_probe, bulk_probe, small_probe;
+  // A tick counts only if a small probe was answered in it. Otherwise the peer, this node or the path is overloaded.
+  int lost_tick_count = 0;
+  for (int tick_count = 0; tick_count < kPaddedTickLimit && lost_tick_count < kLostTickLimit; ++tick_count) {
     if (data_probe.is_empty()) data_probe.spawn(send_probe(transport_, node_name, Channel::data, answer, kPaddingSize));
-    if (bulk_probe.is_empty() && tick_count >= kPaddedBulkProbeTick)
+    if (bulk_probe.is_empty() && lost_tick_count >= kPaddedBulkProbeTick)
       bulk_probe.spawn(send_probe(transport_, node_name, Channel::bulk, answer, kPaddingSize));
-    co_await answer.wait_for(kPaddedTickInterval);
+    const Future<Result<ProbeReply>> small_answer;
+    if (small_probe.is_empty()) small_probe.spawn(send_probe(transport_, node_name, Channel::control, small_answer));
+    if (co_await answer.wait_for(kPaddedTickInterval)) break;
+    lost_tick_count += small_answer.is_ready() ? 1 : 0;
   }
   if (answer.is_ready()) {
     co_await sleep_for(kPaddedAnswerLifetime);
   } else {
-    answer.set_value(make_error(ErrorCode::timeout, "node {} answers no probe of {} bytes", node_name, kPaddingSize));
+    answer.set_value(make_error(lost_tick_count == kLostTickLimit ? ErrorCode::timeout : ErrorCode::unknown,
+                                "node {} answers no probe of {} bytes", node_name, kPaddingSize));
   }
   padded_probes_.erase(node_name);
 }

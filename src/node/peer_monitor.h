@@ -32,8 +32,8 @@ class PeerMonitor {
   // get, and with nullopt at `deadline` or the peer's ban. All callers share one series of probes.
   Task<std::optional<BootId>> wait_for_answer(Member peer, Instant deadline = Instant::max());
 
-  // Sends a probe that fills a packet of any MTU. Fails with `timeout` if it stays unanswered for well over
-  // kSlowPeerTimeout. Concurrent calls share one probe, and an answer is reused for some seconds.
+  // Sends a probe that fills a packet of any MTU. Fails with `timeout` if it stays unanswered for 30 s in which small
+  // probes are answered. Concurrent calls share one probe, and an answer is reused for some seconds.
   Task<Result<ProbeReply>> probe_with_padding(std::string node_name);
 
  private:

@@ -76,8 +76,7 @@ Task<> OwnerPipeline::resume_stream() {
 }
 
 Duration OwnerPipeline::MirrorChannel::draw_resend_delay() const {
-  const Duration disconnected_duration = get_time() - disconnection_time.value_or(get_time());
-  return draw_jitter(std::clamp(disconnected_duration, kMinResendDelay, kMaxResendDelay));
+  return draw_jitter(std::clamp(silent_duration, kMinResendDelay, kMaxResendDelay));
 }
 
 void OwnerPipeline::stop() {
@@ -260,12 +259,14 @@ Task<bool> OwnerPipeline::wait_for_acknowledgement(Future<Result<Bytes>> reply) 
   co_return false;
 }
 
-Task<> OwnerPipeline::wait_for_mirror(const MirrorChannel& channel, Future<Result<Bytes>> reply) {
-  const Instant start = channel.disconnection_time.value_or(get_time());
+Task<> OwnerPipeline::wait_for_mirror(MirrorChannel& channel, Future<Result<Bytes>> reply) {
+  if (channel.silent_duration == 0s) channel.update_time = get_time();
   while (!is_stopped_) {
     const bool is_ready = co_await reply.wait_for(kMirrorSlowInterval);
     if (is_stopped_ || (is_ready && reply.get_value())) break;
-    if (get_time() - std::max(start, channel.last_reply_time) >= kMirrorStallLimit) {
+    const Instant now = get_time();
+    channel.silent_duration += std::min(now - std::exchange(channel.update_time, now), kMirrorSlowInterval);
+    if (channel.silent_duration >= kMirrorStallLimit) {
       transport_.disconnect(configuration_.mirror.name);
       events_.on_failure(make_error(ErrorCode::timeout, "no reply for {} s", kMirrorStallLimit / 1s).error());
     } else if (!is_ready) {
@@ -280,9 +281,8 @@ bool OwnerPipeline::check_mirror_reply(MirrorChannel& channel, const Future<Resu
   const Result<Bytes>& result = reply.get_value();
   if (result) {
     channel.last_reply_time = get_time();
-    channel.disconnection_time.reset();
+    channel.silent_duration = {};
   } else if (is_connection_failure(result.error().code)) {
-    if (!channel.disconnection_time) channel.disconnection_time = get_time();
     events_.on_mirror_suspected();
   } else {
     events_.on_failure(result.error());

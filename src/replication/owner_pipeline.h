@@ -104,8 +104,9 @@ class OwnerPipeline {
   // The recent outcomes of the requests on one channel to the mirror.
   struct MirrorChannel {
     Instant last_reply_time;
-    std::optional<Instant> disconnection_time;  // Of the first failed connection since that reply.
-    // Grows with the time for which connections have been failing.
+    // For how long requests have been unanswered since that reply. It omits the time in which this node did not run.
+    Duration silent_duration{};
+    Instant update_time;  // Of silent_duration.
     Duration draw_resend_delay() const;
   };
 
@@ -156,7 +157,7 @@ class OwnerPipeline {
   // For a request of the stream. Yields false if the pipeline has stopped, or the request has been resent.
   Task<bool> wait_for_acknowledgement(Future<Result<Bytes>> reply);
   // Yields once `reply` is ready or the pipeline has stopped.
-  Task<> wait_for_mirror(const MirrorChannel& channel, Future<Result<Bytes>> reply);
+  Task<> wait_for_mirror(MirrorChannel& channel, Future<Result<Bytes>> reply);
   // Returns true if the mirror has granted the request, and otherwise reports the event. Call it after wait_for_mirror.
   bool check_mirror_reply(MirrorChannel& channel, const Future<Result<Bytes>>& reply);
   Task<> wait_for_stepped_reads();
