@@ -89,10 +89,9 @@ void Admission::finish_operation(Duration duration) {
 void Admission::scale_window(double factor) { window_ = std::clamp(window_ * factor, kMinWindow, kMaxWindow); }
 
 // Returns the time from which the window admits an operation.
-Instant Admission::get_next_start_time(WorkClass work_class) const {
-  // The tenants of a returning node are on the nodes that have replaced it.
-  const bool has_tenants = get_time() < last_latency_time_ + kIdleTime || work_class == WorkClass::role_return;
-  const double window = has_tenants ? window_ : kMaxWindow;
+Instant Admission::get_next_start_time() const {
+  const double window =
+      get_time() < std::max(last_latency_time_, tenant_notice_time_) + kIdleTime ? window_ : kMaxWindow;
   if (static_cast<double>(running_count_) >= window) return Instant::max();
   return last_end_time_ + scale_duration(last_duration_, std::max(1 / window - 1, 0.0));
 }
@@ -106,8 +105,7 @@ Instant Admission::start_due_operations() {
     for (Queue& queue = queues_[index]; !queue.waiters.empty(); queue.waiters.pop_front()) {
       const std::shared_ptr<Future<Ticket>> granted = queue.waiters.front().lock();
       if (!granted) continue;
-      if (const Instant due_time = std::min(queue.deadline, get_next_start_time(static_cast<WorkClass>(index)));
-          due_time > now) {
+      if (const Instant due_time = std::min(queue.deadline, get_next_start_time()); due_time > now) {
         next_time = std::min(next_time, due_time);
         break;
       }

@@ -28,6 +28,8 @@ class Admission {
   Task<Done> admit_operation(WorkClass work_class, TaskScope& operation);
   // Reports how long a tenant's request has waited for the two copies.
   void record_tenant_latency(Duration latency);
+  // Applies the window although no request has arrived yet, as on a node whose busy volumes are about to return.
+  void expect_tenants() { tenant_notice_time_ = get_time(); }
 
  private:
   // Counts as a running operation for its lifetime.
@@ -55,7 +57,7 @@ class Admission {
   static Task<> hold_ticket(Ticket ticket);
   void finish_operation(Duration duration);
   void scale_window(double factor);
-  Instant get_next_start_time(WorkClass work_class) const;
+  Instant get_next_start_time() const;
   Instant start_due_operations();
   Task<> run_queues();
 
@@ -67,6 +69,7 @@ class Admission {
   Duration last_duration_{};
   Duration usual_latency_{};  // Estimates the 90th percentile without admitted operations.
   Instant last_latency_time_ = Instant::min();
+  Instant tenant_notice_time_ = Instant::min();
   Signal changed_;
   TaskScope scope_;
 };

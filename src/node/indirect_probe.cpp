@@ -15,11 +15,13 @@ bool is_path_healthy(std::uint32_t answer_count) { return answer_count + 1 >= kE
 
 Task<std::uint32_t> count_echoes(Transport& transport, std::string node_name) {
   const std::array<Future<Done>, kEchoSeriesLength> answers;
-  for (const Future<Done>& answer : answers) {
+  for (Instant send_time = get_time(); const Future<Done>& answer : answers) {
     transport.send_echo_request(node_name, answer);
-    co_await sleep_for(kEchoInterval);
+    send_time += kEchoInterval;
+    if (send_time > get_time()) co_await sleep_until(send_time);
   }
   co_await sleep_for(kEchoTimeout);
+  co_await sleep_for(0s);  // After a late wake-up, the answers may still be in the socket.
   co_return std::ranges::count_if(answers, &Future<Done>::is_ready);
 }
 

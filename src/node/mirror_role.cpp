@@ -13,6 +13,8 @@ constexpr Duration kOwnerCheckInterval = 1s;
 constexpr int kOwnerCheckCount = 7;
 // An unresponsive owner has been replaced by then, so its failure costs none of these checks.
 constexpr Duration kOwnerCheckDelay = 3s;
+constexpr int kStallCheckCount = 4;
+constexpr Duration kMaxReportInterval = 2s;  // Of a client that waits.
 // Three quarters of the room that a full node has for garbage.
 constexpr double kProtectedCapacityFraction = 0.75 / kGrowthMarginDivisor;
 
@@ -53,6 +55,7 @@ Result<ReplicateReply> MirrorRole::handle_start(const StartGenerationRequest& re
 Result<ReplicateReply> MirrorRole::handle_replicate(ReplicateRequest request) {
   FHV_CHECK(volume_.is_active_copy() && request.target.generation == volume_.get_configuration().generation);
   if (!is_started_) return volume_.refuse_in_state("replicate");
+  has_stream_advanced_ = true;
   volume_.get_limit_debt().merge_debt(LimitDebt::convert_microseconds(request.limit_debt_us));
   volume_.get_clock().set_time_ms(request.volume_time_ms);
   const VolumeId volume = request.target.volume;
@@ -91,6 +94,8 @@ Task<> MirrorRole::run_owner_watch() {
 }
 
 void MirrorRole::check_owner() {
+  last_report_time_ = get_time();
+  has_stream_advanced_ = false;
   if (!std::exchange(is_checking_owner_, true)) volume_.spawn(run_owner_check());
   if (!std::exchange(is_checking_packet_size_, true)) volume_.spawn(run_packet_size_check());
 }
@@ -99,9 +104,24 @@ bool MirrorRole::can_take_over() const {
   return volume_.is_active_copy() && (volume_.is_complete() || volume_.holds_every_commit());
 }
 
+// Yields false if the reports end and the owner replicates again, as after congestion, which a large probe would renew.
+Task<bool> MirrorRole::is_stall_lasting() const {
+  const std::vector<HistoryEntry>& history = volume_.get_configuration().history;
+  const bool follows_stall = !history.empty() && history.back().cause == Cause::recovery;
+  for (int count = 0; count < kStallCheckCount; ++count) {
+    co_await sleep_for(kOwnerCheckDelay);
+    if (follows_stall || get_time() < last_report_time_ + kMaxReportInterval) break;
+    if (has_stream_advanced_) co_return false;
+  }
+  co_return true;
+}
+
 // The witness's answer shows that this node's own link is not the one that drops the packets.
 Task<> MirrorRole::run_packet_size_check() {
-  co_await sleep_for(kOwnerCheckDelay);
+  if (!co_await is_stall_lasting()) {
+    is_checking_packet_size_ = false;
+    co_return;
+  }
   const Configuration& configuration = volume_.get_configuration();
   const Result<ProbeReply> owner = co_await node_.monitor.probe_with_padding(configuration.owner.name);
   if (!owner && owner.error().code == ErrorCode::timeout) {

@@ -24,6 +24,7 @@ class MirrorRole {
   Task<> run_owner_watch();
   Task<> run_owner_check();
   Task<> fill_copy();
+  Task<bool> is_stall_lasting() const;
   Task<> run_packet_size_check();
   bool can_take_over() const;
   Task<> run_backfill();
@@ -33,6 +34,8 @@ class MirrorRole {
   bool is_started_ = false;
   bool is_checking_owner_ = false;
   bool is_checking_packet_size_ = false;
+  Instant last_report_time_;
+  bool has_stream_advanced_ = false;  // Since that report.
 };
 
 }  // namespace fhv

@@ -7,8 +7,10 @@
 namespace fhv {
 namespace {
 
-// The timeout is counted in ticks, so that a prober that was itself frozen loses only one of them.
+// Timeouts are counted in ticks, so they stretch while the prober itself is frozen or waits for a CPU. Towards a
+// silence that the witness must confirm anyway, one late wake-up counts as several.
 constexpr Duration kTickInterval = 50ms;
+constexpr int kMaxTicksPerWakeup = 4;
 constexpr int kUnresponsiveTickLimit = 35;
 // A probe that is answered sooner costs no echo request. They are sparse at first, since an answer may be on its way.
 constexpr int kEchoTickInterval = 4;
@@ -22,6 +24,7 @@ constexpr CallOptions kWatchCall{.timeout = 3s};
 constexpr Duration kSyncStallLimit = 3s;
 // An overloaded disk stalls for seconds too. A failover adds to its load, and gains nothing while no client waits.
 constexpr Duration kIdleSyncStallLimit = 10s;
+constexpr int kProbeTimesPerSync = 20;
 constexpr int kMaxSendCount = 4;
 constexpr std::size_t kPaddingSize = 9216;  // The largest common jumbo frame.
 constexpr Duration kPaddedTickInterval = 1s;
@@ -39,6 +42,23 @@ int get_silent_tick_limit(IndirectProbe::Finding finding) {
 Task<> run_indirect_probe(Transport& transport, std::string peer_name, std::string third_name, IndirectProbe& latest) {
   const IndirectProbe probe = co_await probe_indirectly(transport, std::move(peer_name), std::move(third_name));
   if (probe.finding != IndirectProbe::Finding::unanswered) latest = probe;
+}
+
+Task<bool> is_echo_answered(Transport& transport, std::string node_name) {
+  const Future<Done> echo;
+  for (int tick_count = 0; tick_count < kEchoTickInterval && !echo.is_ready(); ++tick_count) {
+    transport.send_echo_request(node_name, echo);
+    co_await sleep_for(kTickInterval);
+  }
+  co_return echo.is_ready();
+}
+
+std::string describe_failure(const Future<Result<ProbeReply>>& answer) {
+  if (!answer.is_ready()) return "it does not answer";
+  const Result<ProbeReply>& reply = answer.get_value();
+  if (!reply) return reply.error().message;
+  return fmt::format("node {:016x} answers, and its log has stalled for {} ms", reply->node.id.value,
+                     reply->sync_stall_ms);
 }
 
 Task<> send_probe(Transport& transport, std::string node_name, Channel channel, Future<Result<ProbeReply>> answer,
@@ -72,11 +92,21 @@ void PeerMonitor::suspect_peer(const Member& peer, const Member& witness, bool h
 
 Task<> PeerMonitor::run_check(Member peer, const Check& check) {
   co_await defer_until_idle();
-  const Future<Result<ProbeReply>> answer;
-  co_await wait_for_probe(peer, check, answer);
+  const Instant start_time = get_time();
+  Future<Result<ProbeReply>> answer;
+  for (int attempt = 0; attempt < kMaxSendCount; ++attempt) {
+    answer = {};
+    co_await wait_for_probe(peer, check, answer);
+    if (!answer.is_ready() || answer.get_value()) break;
+    // A host refuses connections at once. Slower failures can be handshakes that an overloaded peer has given up.
+    if (get_time() < start_time + kTickInterval || !co_await is_echo_answered(transport_, peer.name)) break;
+  }
   std::optional<BootId> boot;
   if (answer.is_ready()) {
-    boot = evaluate_reply(peer, answer.get_value(), check.has_waiting_client ? kSyncStallLimit : kIdleSyncStallLimit);
+    // A sync needs several turns of the peer's threads, so on a peer that waits for a CPU it takes longer than a probe.
+    const Duration overload_allowance = kProbeTimesPerSync * (get_time() - start_time);
+    const Duration stall_limit = check.has_waiting_client ? kSyncStallLimit : kIdleSyncStallLimit;
+    boot = evaluate_reply(peer, answer.get_value(), stall_limit + overload_allowance);
   } else {
     // After a partition, new connections work sooner than the old ones' retransmissions.
     transport_.disconnect(peer.name);
@@ -84,7 +114,12 @@ Task<> PeerMonitor::run_check(Member peer, const Check& check) {
   checks_.erase(peer.id);
   ++get_metric(MetricType::counter, "fhv_peer_verdicts_total", "Completed checks of a suspected peer.",
                format_metric_label("verdict", boot ? "responsive" : "unresponsive"));
-  if (!boot) log_message(LogLevel::debug, "node {} is unresponsive", peer.name);
+  if (boot) {
+    unresponsive_peers_.erase(peer.id);
+  } else if (unresponsive_peers_.insert(peer.id).second) {
+    log_message(LogLevel::info, "node {} is unresponsive after {} ms: {}", peer.name, (get_time() - start_time) / 1ms,
+                describe_failure(answer));
+  }
   on_result_(peer.id, boot);
 }
 
@@ -136,12 +171,12 @@ Task<> PeerMonitor::run_padded_probe(std::string node_name, Future<Result<ProbeR
     if (co_await answer.wait_for(kPaddedTickInterval)) break;
     lost_tick_count += small_answer.is_ready() ? 1 : 0;
   }
-  if (answer.is_ready()) {
-    co_await sleep_for(kPaddedAnswerLifetime);
-  } else {
+  if (!answer.is_ready()) {
     answer.set_value(make_error(lost_tick_count == kLostTickLimit ? ErrorCode::timeout : ErrorCode::unknown,
                                 "node {} answers no probe of {} bytes", node_name, kPaddingSize));
   }
+  // A timeout is reused too, since the stall that it explains can have ended the generation that asked.
+  co_await sleep_for(kPaddedAnswerLifetime);
   padded_probes_.erase(node_name);
 }
 
@@ -153,9 +188,12 @@ Task<> PeerMonitor::wait_for_probe(const Member& peer, const Check& check, Futur
   probe.spawn(send_probe(transport_, peer.name, Channel::control, answer));
   Future<Done> echo;
   int silent_tick_count = 0;
+  Instant tick_time = get_time();
   std::size_t indirect_probe_count = 0;
   for (int tick_count = 0; tick_count < kSlowPeerTickLimit; ++tick_count) {
-    if (co_await answer.wait_for(kTickInterval)) break;
+    if (co_await answer.wait_until(tick_time + kTickInterval)) break;
+    const auto elapsed_tick_count = (get_time() - tick_time) / kTickInterval;
+    tick_time += elapsed_tick_count * kTickInterval;
     if (echo.is_ready()) {
       echo = {};
       silent_tick_count = 0;
@@ -163,10 +201,14 @@ Task<> PeerMonitor::wait_for_probe(const Member& peer, const Check& check, Futur
       indirect = {};
     }
     const int tick_limit = get_silent_tick_limit(indirect.finding);
-    if (++silent_tick_count >= tick_limit) break;
+    const int previous_count = silent_tick_count;
+    const bool may_skip_ticks = silent_tick_count < kUnresponsiveTickLimit;
+    silent_tick_count += may_skip_ticks ? std::clamp(static_cast<int>(elapsed_tick_count), 1, kMaxTicksPerWakeup) : 1;
+    if (silent_tick_count >= tick_limit) break;
+    const auto is_due = [&](int interval) { return silent_tick_count / interval > previous_count / interval; };
     const bool is_dense = silent_tick_count > kDenseEchoTick && silent_tick_count < kUnresponsiveTickLimit;
-    if (is_dense || silent_tick_count % kEchoTickInterval == 0) transport_.send_echo_request(peer.name, echo);
-    if (tick_limit > kUnresponsiveTickLimit && silent_tick_count % kIndirectProbeTickInterval == 0) {
+    if (is_dense || is_due(kEchoTickInterval)) transport_.send_echo_request(peer.name, echo);
+    if (tick_limit > kUnresponsiveTickLimit && is_due(kIndirectProbeTickInterval)) {
       const std::string& third_name = check.witness_names[indirect_probe_count++ % check.witness_names.size()];
       if (TaskScope& scope = indirect_probes[third_name]; scope.is_empty())
         scope.spawn(run_indirect_probe(transport_, peer.name, third_name, indirect));

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <map>
+#include <set>
 
 #include "protocol/peer_messages.h"
 #include "rpc/transport.h"
@@ -33,7 +34,7 @@ class PeerMonitor {
   Task<std::optional<BootId>> wait_for_answer(Member peer, Instant deadline = Instant::max());
 
   // Sends a probe that fills a packet of any MTU. Fails with `timeout` if it stays unanswered for 30 s in which small
-  // probes are answered. Concurrent calls share one probe, and an answer is reused for some seconds.
+  // probes are answered. Concurrent calls share one probe, and its result is reused for some seconds.
   Task<Result<ProbeReply>> probe_with_padding(std::string node_name);
 
  private:
@@ -57,6 +58,7 @@ class PeerMonitor {
   std::function<bool(NodeId)> is_banned_;
   std::map<NodeId, Check> checks_;
   std::map<NodeId, std::shared_ptr<Watch>> watches_;  // Each waiting caller holds another reference.
+  std::set<NodeId> unresponsive_peers_;               // By their last verdicts, of which only the first is logged.
   Instant next_padded_probe_time_;
   std::map<std::string, Future<Result<ProbeReply>>> padded_probes_;
   TaskScope scope_;

@@ -10,6 +10,9 @@ namespace {
 
 constexpr Duration kProbeTimeout = 2s;
 constexpr Duration kWitnessDelay = 100ms;  // The witness of a healthy move answers sooner, so no other node is asked.
+// A late answer is as good as that of a further recorder, and costs a congested fleet nothing more.
+constexpr Duration kRecordTimeout = 10s;
+constexpr Duration kFirstRetryDelay = 500ms;
 constexpr Duration kOptionalRecordTimeout = 500ms;
 constexpr Duration kRelayDelay = 1s;
 constexpr std::size_t kInitialBatchSize = 2;  // Each recorder keeps its record for good.
@@ -62,11 +65,13 @@ Candidates list_candidates(const NodeContext& node, const Configuration& configu
 }
 
 Task<> request_record(Volume& volume, Member recorder, Future<Done> recorded) {
-  if (co_await volume.get_peers().notify_peer(recorder)) recorded.set_value({});
+  VolumeExchange& peers = volume.get_peers();
+  if (co_await peers.exchange(recorder, peers.make_exchange(recorder, Action::notify), kRecordTimeout))
+    recorded.set_value({});
 }
 
 Task<> request_record_by_name(Volume& volume, std::string name, Future<Done> recorded) {
-  const std::optional<Member> recorder = co_await volume.get_node().probe_node(std::move(name), kProbeTimeout);
+  const std::optional<Member> recorder = co_await volume.get_node().probe_node(std::move(name), kRecordTimeout);
   if (recorder) co_await request_record(volume, *recorder, recorded);
 }
 
@@ -92,7 +97,7 @@ Task<> record_generation(Volume& volume) {
   TaskScope requests;
   std::size_t request_count = 0;
   bool has_warned = false;
-  for (Backoff backoff(2 * kWitnessDelay, kProbeTimeout); volume.is_active_copy();) {
+  for (Backoff backoff(kFirstRetryDelay, kProbeTimeout); volume.is_active_copy();) {
     // A retired node continues no generation.
     if (node.is_retired(configuration.witness.id)) co_return;
     const Candidates candidates = list_candidates(node, configuration);
@@ -111,7 +116,8 @@ Task<> record_generation(Volume& volume) {
       requests.spawn(request_record_by_name(volume, name, recorded));
       if (needs_relay) requests.spawn(request_record_through_mirror(volume, name, recorded));
     }
-    if (co_await recorded.wait_for(backoff.draw_delay())) co_return;
+    const Instant optional_deadline = is_optional ? start_time + kOptionalRecordTimeout : Instant::max();
+    if (co_await recorded.wait_until(std::min(get_time() + backoff.draw_delay(), optional_deadline))) co_return;
     if (get_time() > start_time + kProbeTimeout && !std::exchange(has_warned, true)) {
       log_message(LogLevel::warning,
                   "volume '{}': generation {} waits for a third host to answer, or for {} to be retired",

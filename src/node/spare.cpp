@@ -1,5 +1,8 @@
 #include "node/spare.h"
 
+#include <deque>
+#include <numeric>
+
 #include "placement/placement.h"
 #include "protocol/admin_messages.h"
 #include "protocol/peer_drain.h"
@@ -77,8 +80,15 @@ Task<std::optional<Member>> find_spare(NodeContext& node, Configuration current,
         node.transport.start_request(candidate.entry.name, GetNodeRequest{}, {.timeout = kSpareQueryTimeout}));
   Instant deadline = get_time() + kSpareQueryTimeout;
   std::optional<Member> spare;
-  for (std::size_t index = 0; index < query_count; ++index) {
-    if (!co_await queries[index].wait_until(deadline)) continue;
+  std::deque<std::size_t> pending_indexes(query_count);
+  std::iota(pending_indexes.begin(), pending_indexes.end(), 0);
+  for (; !pending_indexes.empty(); pending_indexes.pop_front()) {
+    const std::size_t index = pending_indexes.front();
+    // A silent candidate must not hide the answers of the others.
+    if (!co_await queries[index].wait_until(std::min(deadline, get_time() + kAlternativeWaitLimit))) {
+      if (get_time() < deadline) pending_indexes.push_back(index);
+      continue;
+    }
     Result<NodeStatus> status = co_await Transport::decode_reply<NodeStatus>(queries[index]);
     if (!status || node.is_banned(status->node.id) || find_role(current, status->node.id) != Role::none) continue;
     if (status->node.name != nodes[index].entry.name) continue;  // Another node has that address now.

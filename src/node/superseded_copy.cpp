@@ -65,13 +65,16 @@ Task<> Destination::reclaim_role(TaskScope& admitted_return) {
     if (node_.is_cordoned()) co_return;
     // A disk that has stalled for less than the limit must not get a copy either.
     co_await node_.store.sync();
-    if (node_.has_hung_disk() || !can_reclaim_role() ||
-        !co_await volume_.get_peers().notify_peer(configuration.owner)) {
+    Result<ExchangeReply> owner = make_error(ErrorCode::wrong_state, "this node cannot host the copy");
+    if (!node_.has_hung_disk() && can_reclaim_role())
+      owner = co_await volume_.get_peers().notify_peer(configuration.owner);
+    if (!owner) {
       co_await sleep_for(backoff.draw_delay());
       contact_start = get_time();
     } else if (get_time() < contact_start + hold_down) {
       co_await sleep_for(kInitialHoldDown);
     } else {
+      if (owner->copy.last_sequence > volume_.get_copy().get_last_sequence()) node_.admission.expect_tenants();
       break;
     }
   }

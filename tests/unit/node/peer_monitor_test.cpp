@@ -58,6 +58,27 @@ TEST_F(PeerMonitorTest, StalledLogOfMirrorFailsOverWhileAClientWaits) {
   EXPECT_TRUE(wait_for_writes(4s));
 }
 
+TEST_F(PeerMonitorTest, PeerThatAnswersSlowlyGetsLongerForItsSync) {
+  cluster_.network.set_options({.min_latency = 250ms, .max_latency = 300ms});
+  cluster_.get_host("n1").get_store().set_stalled(true);
+  cluster_.simulator.run_for(8s);
+  cluster_.get_host("n1").get_store().set_stalled(false);
+  EXPECT_TRUE(wait_for_writes(5s));
+  EXPECT_EQ(get_configuration("n0").generation, 1);
+}
+
+TEST_F(PeerMonitorTest, OwnerThatWakesUpLateStillReplacesAFrozenMirrorInTime) {
+  cluster_.get_host("n1").get_process().freeze(false);
+  SimulatedProcess& owner = cluster_.get_host("n0").get_process();
+  for (int step = 0; step < 17; ++step) {
+    owner.freeze(false);
+    cluster_.simulator.run_for(170ms);
+    owner.resume();
+    cluster_.simulator.run_for(5ms);
+  }
+  EXPECT_EQ(get_configuration("n0").mirror.name, "n2");
+}
+
 TEST_F(PeerMonitorTest, ShortLogStallDuringAnActivationWithoutClientsCausesNoFailover) {
   caller_->cancel_tasks();
   cluster_.simulator.run_for(10s);
