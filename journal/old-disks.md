@@ -21,7 +21,7 @@ In 0.4.0 nothing recorded whether a disk was old, so a restarted node inferred i
 
 The chosen comparison gives the same result whenever it is made, so a keeper may answer hours late. A configuration already lists each
 member's boot, so "has this disk lost anything since that boot" is a question per volume that needs no flag in any record. That also covers
-a volume of which the old disk has no record, and it ends by itself with the next generation. Positions of different boots have no order, so a
+a volume of which the old disk has no record, and it ends by itself with the next generation. Positions of different boots have no certain order, so a
 keeper replaces one only if the request names it. Recovery commits a checkpoint in a new segment before the node has compared anything, so
 that checkpoint carries the previous end of the log.
 
@@ -80,6 +80,9 @@ published to the former set. Dead keepers are found only by asking, which ends t
 - Keeping every keeper that answers made the set depend on the order in which the hosts first started, with two in one rack where five racks exist.
   Each review now returns to the best-ranked nodes that run. A probe that needed no sync also chose a keeper with a hung disk again at once.
 - With three racks and one of them drained, the first design had no fifth keeper, and each review asked that whole rack. It now stops after 12 refusals.
+- A lost boot was first taken to follow every listed one, since a false verdict seemed rare and harmless. In one of 1,500 seeds, a reverted
+  copy was also the keeper of the other, and reported a boot which that one had lost long before. One old disk thus stopped the volume. Boots now
+  have numbers, which a node raises past those that its keepers report, and a lost boot counts only against those with no higher number.
 
 ## Results
 

@@ -9,15 +9,25 @@ namespace fhv {
 void add_boot(BootHistory& boots, BootId boot, std::uint64_t recovered_offset) {
   if (!boots.empty()) boots.back().end_offset = recovered_offset;
   while (boots.size() >= kMaxBootCount) boots.erase(boots.begin());
-  boots.push_back({boot});
+  boots.push_back({.id = boot, .number = boots.empty() ? 1 : boots.back().number + 1});
 }
 
 bool record_lost_position(BootHistory& boots, LogPosition position) {
   if (!position.boot || position.boot == boots.back().id) return false;
   const auto boot = std::ranges::find(boots, position.boot, &BootRecord::id);
   if (boot != boots.end()) return position.offset > boot->end_offset && !std::exchange(boot->is_rolled_back, true);
-  // The disk lacks that whole boot, which can have followed any listed one.
-  boots.insert(boots.end() - 1, {.id = position.boot, .is_rolled_back = true});
+  // The disk lacks that whole boot. An outdated keeper can report one long after the volumes have recovered from its
+  // loss, so it does not count against the boots that are known to be later.
+  const auto later_boot = std::find_if(boots.begin(), boots.end() - 1, [&](const BootRecord& listed) {
+    return position.boot_number != 0 && listed.number > position.boot_number;
+  });
+  boots.insert(later_boot, {.id = position.boot, .is_rolled_back = true});
+  return true;
+}
+
+bool raise_boot_number(BootHistory& boots, LogPosition position) {
+  if (position.boot == boots.back().id || position.boot_number < boots.back().number) return false;
+  boots.back().number = position.boot_number + 1;
   return true;
 }
 

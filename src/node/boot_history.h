@@ -16,6 +16,7 @@ struct BootRecord {
   std::uint64_t end_offset = 0;  // What the next boot recovered.
   bool is_rolled_back = false;   // It is known to have synced more than that.
   bool is_unchecked = false;     // The node changed its keepers before they had confirmed that offset.
+  std::uint64_t number = 0;      // Above that of every earlier boot, listed or lost, that it has heard of.
 };
 
 // Oldest first. The last one is the running boot.
@@ -27,6 +28,9 @@ void add_boot(BootHistory& boots, BootId boot, std::uint64_t recovered_offset);
 // `position` is one that this node has stored outside its disk. Returns true if it shows a loss that `boots` did not
 // list, which it then does.
 bool record_lost_position(BootHistory& boots, LogPosition position);
+
+// Returns true if the running boot's number was not above that of the earlier boot of `position`.
+bool raise_boot_number(BootHistory& boots, LogPosition position);
 
 void mark_earlier_boots_unchecked(BootHistory& boots);
 

@@ -56,6 +56,7 @@ void DiskCheck::handle_sync(std::uint64_t log_offset) {
 void DiskCheck::check_position(LogPosition position, std::string_view source_name) {
   Metric& rollback_count = get_metric(MetricType::counter, "fhv_disk_rollbacks_total",
                                       "Earlier boots whose synced writes this process found missing on its disk.");
+  if (raise_boot_number(record_.boots, position)) save_record();
   if (!record_lost_position(record_.boots, position)) return;
   ++rollback_count;
   log_message(LogLevel::error,
@@ -159,7 +160,7 @@ Task<bool> DiskCheck::send_position(Link& link, std::string relay_name) {
   if (relay_name.empty()) link.is_request_due = false;
   const KeepPositionRequest request{link.keeper.id,
                                     node_.self,
-                                    {node_.self.boot, published_offset_},
+                                    {node_.self.boot, published_offset_, record_.boots.back().number},
                                     link.stored.value_or(LogPosition{}),
                                     relay_name.empty() ? "" : link.keeper.name};
   const Result<KeepPositionReply> reply =

@@ -12,6 +12,7 @@ namespace fhv {
 struct LogPosition {
   BootId boot;
   std::uint64_t offset = 0;
+  std::uint64_t boot_number = 0;  // As in BootRecord. A position file does not store it.
   bool operator==(const LogPosition&) const = default;
 };
 

@@ -88,6 +88,22 @@ TEST_F(DiskChecks, OneOldDataDiskHealsWithoutAnOperator) {
   EXPECT_TRUE(has_expected_data());
 }
 
+TEST_F(DiskChecks, RevertedKeeperDoesNotRepeatARollbackThatHasHealed) {
+  const std::string keeper_name = list_keepers("n0").back();
+  save_disks({"n0"});
+  restart_all_except("");
+  const StoreImage keeper_disk = cluster->get_host(keeper_name).get_durable_image();
+  restart_all_except("");
+  stop_and_restore_disks(&SimulatedHost::replace_disk);  // n0 loses two boots, and hears only of the second.
+  restart_all_except("");
+  ASSERT_TRUE(write_new_data());
+
+  stop_node(keeper_name);
+  cluster->get_host(keeper_name).replace_disk(keeper_disk);
+  restart_all_except("n2");
+  EXPECT_TRUE(has_expected_data());
+}
+
 TEST_F(DiskChecks, OldDiskWaitsForTheWitnessAcrossRestarts) {
   const Generation generation = get_configuration().generation;
   save_disks({"n0"});
