@@ -20,8 +20,8 @@ Status require_upgraded_nodes(const NodeTable& nodes, FeatureLevel level, std::s
 // Stores NodeIntent::common_node_level if every node of the fleet `nodes` has answered.
 Task<> record_node_level(Transport& transport, NodeTable nodes);
 
-// To be called before a volume starts to use a feature that earlier gateways, orchestrators or commands lack
-// (get_required_feature_level). Fails like require_upgraded_programs.
+// To be called before a volume starts to use a feature that earlier gateways, orchestrators or commands lack.
+// Fails like require_upgraded_programs.
 // Otherwise it stores `level` on the nodes, which from then on refuse the scans of such programs.
 Task<Status> enable_feature(Transport& transport, const NodeTable& nodes, FeatureLevel level, std::string feature_name);
 

@@ -1,6 +1,5 @@
 #pragma once
 
-#include "node/feature_gate.h"
 #include "node/handlers.h"
 
 namespace fhv {
@@ -12,9 +11,7 @@ inline std::unexpected<Error> deny_access(const Identity& identity) {
 inline Status check_access(const Identity& identity, const Volume& volume) {
   if (!identity.may_access(volume.get_root_name(), get_root_id(volume.get_configuration())))
     return deny_access(identity);
-  return check_volume_support(identity, volume.get_configuration().properties);
+  return {};
 }
-
-Task<> record_unidentified_writer(Volume& volume);
 
 }  // namespace fhv

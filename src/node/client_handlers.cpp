@@ -11,7 +11,6 @@
 #include "ownership/shards.h"
 #include "protocol/poll_messages.h"
 #include "store/cached_reads.h"
-#include "volume/block/writers.h"
 #include "volume/file/capabilities.h"
 
 namespace fhv {
@@ -51,8 +50,6 @@ Task<Result<IoReply>> handle_io(HandlerContext& context, IoMonitor& monitor, IoR
   if (!found) co_return std::unexpected(found.error());
   FHV_TRY(co_return, authorize_snapshot_command(request, identity));
   Volume& volume = **found;
-  // Programs below this level have no leases, so only their requests show a client.
-  if (identity.feature_level < FeatureLevel::snapshots) co_await record_unidentified_writer(volume);
   Result<IoReply> reply;
   if (Status checked = volume.check_generation(request.target.generation); !checked) {
     reply = std::unexpected(std::move(checked.error()));
@@ -225,26 +222,6 @@ void add_tenant_handler(Dispatcher& dispatcher, HandlerContext& context,
 }
 
 }  // namespace
-
-// A gateway before version 0.4 stores nothing for a client that has not written, and its lease ends when it restarts.
-// After a failure, the next renewal or request repeats this.
-Task<> record_unidentified_writer(Volume& volume) {
-  const Configuration& configuration = volume.get_configuration();
-  const Target target{configuration.volume, configuration.owner.id, configuration.generation};
-  if (configuration.properties.kind != VolumeKind::block || has_parent(configuration.properties)) co_return;
-  if (volume.get_owner() == nullptr || !volume.get_owner()->is_serving()) co_return;
-  const std::shared_ptr<OwnerPipeline> pipeline = volume.get_owner()->get_pipeline();
-  Store& store = volume.get_node().store;
-  const Result<block::Attachment> attachment =
-      co_await run_cached_read(store, [&] { return block::load_attachment(store, target.volume); });
-  if (attachment && !attachment->are_writers_recorded) co_return;
-  const auto client = draw_id<ClientId>();
-  IoRequest request{.client = client, .command = encode(block::Command{block::RecordWriter{}})};
-  request.target = target;
-  request.request_id = RequestId{client, 0, 1};
-  std::ignore = co_await pipeline->execute(std::move(request));
-  if (volume.get_owner() != nullptr) volume.get_owner()->schedule_commit_report();
-}
 
 void add_client_handlers(Dispatcher& dispatcher, HandlerContext& context) {
   const auto monitor = std::make_shared<IoMonitor>();

@@ -12,9 +12,7 @@ namespace fhv {
 // Raises NodeIntent::enabled_feature_level and starts to store it.
 void raise_enabled_feature_level(NodeContext& node, FeatureLevel level);
 
-// Fails if the caller is below the fleet's enabled level, or below that of a volume in `reply`.
+// Fails if the caller is below the fleet's enabled level.
 Status check_scan_support(const Identity& identity, const ScanReply& reply);
-// Fails if the caller is below the level that the volume requires.
-Status check_volume_support(const Identity& identity, const VolumeProperties& properties);
 
 }  // namespace fhv

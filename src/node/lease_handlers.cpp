@@ -21,8 +21,6 @@ Task<Result<VolumeStatus>> handle_renewal(HandlerContext& context, OpenLeases& l
   FHV_TRY_VALUE(co_return, volume, find_leased_volume(context, request.volume));
   FHV_TRY(co_return, check_access(identity, *volume));
   leases.renew_lease(request, identity.name);
-  if (request.is_open && !request.records_writers && request.scope == LeaseScope{})
-    co_await record_unidentified_writer(*volume);
   co_return volume->get_status();
 }
 

@@ -13,10 +13,6 @@ class ReleasedNodes final : public CallFilter {
 
   Result<Bytes> filter_request(const ReceivedCall& call) override;
   Result<Bytes> filter_reply(const ReceivedCall& call, Result<Bytes> reply) override;
-  // True also after the upgrade.
-  bool was_released(const std::string& host_name) const {
-    return upgrade_times_.contains(host_name) || released_boots_.contains(host_name);
-  }
 
  private:
   bool is_released(const std::string& host_name);

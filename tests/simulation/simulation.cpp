@@ -64,7 +64,7 @@ void run_scenario(const Scenario& scenario, Report& report) {
     workload.stop_clients();
     check_convergence(cluster, scenario, oracle, report, workload, injector.get_disk_loss());
   }
-  workload.check_histories(released_nodes);
+  workload.check_histories();
   if (count_detected_differences() != difference_count) report.record_violation("a node found that two copies differ");
   injector.get_move_tracker().count_outcomes();
   report.increment_counter("runs");

@@ -313,15 +313,10 @@ void Workload::check_abandoned_writes(const CellKey& key, const std::vector<Regi
   }
 }
 
-void Workload::check_histories(const ReleasedNodes& released_nodes) {
-  // An owner of version 0.2.0 ignores a write's base.
-  const auto has_released_owner = [&](const auto& entry) {
-    return released_nodes.was_released(entry.second.owner.name);
-  };
+void Workload::check_histories() {
   snapshots_.add_reads(histories_);
   for (const auto& [key, history] : histories_) {
-    if (std::ranges::none_of(oracle_.get_volumes().at(key.first).configurations, has_released_owner))
-      check_abandoned_writes(key, history);
+    check_abandoned_writes(key, history);
     if (const std::optional<std::size_t> index = find_nonlinearizable_operation(history)) {
       report_.record_violation("not linearizable: cell {} of {}: {}", key.second,
                                oracle_.get_volumes().at(key.first).get_latest().properties.name,

@@ -2,7 +2,6 @@
 
 #include "simulation/cell_access.h"
 #include "simulation/oracle.h"
-#include "simulation/released_nodes.h"
 #include "simulation/scenario.h"
 #include "simulation/snapshot_workload.h"
 
@@ -24,7 +23,7 @@ class Workload {
   // Reads every cell of every live volume and snapshot, and then writes one in each shard, through a new client. Checks
   // that this succeeds.
   void check_availability(Duration timeout, const std::set<VolumeId>& stopped_volumes = {});
-  void check_histories(const ReleasedNodes& released_nodes);
+  void check_histories();
 
  private:
   struct ClientProcess;

@@ -132,7 +132,8 @@ class Executor {
     FHV_TRY(return, command.writer.holder.empty() ? Status() : validate_holder(command.writer.holder));
     if (!command.snapshot_name.empty())
       FHV_TRY(return, check_snapshot_name_unreserved(transaction_, command.snapshot_name));
-    FHV_TRY(return, command.writer.id ? record_writer(transaction_, command.writer) : mark_records_incomplete());
+    if (!command.writer.id) return make_error(ErrorCode::invalid_argument, "a writer's id must not be 0");
+    FHV_TRY(return, record_writer(transaction_, command.writer));
     return Bytes{};
   }
 
@@ -305,15 +306,6 @@ class Executor {
   }
 
   void raise_epoch(Attachment& attachment) const { attachment.epoch = get_next_epoch(attachment); }
-
-  // It raises the epoch, since read_attachment ignores the flag at the epoch of a restore.
-  Status mark_records_incomplete() {
-    FHV_TRY_VALUE(return, attachment, load_attachment(transaction_));
-    raise_epoch(attachment);
-    attachment.are_writers_recorded = false;
-    store_attachment(attachment);
-    return {};
-  }
 
   // Only the connections that are opened afterwards may write.
   void fence_connections(Attachment& attachment) const {

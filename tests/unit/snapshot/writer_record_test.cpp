@@ -32,12 +32,6 @@ class WriterRecordTest : public SnapshotFixture {
     return *is_writable ? "writable" : "read-only";
   }
 
-  // Sends one renewal as a gateway of version 0.3 does, and lets its lease expire.
-  void open_through_earlier_gateway(LeaseScope scope = {}) {
-    ASSERT_TRUE(caller->call_node(members.owner.name, RenewOpenLeaseRequest{members.volume, {1}, true, scope}));
-    cluster->simulator.run_for(2 * kLeaseDuration);
-  }
-
   Result<IoReply> execute_mutation(const block::Command& command) {
     return caller->run_task(open_disk().get_root().execute({.command = encode(command), .is_mutation = true}));
   }
@@ -66,25 +60,6 @@ TEST_F(WriterRecordTest, RecordOfAFencedHolderGivesNoWritableExportFromAFullNode
   ASSERT_TRUE(caller->run_task(open_disk("h2").take_volume()));
   cluster->get_host(members.owner.name).get_store().set_reserve_exhausted(true);
   EXPECT_EQ(open_export(1, "h1"), "read-only");
-}
-
-TEST_F(WriterRecordTest, ClientOfAnEarlierGatewayKeepsItsWritableExportOnAFullNode) {
-  open_through_earlier_gateway();
-  cluster->get_host(members.owner.name).get_store().set_reserve_exhausted(true);
-  EXPECT_EQ(open_export(1), "writable");
-  cluster->simulator.run_for(2 * kLeaseDuration);
-  EXPECT_TRUE(is_refused_for_writer(delete_disk()));
-}
-
-TEST_F(WriterRecordTest, ClientOfAGatewayWithoutLeasesCountsWithoutAWrite) {
-  const std::unique_ptr<SimulatedCaller> gateway = cluster->create_caller("gateway");
-  cluster->network.set_identity("gateway", {.volumes = {"disk"}, .feature_level = FeatureLevel::base});
-  const IoRequest request{.target = {members.volume, members.owner.id, members.generation},
-                          .command = encode(block::Command{block::Describe{}})};
-  ASSERT_TRUE(gateway->call_node(members.owner.name, request));
-  ASSERT_TRUE(is_refused_for_writer(delete_disk()));
-  ASSERT_TRUE(caller->run_task(open_disk().reset_writers()));
-  EXPECT_TRUE(delete_disk());
 }
 
 TEST_F(WriterRecordTest, ClientBeyondTheRecordLimitGetsAReadOnlyExport) {
@@ -185,20 +160,6 @@ TEST_F(WriterRecordTest, RecordDoesNotWaitForTheRateLimit) {
   const Instant start_time = cluster->simulator.get_time();
   for (std::uint64_t id = 1; id <= 10; ++id) ASSERT_EQ(open_export(id), "writable");
   EXPECT_LT(cluster->simulator.get_time() - start_time, 1s);
-}
-
-TEST_F(WriterRecordTest, ClientOfAnEarlierGatewayCountsWithoutAWrite) {
-  open_through_earlier_gateway();
-  ASSERT_TRUE(is_refused_for_writer(delete_disk()));
-  ASSERT_TRUE(caller->run_task(open_disk().reset_writers()));
-  EXPECT_TRUE(delete_disk());
-}
-
-TEST_F(WriterRecordTest, ClientOfAnEarlierGatewayCountsAfterARestoreUnlessItOpensASnapshot) {
-  open_through_earlier_gateway({.cut = create("s").value().cut});
-  ASSERT_TRUE(restore("s"));
-  open_through_earlier_gateway();
-  EXPECT_TRUE(is_refused_for_writer(restore("s")));
 }
 
 TEST_F(WriterRecordTest, HandshakeSucceedsThroughoutALiveMove) {
