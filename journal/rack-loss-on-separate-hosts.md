@@ -6,3 +6,29 @@ On one machine, the fleet no longer collapses. But there the failed rack only ge
 connections, and a busy node borrows the CPUs of idle ones. Release 0.4.0 collapsed on 100 separate hosts at a load that one 32-core
 machine survived. Does the fleet stay stable when each host has two CPUs of its own, and the failed rack drops every packet and then restarts?
 The smallest cluster that answers this is the one that showed the collapse: 100 hosts with six nodes each.
+
+## The run
+
+One run of `06981e03`, built with `-O1`. The network is tunnelled, with round trips of 3 ms, and the hosts' processors differ by up to a factor of two.
+600 nodes in 20 racks held 40,000 disks, 6,000 trees and 270 buckets with 11.6 GiB. The tenants of `bench/load` ran on 90 hosts, and sent 6,000
+requests a second of 32 KiB on average. The median host used 32% of its CPUs, and the busiest 82%. Rack r0 was drained. After 6 s, r1 was cut off and lost
+power, and it started again 35 s later. r0 was erased before everything was read back.
+
+The run of 0.4.0 had only disks under load, with 10,000 writes of 4 KiB a second and a median of 53% CPU. So this one is not at peak load.
+
+| measure | 0.4.0 | `06981e03` |
+|---|---|---|
+| Disks that lost their connection | 9,103 | 0 |
+| Wrong blocks | 0, of those read back | 0 |
+| Volumes with no member in either rack that changed generation | 18,725 | 0 of 33,145 |
+| Their p99 before; during the outage; after the return, ms | 51; 23,711; 29,284 (all volumes) | 32; 42; 44 |
+| Longest request to a volume with a copy in r1 | over 60 s | 2.8 s during the outage; 4.1 s at the return |
+| Drain | unfinished after 240 s | 7,157 volumes and 1.3 GiB in 173 s |
+
+## What it left open
+
+- **17 NFS requests failed.** Each was on a connection that had been idle for over six minutes, which the gateway closes by design. Linux reconnects,
+  but the load generator does not. The blocks of the failed writes were not compared.
+- **The drain was slow**: about 35 volumes a second, also long after the latency was normal again. The orchestrator's host used 93% of its CPUs.
+- **The p99 of r1's volumes stayed at 2.2 s throughout the outage.** Probably each idle volume's first request waits for a verdict of its own. That was not traced.
+- `keep_position` made 1.2 million calls and `report_commit` 1.6 million, against 2.1 million I/O requests.
