@@ -93,9 +93,19 @@ class LoadedFleet:
                                  if interval[0] <= start < interval[1]])
 
     def count_generation_changes(self, entries_before: dict[str, Document], names: Collection[str]) -> int:
-        """A volume that the scan misses counts as changed."""
+        """A volume that the scan misses counts as changed. One that only the automatic balancer has moved does not."""
         entries = self.cluster.scan_volumes()
-        return sum(entries.get(name, {}).get("generation") != entries_before[name]["generation"] for name in names)
+
+        def has_changed(name: str) -> bool:
+            initial_generation, generation = entries_before[name]["generation"], entries.get(name, {}).get("generation")
+            if generation == initial_generation:
+                return False
+            history = self.cluster.run_command("volume", "history", name)["history"] if generation else []
+            balancer_count = sum((entry["cause"], entry["initiator"]) == ("move", "sender balance")
+                                 for entry in history if entry["generation"] > initial_generation)
+            return bool(generation != initial_generation + balancer_count)
+
+        return sum(map(has_changed, names))
 
     def read_back(self) -> None:
         log_progress("Reading every byte back")
