@@ -31,6 +31,8 @@ class CachingClient final : public Client {
     co_return handles_by_id_.at(volume);
   }
 
+  Duration get_retry_timeout() const override { return options_.retry_timeout; }
+
  private:
   std::shared_ptr<RoutedVolume> find_live_handle(const std::string& name) {
     const auto entry = handles_.find(name);

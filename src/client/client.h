@@ -77,6 +77,8 @@ class Client {
   virtual Task<Result<std::shared_ptr<VolumeClient>>> open_volume(std::string name) = 0;
   // The same for a caller that has only the id, as in an NFS file handle. It needs the administrator role.
   virtual Task<Result<std::shared_ptr<VolumeClient>>> open_volume_by_id(VolumeId volume) = 0;
+  // As in ClientOptions. It applies to I/O; the functions above make one attempt.
+  virtual Duration get_retry_timeout() const { return {}; }
 };
 
 std::unique_ptr<Client> create_client(Transport& transport, ClientOptions options);

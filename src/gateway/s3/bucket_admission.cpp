@@ -3,6 +3,7 @@
 #include <mutex>
 
 #include "fleet/names.h"
+#include "gateway/s3/bucket_lookup.h"
 
 namespace fhv::s3 {
 namespace {
@@ -33,7 +34,7 @@ class NameLocks {
 };
 
 Task<Result<Verdict>> request_admission(Gateway& gateway, const AccessKey& key) {
-  FHV_TRY_VALUE(co_return, key_volume, co_await gateway.client.open_volume(get_home_volume(key)));
+  FHV_TRY_VALUE(co_return, key_volume, co_await open_volume_with_retries(gateway.client, get_home_volume(key)));
   bucket::AdmitCreation command{gateway.options.max_bucket_count};
   auto result = co_await bucket::execute_operation(*key_volume, command);
   if (result && result->reply.verdict == Verdict::too_many) {

@@ -2,6 +2,7 @@
 
 #include "base/try.h"
 #include "client/bucket_client.h"
+#include "client/shared_backoff.h"
 #include "fleet/names.h"
 #include "ownership/bucket_names.h"
 
@@ -24,11 +25,9 @@ Task<Result<std::shared_ptr<VolumeClient>>> open_live_volume(Client& client, con
   co_return make_error(ErrorCode::not_found, "volume '{}' does not exist", name);
 }
 
-}  // namespace
-
-Task<Result<std::shared_ptr<VolumeClient>>> open_bucket_volume(Client& client, std::string name,
-                                                               std::set<std::string>& displaced_names,
-                                                               std::set<VolumeId> deleted_ids) {
+Task<Result<std::shared_ptr<VolumeClient>>> look_up_bucket(Client& client, std::string name,
+                                                           std::set<std::string>& displaced_names,
+                                                           std::set<VolumeId> deleted_ids) {
   const std::string displaced_name = make_displaced_name(name);
   if (displaced_names.contains(name)) {
     if (auto displaced = co_await open_live_volume(client, displaced_name, deleted_ids)) co_return displaced;
@@ -43,6 +42,33 @@ Task<Result<std::shared_ptr<VolumeClient>>> open_bucket_volume(Client& client, s
     co_return displaced;
   }
   co_return displaced || displaced.error().code == ErrorCode::not_found ? volume : displaced;
+}
+
+// A thread's first request for a volume waits for an outage as long as its later ones do.
+template <typename Function>
+Task<Result<std::shared_ptr<VolumeClient>>> retry_while_unreachable(Duration timeout, Function open_volume) {
+  const Instant deadline = get_time() + timeout;
+  for (SharedBackoff backoff;;) {
+    auto volume = co_await open_volume();
+    if (volume || volume.error().code != ErrorCode::unreachable || get_time() >= deadline) co_return volume;
+    backoff.record_failure(100ms, 4s);
+    co_await backoff.wait_for_turn(deadline);
+  }
+}
+
+}  // namespace
+
+Task<Result<std::shared_ptr<VolumeClient>>> open_bucket_volume(Client& client, std::string name,
+                                                               std::set<std::string>& displaced_names,
+                                                               std::set<VolumeId> deleted_ids) {
+  return retry_while_unreachable(client.get_retry_timeout(),
+                                 std::bind_front(look_up_bucket, std::ref(client), std::move(name),
+                                                 std::ref(displaced_names), std::move(deleted_ids)));
+}
+
+Task<Result<std::shared_ptr<VolumeClient>>> open_volume_with_retries(Client& client, std::string name) {
+  return retry_while_unreachable(client.get_retry_timeout(),
+                                 std::bind_front(&Client::open_volume, &client, std::move(name)));
 }
 
 Task<Status> publish_unused_bucket(Transport& transport, VolumeClient& volume) {

@@ -12,6 +12,8 @@ namespace fhv::s3 {
 Task<Result<std::shared_ptr<VolumeClient>>> open_bucket_volume(Client& client, std::string name,
                                                                std::set<std::string>& displaced_names,
                                                                std::set<VolumeId> deleted_ids = {});
+// Like open_bucket_volume, it repeats a lookup that fails with `unreachable` for the retry timeout of `client`.
+Task<Result<std::shared_ptr<VolumeClient>>> open_volume_with_retries(Client& client, std::string name);
 
 // Makes ListBuckets include `volume` before it gets its first access key.
 Task<Status> publish_unused_bucket(Transport& transport, VolumeClient& volume);

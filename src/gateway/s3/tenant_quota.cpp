@@ -3,6 +3,7 @@
 #include "base/try.h"
 #include "client/bucket_client.h"
 #include "gateway/s3/access_key.h"
+#include "gateway/s3/bucket_lookup.h"
 #include "gateway/s3/reclaimer.h"
 #include "io/task_pool.h"
 
@@ -14,7 +15,7 @@ using bucket::execute_operation;
 constexpr std::size_t kConcurrentBucketCount = 64;
 
 Task<Result<std::shared_ptr<VolumeClient>>> open_key_volume(Client& client, const VolumeClient& bucket) {
-  return client.open_volume(std::string(kKeyVolumePrefix) + bucket.get_configuration().properties.tenant);
+  return open_volume_with_retries(client, std::string(kKeyVolumePrefix) + bucket.get_configuration().properties.tenant);
 }
 
 // A deleted volume and a closed bucket both fail with `not_found`.

@@ -210,6 +210,16 @@ TEST_F(GatewayFault, StaleRecordWhoseOtherMembersAreGoneHidesNoDisplacedBucket) 
   EXPECT_TRUE(state) << state.error().message;
 }
 
+TEST_F(GatewayFault, FirstRequestWaitsForAnOutageOfAllNodes) {
+  create_bucket("data");
+  GatewayProcess new_process(*cluster, "new_gateway");
+  for (SimulatedHost& host : cluster->hosts) host.crash(/*loses_power=*/false);
+  cluster->simulator.schedule(3s, [this] {
+    for (SimulatedHost& host : cluster->hosts) host.start();
+  });
+  EXPECT_TRUE(new_process.caller->run_task(put_object(*new_process.gateway, key, "a", 'o')));
+}
+
 TEST_F(GatewayFault, PutWaitsForABusyShardThatAnswersPolls) {
   create_bucket("data", 0, kMiB);
   ASSERT_TRUE(caller->run_task(update_volume(get_transport(), "data", {.min_shard_count = 2}, "test")));
