@@ -134,6 +134,7 @@ std::uint64_t Catalog::save(Position replay_start, SegmentId next_bulk_segment, 
     if (!std::exchange(copy.is_dirty, false)) continue;
     table_.put_value(IndexKey(KeyKind::copy, {volume.value}), encode_copy(copy).view());
   }
+  if (!recovered_end && replay_start == checkpoint_.replay_start) recovered_end = checkpoint_.recovered_end;
   checkpoint_ = {checkpoint_.number + 1, replay_start, checkpoint_.next_copy_id, next_bulk_segment, recovered_end};
   index_.get_extent_index().save_pages();
   index_.get_segment_usage().save(checkpoint_.number);

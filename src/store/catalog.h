@@ -34,7 +34,8 @@ struct CheckpointRecord {
   Position replay_start = 0;
   CopyId next_copy_id = 1;
   SegmentId next_bulk_segment = kFirstBulkSegment;
-  std::optional<Position> recovered_end;  // Set by recovery, whose `replay_start` is in a new segment.
+  // Set by recovery, whose `replay_start` is in a new segment, and kept until the log has a record there.
+  std::optional<Position> recovered_end;
 };
 
 // The state that log records change. Both a modification and its replay go through execute_record.

@@ -44,6 +44,8 @@ TEST_F(LogOffset, EarlierImageStaysBelowALaterSyncHoweverOftenItIsOpened) {
   for (int round = 0; round < 4; ++round) {
     open_store();
     EXPECT_LT(store_->get_recovered_log_offset(), synced_offset) << "round " << round;
+    // The store takes one by itself while a node's start waits for its peers.
+    if (round % 2 == 1) wait_for_result(store_->take_checkpoint());
   }
 }
 
