@@ -40,7 +40,8 @@ long convert_32_bit_number([[maybe_unused]] long number) {
   return SystemCall::kUnknown;
 }
 
-// `text` is the content of a /proc/TID/syscall.
+}  // namespace
+
 SystemCall parse_system_call(std::string_view text) {
   if (text == "running\n") return {SystemCall::kRunning};
   // An io_uring worker shows the system call number of its creator, and a program counter of 0.
@@ -58,8 +59,6 @@ SystemCall parse_system_call(std::string_view text) {
   if (std::ranges::max(values) <= UINT32_MAX) call.number = convert_32_bit_number(call.number);
   return call;
 }
-
-}  // namespace
 
 bool SystemCall::is_stat() const {
 #ifdef SYS_stat

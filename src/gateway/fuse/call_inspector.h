@@ -27,6 +27,9 @@ struct SystemCall {
   std::array<std::uint64_t, 6> arguments{};
 };
 
+// `text` is the content of a /proc/TID/syscall.
+SystemCall parse_system_call(std::string_view text);
+
 // Finds the system call behind a FUSE request, which the request does not name. That needs ptrace access to the thread;
 // without it, every call is unknown.
 class CallInspector {
