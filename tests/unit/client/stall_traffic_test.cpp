@@ -1,6 +1,7 @@
 // What a gateway sends while many of its volumes are stalled.
 
 #include "gateway_fixture.h"
+#include "naming/hint_holders.h"
 #include "protocol/poll_messages.h"
 
 namespace fhv {
@@ -22,11 +23,14 @@ class StallTrafficTest : public GatewayFixture {
 TEST_F(StallTrafficTest, OnlyMembersArePolledWhileOneAnswersAndTheRateFalls) {
   for (const char* name : {"n0", "n1"}) cluster.get_host(name).crash(/*loses_power=*/false);
   start_writes(1s);
-  const std::size_t early_count = count_control_calls(5s);
-  EXPECT_LT(early_count, 2 * kDiskCount);
+  EXPECT_LT(count_control_calls(5s), 2 * kDiskCount);
+  const std::size_t early_poll_count = transport.call_counts[Method::poll_volumes];
   cluster.simulator.run_for(15s);
   EXPECT_EQ(transport.call_counts[Method::find_names] + transport.call_counts[Method::locate], 0);
-  EXPECT_LT(count_control_calls(5s), early_count / 3);
+  const std::size_t late_count = count_control_calls(5s);
+  const std::size_t late_poll_count = transport.call_counts[Method::poll_volumes];
+  EXPECT_LT(late_poll_count, early_poll_count / 3);
+  EXPECT_LE(late_count - late_poll_count, 3 * kHintHolderCount);  // The lookups of hints are at least 2 s apart.
 
   cluster.start_hosts();
   EXPECT_LT(wait_for_writes(), 5s);
