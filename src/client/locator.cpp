@@ -125,7 +125,7 @@ Task<std::optional<Result<VolumeStatus>>> Locator::locate_by_hints(const std::st
     if (live != nullptr && find_role(live->configuration, live->node.id) != Role::none &&
         live->configuration.generation >= hints->at(live->configuration.volume).generation)
       co_return *live;
-    if (!hints->empty() || !is_first_attempt) co_return std::nullopt;
+    if (!search->unanswered.empty() || !is_first_attempt) co_return std::nullopt;
     co_await sleep_for(kHintPublicationTimeout);
   }
 }

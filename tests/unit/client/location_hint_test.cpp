@@ -72,9 +72,10 @@ TEST_F(LocationHintTest, VolumeWithoutHintsIsFoundAndTheHintsReturn) {
 TEST_F(LocationHintTest, VolumeWithoutHintsOrRunningMembersIsNotAbsent) {
   ASSERT_TRUE(admin->run_task(create_volume(admin->get_transport(), {{"disk", {}, kMiB}, "n50", "n51"}, "test")));
   const Configuration disk = open_volume("disk").value();
+  cluster.simulator.run_for(10s);
+  restart_holders("disk");  // First, since a member can be a holder.
   for (const Member& member : {disk.owner, disk.mirror, disk.witness})
     cluster.get_host(member.name).get_process().freeze(false);
-  restart_holders("disk");
   EXPECT_EQ(open_volume("disk").error().code, ErrorCode::unreachable);
   EXPECT_EQ(open_volume("", disk.volume).error().code, ErrorCode::unreachable);
 }
