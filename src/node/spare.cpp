@@ -30,15 +30,18 @@ Sample sample_nodes(const NodeContext& node, const Configuration& current) {
   const auto is_member = [&](const NodeEntry& entry) {
     return entry.name == current.owner.name || entry.name == current.mirror.name || entry.name == current.witness.name;
   };
-  std::vector<std::tuple<Proximity, bool, Proximity, std::uint64_t, NodeEntry*>> ranks;
+  // The rack of the replaced copy may have failed with it, and each silent candidate can cost kSpareQueryTimeout.
+  const Member& other_copy = current.owner.id == node.self.id ? current.mirror : current.owner;
+  std::vector<std::tuple<Proximity, bool, Proximity, Proximity, std::uint64_t, NodeEntry*>> ranks;
   ranks.reserve(entries.size());
   for (NodeEntry& entry : entries) {
     ranks.emplace_back(topology.get_proximity(entry.name, node.self.name), is_member(entry),
-                       topology.get_proximity(entry.name, current.witness.name), draw_random(), &entry);
+                       topology.get_proximity(entry.name, current.witness.name),
+                       topology.get_proximity(entry.name, other_copy.name), draw_random(), &entry);
   }
   std::ranges::sort(ranks);
   std::vector<Member> holders = current.backfill_sources;
-  holders.push_back(current.owner.id == node.self.id ? current.mirror : current.owner);
+  holders.push_back(other_copy);
   Sample sample;
   auto& [nodes, query_count, avoided_names] = sample;
   for (const auto& rank : ranks) {
