@@ -5,10 +5,18 @@
 #include <utility>
 
 namespace fhv {
+namespace {
+
+bool is_evicted(const BootHistory& boots, LogPosition position) {
+  const auto is_later = [&](const BootRecord& boot) { return boot.number == 0 || boot.number > position.boot_number; };
+  return boots.size() >= kMaxBootCount && position.boot_number != 0 && std::ranges::all_of(boots, is_later);
+}
+
+}  // namespace
 
 void add_boot(BootHistory& boots, BootId boot, std::uint64_t recovered_offset) {
   if (!boots.empty()) boots.back().end_offset = recovered_offset;
-  while (boots.size() >= kMaxBootCount) boots.erase(boots.begin());
+  for (; boots.size() >= kMaxBootCount; boots.erase(boots.begin())) boots[1].is_rolled_back |= boots[0].is_rolled_back;
   boots.push_back({.id = boot, .number = boots.empty() ? 1 : boots.back().number + 1});
 }
 
@@ -16,6 +24,7 @@ bool record_lost_position(BootHistory& boots, LogPosition position) {
   if (!position.boot || position.boot == boots.back().id) return false;
   const auto boot = std::ranges::find(boots, position.boot, &BootRecord::id);
   if (boot != boots.end()) return position.offset > boot->end_offset && !std::exchange(boot->is_rolled_back, true);
+  if (is_evicted(boots, position)) return false;
   // The disk lacks that whole boot. An outdated keeper can report one long after the volumes have recovered from its
   // loss, so it does not count against the boots that are known to be later.
   const auto later_boot = std::find_if(boots.begin(), boots.end() - 1, [&](const BootRecord& listed) {

@@ -22,7 +22,7 @@ struct BootRecord {
 // Oldest first. The last one is the running boot.
 using BootHistory = std::vector<BootRecord>;
 
-// Ends the previous boot at `recovered_offset`, and appends `boot`.
+// Ends the previous boot at `recovered_offset`, and appends `boot`. An evicted boot passes its rollback to the next.
 void add_boot(BootHistory& boots, BootId boot, std::uint64_t recovered_offset);
 
 // `position` is one that this node has stored outside its disk. Returns true if it shows a loss that `boots` did not

@@ -43,6 +43,18 @@ class DiskChecks : public VolumeFixture {
     run_for(100ms);
   }
 
+  // The other nodes are down until the copies' disks list no earlier boot.
+  void run_crash_loop_of_copies() {
+    for (std::size_t count = 0; count <= kMaxBootCount; ++count) {
+      for (SimulatedHost& host : cluster->hosts) {
+        if (host.is_running()) host.crash(true);
+      }
+      for (const char* name : {"n0", "n1"}) start_node(name);
+    }
+    cluster->start_hosts();
+    run_for(10s);
+  }
+
   KeeperSet get_keeper_set(const std::string& name) {
     MemoryStore store({}, cluster->get_host(name).get_image());
     return load_node_metadata(store).value().disk.keepers;
@@ -116,6 +128,20 @@ TEST_F(DiskChecks, OldDiskWaitsForTheWitnessAcrossRestarts) {
   }
   start_node("n2");
   EXPECT_TRUE(has_expected_data());
+}
+
+TEST_F(DiskChecks, CrashLoopDuringAnOutageOfTheKeepersIsNoRollback) {
+  run_crash_loop_of_copies();
+  EXPECT_TRUE(has_expected_data());
+}
+
+TEST_F(DiskChecks, RollbackOutlastsACrashLoop) {
+  stop_node("n2");
+  save_disks({"n0", "n1"});
+  ASSERT_TRUE(write_new_data());
+  stop_and_restore_disks(&SimulatedHost::replace_data_disk);
+  run_crash_loop_of_copies();
+  EXPECT_EQ(get_view().lost_mutation_count, 1);
 }
 
 TEST_F(DiskChecks, KeepersShowTheLossOfTwoRevertedMachines) {
