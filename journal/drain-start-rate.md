@@ -93,3 +93,16 @@ recorded. A drain on starved CPUs may therefore be much slower than it was.
 | Also with spares outside the failed copy's rack, and unrelated later commits | 1,423; 2,668 | 386 to 92 | 3.8 s |
 
 The slowest volumes had their witness in the drained rack, so they needed a spare, and a silent candidate cost that search 0.5 s.
+The gain of that change is not established, since another order of the drain's moves gave 4.7 s again.
+
+## On 100 hosts
+
+With 600 nodes, 46,270 volumes and round trips of 3 ms, commit 06981e03 was stable: no unrelated generation, a p99 of 32 ms before and 42 ms
+in the outage, and at most 2.8 s for the failed rack's volumes, or 4.1 s at its return. But the drain of 7,157 volumes with 1.3 GiB took 173 s.
+The orchestrator's log shows three causes:
+
+- 4,007 of its 4,989 role changes were refused. Each reconciler begins at its own offset in the order of the ids, so one soon skips what the
+  other has finished, and both then send the same changes. Multiplying the ids by a random odd number would separate them. That is not
+  in the code: it was not run on those hosts, and with it the simulated longest write was 4.7 s, above the test's limit of 4 s.
+- The network's jitter held the interval at its limit of 100 ms. The pacer cannot tell jitter from queues that the drain causes.
+- The process, whose host was 93% busy, sent nothing for half of each second, probably while it placed all waiting volumes again.
