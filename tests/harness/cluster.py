@@ -30,6 +30,7 @@ class Cluster:
 
     def __init__(self, binary=None, user=None):
         self.binary = binary or BINARY
+        self.mount_binary = None  # If set, mounts run it instead of `binary`.
         self.root = Path(tempfile.mkdtemp(prefix="fhv-test-")).resolve()
         self.directory = self.root / "cluster"
         self.log_directory = self.directory / "logs"

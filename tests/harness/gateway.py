@@ -21,9 +21,12 @@ class Server:
     def is_ready(self):
         raise NotImplementedError
 
+    def get_binary(self):
+        return self.cluster.binary
+
     def start(self):
         with self.log_file.open("ab") as log:
-            self.process = self.cluster.spawn(*self.arguments, stdout=log, stderr=log)
+            self.process = self.cluster.spawn(*self.arguments, executable=self.get_binary(), stdout=log, stderr=log)
 
         def check_ready():
             assert self.process.poll() is None, f"{self.arguments} exited:\n{self.log_file.read_text()}"
@@ -81,6 +84,9 @@ class Mount(Server):
     def __init__(self, cluster, volume_name, path, arguments):
         self.path = path
         super().__init__(cluster, path.name, ["mount", volume_name, path, *arguments])
+
+    def get_binary(self):
+        return self.cluster.mount_binary or self.cluster.binary
 
     def is_ready(self):
         with open("/proc/self/mounts") as mounts:

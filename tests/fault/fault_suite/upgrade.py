@@ -62,6 +62,7 @@ def run(cluster, options, history):
     workload = create_workload(cluster, list_volume_specs(options.volumes), options, history, key_count=64,
                                interval=0.004 * options.volumes)
     campaign = Campaign(machines, workload)
+    cluster.mount_binary = cluster.binary  # A mount needs upgraded nodes.
     cluster.binary = new_binary  # The package replaces the command line before any process restarts.
     with workload:
         start_load(workload, options, operator_count=3, defers_snapshots=True)
@@ -71,7 +72,7 @@ def run(cluster, options, history):
             campaign.run_fault(campaign.generator.choice(MIXED_VERSION_FAULTS))
             workload.wait_until_redundant()
             upgrade_node(campaign, name, index)
-        # A mount needs upgraded nodes.
+        cluster.mount_binary = None
         upgrade_clients(campaign, [server for server in workload.servers if server in cluster.mounts])
         shard_buckets(workload)
         if options.snapshots or options.clones:
