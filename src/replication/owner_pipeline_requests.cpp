@@ -178,7 +178,14 @@ Task<std::optional<Result<IoReply>>> OwnerPipeline::execute_mutation(const IoReq
     co_return std::unexpected(std::move(result.error()));
   }
   const Footprint footprint = compute_footprint(configuration_.properties.kind, request.command, mutation.operations);
-  const auto verdict = recent_writes_.admit_mutation(request.base, footprint, mutation.sequence, get_time());
+  // A reserved resend would recall the new grant, whose release would await a write that awaits the reservation.
+  const bool is_grant_delayed =
+      recent_writes_.has_reservations() &&
+      recent_writes_.must_await_reservation(compute_granted_ranges(configuration_.properties.kind, request.command),
+                                            get_time());
+  const auto verdict = is_grant_delayed
+                           ? RecentWrites::Verdict::wait
+                           : recent_writes_.admit_mutation(request.base, footprint, mutation.sequence, get_time());
   if (verdict == RecentWrites::Verdict::wait) {
     co_await progress_.wait_until(recent_writes_.get_reservation_deadline());
     co_return std::nullopt;

@@ -44,12 +44,9 @@ RecentWrites::Verdict RecentWrites::admit_mutation(const std::optional<WriteBase
   const auto is_own = [&](const Reservation& reservation) {
     return reservation.connection == connection && reservation.footprint == footprint;
   };
+  if (must_await_reservation(footprint, now, connection)) return Verdict::wait;
   bool is_reserved = false;
   for (const Reservation& reservation : reservations_) {
-    if (reservation.deadline > now && is_overwritten(reservation)) {
-      awaited_deadline_ = reservation.deadline;
-      return Verdict::wait;
-    }
     is_reserved |= base && is_own(reservation) && resolve_base(*base) >= reservation.sequence;
   }
   if (base && !is_reserved && has_conflict(*base, footprint)) {
@@ -73,6 +70,15 @@ RecentWrites::Verdict RecentWrites::admit_mutation(const std::optional<WriteBase
     forgotten_.add_write(writes_.front().connection, writes_.front().sequence);
   }
   return Verdict::admit;
+}
+
+bool RecentWrites::must_await_reservation(const Footprint& ranges, Instant now, ConnectionId connection) {
+  const auto reservation = std::ranges::find_if(reservations_, [&](const Reservation& entry) {
+    return entry.deadline > now && entry.connection != connection && has_overlap(entry.footprint, ranges);
+  });
+  if (reservation == reservations_.end()) return false;
+  awaited_deadline_ = reservation->deadline;
+  return true;
 }
 
 // A full list evicts nothing: resends arrive in order, so each reservation would be evicted before its use.

@@ -26,6 +26,10 @@ class RecentWrites {
   // Judges a mutation that would get `sequence`, and records it if it is admitted. Without `base` it is never refused.
   Verdict admit_mutation(const std::optional<WriteBase>& base, const Footprint& footprint, Sequence sequence,
                          Instant now);
+  // True if a reservation of a connection other than `connection` covers part of `ranges`. That has the meaning of
+  // Verdict::wait.
+  bool must_await_reservation(const Footprint& ranges, Instant now, ConnectionId connection = {});
+  bool has_reservations() const { return !reservations_.empty(); }
   Instant get_reservation_deadline() const { return awaited_deadline_; }
   // Returns `committed` if only the connection of `base` has written since that base, and otherwise 0.
   Sequence advance_base(const WriteBase& base, Sequence committed) const;

@@ -98,6 +98,15 @@ Footprint compute_footprint(VolumeKind kind, const Bytes& command, const std::ve
   return footprint;
 }
 
+Footprint compute_granted_ranges(VolumeKind kind, const Bytes& command) {
+  if (kind != VolumeKind::file) return {};
+  const Result<file::FileRequest> request = decode<file::FileRequest>(command);
+  const auto* acquisition = request ? std::get_if<file::AcquireCapability>(&request->command) : nullptr;
+  if (acquisition == nullptr) return {};
+  if (std::max(acquisition->request.required, acquisition->request.preferred) < file::Capability::read) return {};
+  return {{acquisition->inode, 0, kMaxObjectSize}};
+}
+
 bool has_overlap(const Footprint& footprint, const WrittenRange& range) {
   const auto next = std::ranges::partition_point(footprint, [&](const WrittenRange& candidate) {
     return std::pair(candidate.object, candidate.end) <= std::pair(range.object, range.start);

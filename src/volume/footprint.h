@@ -19,6 +19,8 @@ using Footprint = std::vector<WrittenRange>;
 
 // `operations` are those that `command` produced.
 Footprint compute_footprint(VolumeKind kind, const Bytes& command, const std::vector<Operation>& operations);
+// The ranges that `command` lets a mount cache, and that no other client can then change without a recall.
+Footprint compute_granted_ranges(VolumeKind kind, const Bytes& command);
 bool has_overlap(const Footprint& footprint, const WrittenRange& range);
 
 }  // namespace fhv

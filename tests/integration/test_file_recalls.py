@@ -16,7 +16,7 @@ import pytest
 from harness.asynchronous_io import IOCB_CMD_PREAD, submit_operation, write_with_io_submit, write_with_io_uring
 from harness.files import RETRY_OPTIONS, Mover, create_tree
 from harness.mounts import (get_cached_mode_and_size, needs_shared_mappings, needs_system_call_numbers, open_on_mounts,
-                            read_with_sendfile, run_in_processes)
+                            read_with_sendfile, repeat_in_threads, run_in_processes)
 from harness.nfs_client import FILE_SYNC, LOOKUP, OK, RENAME, SETATTR, WRITE, NfsClient, decode_opaque
 
 pytestmark = pytest.mark.root
@@ -266,3 +266,18 @@ def test_changes_through_nfs_reach_the_kernel_of_a_mount(shared_cluster):
         assert client.call(RENAME, root, b"old", root, b"new")[0] == OK
         assert os.getcwd() == str(mount / "new")
     client.close()
+
+
+@pytest.mark.parametrize("writer_count", [1, 2])
+def test_changes_through_nfs_finish_beside_continuous_writes_of_mounts(shared_cluster, writer_count):
+    """The gateway closes the connection if a mount overtakes each resend of a change."""
+    name = create_tree(shared_cluster)
+    mounts = [shared_cluster.mount(name, *RETRY_OPTIONS) for _ in range(writer_count)]
+    with contextlib.ExitStack() as stack:
+        client = stack.enter_context(contextlib.closing(NfsClient(shared_cluster.start_gateway("nfs"))))
+        handle = client.create_file(client.mount(name), b"file")
+        for descriptor in stack.enter_context(open_on_mounts(mounts)):
+            stack.enter_context(repeat_in_threads(functools.partial(os.pwrite, descriptor, b"mount", 0), 1))
+        for _ in range(20):
+            assert client.call(WRITE, handle, 0, 0, 3, FILE_SYNC, b"nfs")[0] == OK
+            assert client.call(SETATTR, handle, 0, 0, 0, 1, 0, 2, 0, 0, 0)[0] == OK
