@@ -56,6 +56,7 @@ exists only while a file is open. Every kind of mount passes the same tests, so 
 - `copy_file_range` discards whole pages. If one of those can hold other stores, the mount answers `EOPNOTSUPP`, and the kernel
   copies through a pipe.
 - If a node's reserve is exhausted, no grant can be stored. `open` and `read` then work without one, and a page read fails.
+- A recall drops pages that direct I/O has pinned, which [loses that data](bug-read_into_mapping_is_lost.md).
 - Two fallbacks give up the order between a size and the pages: a mount that cannot reach its own mount point, and a recall that
   proceeds without the inode's lock. By reading, a caller that is then delayed in the kernel while it applies a size can still drop a store.
 
@@ -78,6 +79,11 @@ whose holder was waiting for a page. That wait now ends when a page read waits.
 A raise that waited for a locked page compared the kernel's size with the expected one for equality, and deadlocked in about half
 of the runs of `test_calls_progress_beside_another_mounts_appends_and_chmods`. That value included the extension of a write whose
 caller was waiting for the same page. The check now accepts any size from that of the raise on.
+
+An NFS change starved beside a mount that wrote the file continuously. The owner refused the change after its recall, and reserved the
+range for the resend (R11). Meanwhile the mount acquired the capability again, and its write awaited that reservation. The resend's
+recall awaited that write, so the reservation always expired. A grant now awaits the reservations of its file. Beside one
+such mount, an NFS client made 6 writes in 10 s with 10 reconnections before that, and 3,901 with none after it.
 
 ## Cost
 
