@@ -150,9 +150,9 @@ Task<bool> DrainOperator::drain_and_erase(Transport& transport, std::vector<Node
   });
   const std::size_t earlier_loss_count = disk_loss_.get_lost_disk_names().size();
   std::map<std::string, PeerDrain> earlier_peer_drains;
+  std::set<std::string> replaced_names;
   for (const std::string& name : names) {
-    // An empty disk starts as a new node, to which no drain applies.
-    if (!cluster_.get_host(name).get_durable_image().metadata.contains("node")) co_return false;
+    if (!cluster_.get_host(name).get_durable_image().metadata.contains("node")) replaced_names.insert(name);
     earlier_peer_drains[name] = find_latest_peer_drain(cluster_, name);
   }
   std::vector<VolumeId> deleted_ids;
@@ -173,14 +173,14 @@ Task<bool> DrainOperator::drain_and_erase(Transport& transport, std::vector<Node
   co_await run_on_hosts([&] {
     const std::span lost_names = std::span(disk_loss_.get_lost_disk_names()).subspan(earlier_loss_count);
     for (const std::string& name : names) {
-      // The drain has said nothing about a disk that a fault has put in since.
-      if (std::ranges::count(lost_names, name) > 0 || !disk_loss_.can_erase_drained_disk(cluster_.get_host(name)))
-        return;
+      if (!disk_loss_.can_erase_drained_disk(cluster_.get_host(name))) return;
+      if (std::ranges::count(lost_names, name) > 0) replaced_names.insert(name);
     }
-    if (!check_no_roles(names)) return;
+    if (!check_no_roles(names, replaced_names)) return;
     // A drain succeeds without a node's answer only while other nodes store it.
     std::set<std::string> answering_names;
     for (const auto& [name, drain] : earlier_peer_drains) {
+      if (replaced_names.contains(name)) continue;
       if (drain.state != PeerDrain::State::requested && find_latest_peer_drain(cluster_, name).version == drain.version)
         answering_names.insert(name);
     }
@@ -214,16 +214,19 @@ void DrainOperator::start_stopped_hosts() {
   }
 }
 
-bool DrainOperator::check_no_roles(const std::set<std::string>& node_names) {
+bool DrainOperator::check_no_roles(const std::set<std::string>& node_names, const std::set<std::string>& replaced_names) {
   for (const auto& [id, history] : oracle_.get_volumes()) {
     const Configuration& latest = history.get_latest();
     for (const Member* member : {&latest.owner, &latest.mirror, &latest.witness}) {
       if (latest.is_deleted || !node_names.contains(member->name)) continue;
-      if (find_metadata(cluster_.get_host(member->name)).value().id != member->id) continue;  // An earlier disk.
+      const std::optional<NodeMetadata> metadata = find_metadata(cluster_.get_host(member->name));
+      if (!metadata || metadata->id != member->id) continue;  // An earlier disk.
       if (latest.generation == 0 || is_orphan(oracle_, latest)) {
         // Neither has tenants' data. A drain cannot see an unregistered claim on unresponsive nodes, and does not wait
         // for an orphan in an unknown state.
         report_.increment_counter("drains.remaining_claims_and_orphans");
+      } else if (replaced_names.contains(member->name)) {
+        report_.increment_counter("drains.roles_of_replaced_disks");
       } else if (has_returned_as_last_holder(history, member->id)) {
         report_.increment_counter("drains.returns_of_a_last_holder");
       } else {
@@ -248,8 +251,11 @@ bool DrainOperator::check_deletion_hosts(VolumeId id, const std::set<std::string
     if (!node_names.contains(entry.name)) other_hosts.insert(entry.host);
   }
   if (!has_erased_record) return true;
-  // No drain can copy a record whose holders are all unresponsive or lost. That exceeds the fault budget.
-  if (!has_listed_record) return !other_hosts.empty();
+  // No drain can copy a record whose holders are all unresponsive or lost. The name index must then suffice.
+  if (!has_listed_record) {
+    if (other_hosts.empty()) report_.increment_counter("drains.erased_last_deletion_records");
+    return true;
+  }
   report_.increment_counter("drains.erased_deletion_records");
   if (other_hosts.size() + lost_disk_count >= kMinDeletionHostCount) return true;
   report_.record_violation("drained node has a needed deletion record: {} other hosts store {}", other_hosts.size(),
