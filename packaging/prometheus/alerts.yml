@@ -79,18 +79,21 @@ groups:
           summary: "No orchestrator has scanned the fleet recently. I/O continues, but repairs do not start."
       - alert: FhvChecksumMismatch
         # A counter is absent until its first event, which increase() would therefore miss. A restart resets it,
-        # so the last term covers the processes that have started within the hour.
+        # so the last term covers the processes that have started within the hour. last_over_time bridges failed scrapes.
         expr: >-
-          (fhv_checksum_repairs_total > 0 unless fhv_checksum_repairs_total == fhv_checksum_repairs_total offset 1h)
-          or (fhv_scrub_failures_total > 0 unless fhv_scrub_failures_total == fhv_scrub_failures_total offset 1h)
-          or (fhv_store_log_damage_total > 0 unless fhv_store_log_damage_total == fhv_store_log_damage_total offset 1h)
+          (fhv_checksum_repairs_total > 0
+              unless fhv_checksum_repairs_total == last_over_time(fhv_checksum_repairs_total[1d] offset 1h))
+          or (fhv_scrub_failures_total > 0
+              unless fhv_scrub_failures_total == last_over_time(fhv_scrub_failures_total[1d] offset 1h))
+          or (fhv_store_log_damage_total > 0
+              unless fhv_store_log_damage_total == last_over_time(fhv_store_log_damage_total[1d] offset 1h))
           or (fhv_store_index_repairs_total > 0
-              unless fhv_store_index_repairs_total == fhv_store_index_repairs_total offset 1h)
+              unless fhv_store_index_repairs_total == last_over_time(fhv_store_index_repairs_total[1d] offset 1h))
           or (fhv_store_salvaged_copies_total > 0
-              unless fhv_store_salvaged_copies_total == fhv_store_salvaged_copies_total offset 1h)
+              unless fhv_store_salvaged_copies_total == last_over_time(fhv_store_salvaged_copies_total[1d] offset 1h))
           or (((fhv_checksum_repairs_total or fhv_scrub_failures_total or fhv_store_log_damage_total
                 or fhv_store_index_repairs_total or fhv_store_salvaged_copies_total) > 0)
-              unless fhv_node_start_time_seconds == fhv_node_start_time_seconds offset 1h)
+              unless fhv_node_start_time_seconds == last_over_time(fhv_node_start_time_seconds[1d] offset 1h))
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} found corrupt data on its disk. Drain it and replace the disk."

@@ -47,6 +47,13 @@ tests:
           - {labels: '{alertname="FhvOrchestratorMissing"}', value: 1}
           - {labels: '{alertname="FhvChecksumMismatch"}', value: 2}
       - {expr: 'ALERTS{alertname="FhvChecksumMismatch"}', eval_time: 80m, exp_samples: []}
+  # The scrape at minute 180 fails, and the counter does not change.
+  - interval: 1m
+    input_series:
+      - {series: 'fhv_checksum_repairs_total{instance="n0"}', values: 1x179 stale 1x100}
+      - {series: 'fhv_node_start_time_seconds{instance="n0"}', values: 1x179 stale 1x100}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertname="FhvChecksumMismatch"}', eval_time: 240m, exp_samples: []}
   # A restart between two scrapes, at minute 120, after which the counter has its former value.
   - interval: 1m
     input_series:
