@@ -53,3 +53,14 @@ A third campaign of 1,200 runs had 6,280 erasures, and none failed a check at th
 move's destination just before the handoff and then the witness, so the complete owner waited for `retire --powered-off`. One run with
 over 70 shards exceeded the CPU limit, so the fault phase is no longer twice as long as in other runs. Without the copying of deletion
 records, 9 of the 58 runs in `simulation_test` failed.
+
+## Cases in which the simulator does not erase
+
+Each exclusion was removed in turn, or tested by a directed scenario. The campaign had 2,000 runs and 15,792 erased nodes.
+
+| exclusion | result |
+|---|---|
+| The drained nodes have a deletion's last record | Removed. No run reached it |
+| A drained node has an empty or old disk | Now only if it has gained a role (5 times), which [can lose a volume](bug-new_disk_ends_drain.md) |
+| It is a member of a claim or an orphaned shard | Kept. Erasing the orphans' members left a shard that never ended in four runs. A final retirement resolved two. In a third, the lone witness deleted the shard from an outdated generation, which the oracle reports as a second successor |
+| It has taken over by R12 | Kept. No run reached it. In a directed scenario, its erasure up to 3 s later lost no write once the crashed owner returned. Without that owner, reads failed |

@@ -214,7 +214,8 @@ void DrainOperator::start_stopped_hosts() {
   }
 }
 
-bool DrainOperator::check_no_roles(const std::set<std::string>& node_names, const std::set<std::string>& replaced_names) {
+bool DrainOperator::check_no_roles(const std::set<std::string>& node_names,
+                                   const std::set<std::string>& replaced_names) {
   for (const auto& [id, history] : oracle_.get_volumes()) {
     const Configuration& latest = history.get_latest();
     for (const Member* member : {&latest.owner, &latest.mirror, &latest.witness}) {
