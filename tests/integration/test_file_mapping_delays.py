@@ -96,7 +96,10 @@ def test_mount_and_caller_exit_after_a_signal_while_a_recall_drops_dirty_pages(s
                        for task in Path(f"/proc/{mount.process.pid}/task").iterdir())
 
     tree = create_tree(shared_cluster)
-    mount = shared_cluster.start_mount(tree, "--session-timeout", "5s", *RETRY_OPTIONS)
+    # LeakSanitizer suspends every thread at the exit, but the one that waits for the page stops only after that exit.
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setitem(shared_cluster.environment, "LSAN_OPTIONS", "detect_leaks=0")
+        mount = shared_cluster.start_mount(tree, "--session-timeout", "5s", *RETRY_OPTIONS)
     other_path = shared_cluster.mount(tree, *RETRY_OPTIONS)
     # After SIGTERM, only another path lets MNT_FORCE end a deadlock.
     assert LIBC.mount(bytes(mount.path), bytes(tmp_path), None, MS_BIND, None) == 0
