@@ -10,7 +10,7 @@ The smallest cluster that answers this is the one that showed the collapse: 100 
 ## The run
 
 One run of `06981e03`, built with `-O1`. The network is tunnelled, with round trips of 3 ms, and the hosts' processors differ by up to a factor of two.
-600 nodes in 20 racks held 40,000 disks, 6,000 trees and 270 buckets with 11.6 GiB. The tenants of `bench/load` ran on 90 hosts, and sent 6,000
+600 nodes in 20 racks held 40,000 disks, 6,000 trees and 270 buckets with 11.6 GiB. The tenants of `bench/load` ran on 90 hosts, and sent about 6,000
 requests a second of 32 KiB on average. The median host used 32% of its CPUs, and the busiest 82%. Rack r0 was drained. After 6 s, r1 was cut off and lost
 power, and it started again 35 s later. r0 was erased before everything was read back.
 
@@ -32,3 +32,20 @@ The run of 0.4.0 had only disks under load, with 10,000 writes of 4 KiB a second
 - **The drain was slow**: about 35 volumes a second, also long after the latency was normal again. The orchestrator's host used 93% of its CPUs.
 - **The p99 of r1's volumes stayed at 2.2 s throughout the outage.** Probably each idle volume's first request waits for a verdict of its own. That was not traced.
 - `keep_position` made 1.2 million calls and `report_commit` 1.6 million, against 2.1 million I/O requests.
+
+## The same fleet on one machine
+
+`72d64e82` on an idle 32-vCPU VM: 600 nodes on loopback and one tmpfs, 40,000 disks that each write 4 KiB every 4 s, and SIGSTOP for r1. Three runs; those of
+0.4.0 are from another day.
+
+| measure | 0.4.0 | `72d64e82` |
+|---|---|---|
+| Busy cores before the drain | 21 | 13.5, 13.0, 12.9 |
+| Longest request to r1's volumes, s | 4.6, 3.2, 3.2 | 2.4, 2.4, 2.3 |
+| p99 of unrelated volumes during the outage, ms; 2.2 to 2.5 before | 531, 430, 208 | 44, 13, 12 |
+| Unrelated volumes that changed generation | 0 | 0 |
+| Drain, s | 25, 40, 39 | 44, 43, 42 |
+| Disks that got `ENOSPC` | 0 | 0, 1,449, 1,911 |
+
+The pacing did not slow a drain on fast links. `bench/drain --seed 911 --data-size 10G --no-aged --before 5s` had the ratios 1.67, 1.62 and 1.59 with 0.4.0, and
+alternately 1.53, 1.54 and 1.62 with `72d64e82`.
