@@ -1,21 +1,20 @@
-# Overload causes false failovers, and connection attempts have no backoff
+# Overload caused false failovers, and connection attempts had no backoff
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by:** the measurements at scale ([scale-measurements.md](scale-measurements.md)).
 
-**Symptom:** A gateway whose packets to six nodes are dropped made 96, 108 and 96 connection attempts in three
-consecutive intervals of 16 s. On a saturated link, such attempts sustain the congestion. The false failovers need an
-overloaded node. A large drain [caused that by itself](bug-witness_changes_stall_nodes.md), which is fixed.
+**Symptom:** 60 nodes with 4,500 volumes that were starved of CPU for 40 s made 4,724 generations. A gateway whose packets to six
+nodes were dropped made 96, 108 and 96 connection attempts in three consecutive intervals of 16 s.
 
-**Cause:** A `ClientConnection` gives up after 4 s, and the next call starts a new one at once. Failure detection uses
-fixed timeouts, so it cannot tell an overloaded node from a failed one.
+**Cause:** One observer decided by fixed timeouts, and the echoes, syncs and streams that it timed all waited for the overloaded
+event loop. A `ClientConnection` gave up after 4 s, and the next call started a new one at once.
 
-**Fix:** Partial. A process runs at most 256 attempts that follow a timeout, so their rate no longer grows with the number
-of stalled connections. Fewer connections keep the constant rate, since a backoff would delay the return of I/O after every
-partition. An attempt after a failed probe counts as a first one. A node that answers no echo for 1.75 s cannot be told
-from a frozen one, so longer timeouts would delay every real failover. A false failover loses no write.
+**Fix:** A thread answers echoes, the witness confirms a silence, and the other limits allow for a node that waits for a CPU
+([failure-detection.md](failure-detection.md#a-starved-fleet)). A closed connection [costs no generation](stream-resumption.md).
+Connection attempts back off. The same runs make no generation, and 42, 24 and 24 attempts.
 
-**Cost:** While more than 256 connections of a process keep timing out, a node that returns waits for its turn among them.
+**Cost:** A node that answers echoes but little else is replaced only after 20 s.
 
-**Test:** `DroppedSyn.AttemptsAfterATimeoutShareALimit`. `k28.py` in `tests/known_bugs` shows the constant rate below that limit.
+**Test:** `PeerMonitorTest`, `StreamResumption`, `LoopWatch`, `Overload.RefusedConnectionsBackOffAcrossDisconnectsAndNeverHideARestart`
+and `test_twice_the_capacity_causes_no_failover`.

@@ -96,3 +96,49 @@ attached and no longer as degraded. `fhv volume show` still makes the owner ask.
 
 With 50 nodes frozen the scan did not get faster: 4.1 to 5.0 s, against 4.0 to 5.0 s on the same VMs. Overlapping the query for
 archived records with the owners' confirmations gave 4.4 to 4.8 s, and was not kept.
+
+## A third node
+
+In 0.4.0 one observer decided alone. An owner that was cut off for 2 s sealed, and could replace a healthy mirror when it came back.
+
+| option | result |
+|---|---|
+| Ask a random node | Not built. It needs a new connection at the worst time |
+| Ask the volume's witness | Chosen. The failover needs that connection next. If the witness is silent too, no failover can succeed, so waiting 20 s costs nothing. That is the observer's check of its own health |
+| Postpone the verdict whenever the witness hears the peer | Not built. A partition between the two copies must fail over within 2.5 s (`EchoesDoNotDelayTheFailoverAcrossAOneWayPartition`) |
+| Postpone it, to 5 s, only if one of the witness's two paths loses or delays echoes | Chosen. If both are healthy, neither host's link is congested |
+| Wait longer while hosts of many racks are silent | Not built. No run below needed it |
+
+A witness of 0.4.0 answers `unsupported`, which counts as a confirmation.
+
+## A starved fleet
+
+60 nodes with 4,500 volumes under load shared one CPU with 400 busy loops, and got a seventh of it. The machine had other load, and each row
+is one run. The later builds also have the clients' and the transport's changes of the same time.
+
+| build | starved for | generations |
+|---|---|---|
+| 0.4.0 | 40 s | 4,724 |
+| Resumed streams, the witness's confirmation, and echoes from a thread | 48 s | 2,919 |
+| Also, the limits of 30 s count only the time in which the observer runs and small probes are answered | 48 s | 3,314 |
+| Also, a refusal that took over 50 ms counts only if the peer answers no echo | 39 s | 469 |
+| Also, a log may stall for 20 times the duration of the probe beyond its limit | 38 s | 0 |
+| The same | 68 s | 4, all over 30 s after the starvation, when the nodes got more CPUs. Their cause was not recorded |
+
+The third row was a wrong guess. A log of the verdicts' reasons, which now stays, showed what was left in the fourth: a sync needs several
+turns of two threads, so a node that waits for a CPU reports a stalled log. That had been the cause in "An overloaded machine" too.
+
+The echo thread asks for a time slice of 0.1 ms, so that it preempts other threads on Linux 6.12 and later. A hung event loop must still
+fail over. A time limit alone cannot tell it from a starved one, so the thread posts a heartbeat, and stops answering if that is 250 ms
+overdue while the loop's thread is blocked or has used that much CPU time.
+
+## A busy observer
+
+Counting the 1.75 s in ticks protects against an observer that was frozen. But when a rack's failovers saturate the CPUs, each tick of 50 ms
+takes longer, and so does every later verdict. Up to four ticks now count per wake-up, since the witness must agree anyway. With 120 nodes
+on nine CPUs, the longest request was 7.5 s in one run before, and 5.1 and 7.4 s after this and the changes in [admission.md](admission.md),
+so those runs prove no gain. `OwnerThatWakesUpLateStillReplacesAFrozenMirrorInTime` covers it.
+
+A verdict is not remembered beyond the volumes that it queues. On 100 hosts, the p99 of a dead rack's volumes stayed at 2.2 s throughout
+the outage. The likely reason is that most pairs of nodes share one volume, so the first request to each waits for a verdict of its own.
+Sharing verdicts among a host's nodes, or taking one from the witness, would shorten that.
