@@ -58,7 +58,8 @@ TEST_F(SlowDestination, MoveIsAbortedIfNoLimitSuffices) {
 }
 
 TEST_F(SlowDestination, DrainChoosesAnotherNodeAfterTheAbort) {
-  restart_destination(4s);
+  // A sync takes at least half of this, which must exceed the last handoff's limit of 2.4 s.
+  restart_destination(5s);
   for (const char* name : {"n2", "n4", "n5"}) set_node_intent(name, {.is_cordoned = true});
   const auto writer = start_writer();
   set_node_intent("n0", make_drain_request({}, false));
