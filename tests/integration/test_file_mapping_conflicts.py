@@ -1,8 +1,7 @@
-"""How a mount reports conflicts in mapped pages, and how locks avoid them."""
+"""Stores and writes of several mounts to one mapped page all take effect, in their order."""
 
 import contextlib
 import ctypes
-import errno
 import fcntl
 import mmap
 import os
@@ -12,7 +11,7 @@ import threading
 import pytest
 
 from harness.files import LIBC
-from harness.mounts import expect_errno, flush_with_conflict, needs_shared_mappings, open_on_mounts, repeat_in_threads
+from harness.mounts import needs_shared_mappings, open_on_mounts, repeat_in_threads
 
 pytestmark = [pytest.mark.root, needs_shared_mappings]
 
@@ -23,26 +22,23 @@ def test_writeback_after_a_conflict_does_not_repeat_its_stores(mounts):
     with open_on_mounts(mounts, b".....") as (mapper, other), mmap.mmap(mapper, 0) as mapping:
         mapping[:3] = b"old"
         os.pwrite(other, b"x", 3)
-        flush_with_conflict(mapping, mapper)
+        mapping.flush()
         os.pwrite(other, b"new", 0)
         mapping[4:] = b"y"
-        flush_with_conflict(mapping, mapper)
+        mapping.flush()
         assert os.pread(other, 5, 0) == b"newxy"
 
 
-def test_close_reports_a_conflict_that_a_reader_has_received(mounts):
+def test_store_of_the_former_bytes_replaces_another_mounts_write(mounts):
     with open_on_mounts([*mounts, mounts[0]], b"idle") as (mapper, other, reader), mmap.mmap(mapper, 0) as mapping:
         assert mapping[:] == b"idle"
         os.pwrite(other, b"busy", 0)
         mapping[:] = b"idle"
-        with expect_errno(errno.EIO):
-            os.pread(reader, 4, 0)
+        assert os.pread(reader, 4, 0) == b"idle"
         for descriptor in mapper, reader:
-            with expect_errno(errno.EIO):
-                os.close(os.dup(descriptor))
-            with expect_errno(errno.EIO):
-                os.fsync(descriptor)
+            os.close(os.dup(descriptor))
             os.fsync(descriptor)
+        assert os.pread(other, 4, 0) == b"idle"
 
 
 @pytest.mark.parametrize("uses_lock", [True, False], ids=["flock", "fstat"])

@@ -76,6 +76,6 @@ def test_stalled_small_puts_hold_bounded_memory(endpoint, start_request):
     key = endpoint.create_bucket("puts")
     connections = [start_request(key, "PUT", "/puts/a", MEBIBYTE) for _ in range(500)]
     connections[-1].sendall(b" ")
-    assert connections[-1].recv(12) == b"HTTP/1.1 200"
+    assert connections[-1].makefile("rb").read(12) == b"HTTP/1.1 200"  # The first byte comes early.
     check_resident_memory(endpoint, 420)
     assert endpoint.send_signed(key, "GET", "/puts/a").body == b" " * MEBIBYTE
