@@ -45,7 +45,7 @@ The run of 0.4.0 had only disks under load, with 10,000 writes of 4 KiB a second
 | p99 of unrelated volumes during the outage, ms; 2.2 to 2.5 before | 531, 430, 208 | 44, 13, 12 |
 | Unrelated volumes that changed generation | 0 | 0 |
 | Drain, s | 25, 40, 39 | 44, 43, 42 |
-| Disks that got `ENOSPC` | 0 | 0, 1,449, 1,911 |
+| Disks that got `ENOSPC`, since [the shared tmpfs filled up](space-of-600-local-nodes.md) | 0 | 0, 1,449, 1,911 |
 
 The pacing did not slow a drain on fast links. `bench/drain --seed 911 --data-size 10G --no-aged --before 5s` had the ratios 1.67, 1.62 and 1.59 with 0.4.0, and
 alternately 1.53, 1.54 and 1.62 with `72d64e82`.
