@@ -17,8 +17,10 @@ def check_result(result):
 @contextlib.contextmanager
 def drop_packets(client):
     """Drops what the socket `client` sends. Call it only in a private namespace."""
+    # Linux assigns the same source port to connections with different destinations, so both ports must match.
+    ports = f"tcp sport {client.getsockname()[1]} tcp dport {client.getpeername()[1]}"
     subprocess.run(["nft", "add table inet link; add chain inet link input { type filter hook input priority 0; }; "
-                    f"add rule inet link input tcp sport {client.getsockname()[1]} drop"], check=True)
+                    f"add rule inet link input {ports} drop"], check=True)
     try:
         yield
     finally:
