@@ -11,9 +11,10 @@ TICKS_PER_SECOND = os.sysconf("SC_CLK_TCK")
 PROCESS_TIME_FIELDS = slice(11, 13)  # utime and stime.
 
 
-def read_machine_seconds() -> float:
+def read_machine_seconds() -> dict[str, list[float]]:
     user, nice, system, _, _, interrupt, soft_interrupt, steal = map(int, Path("/proc/stat").read_text().split()[1:9])
-    return (user + nice + system + interrupt + soft_interrupt + steal) / TICKS_PER_SECOND
+    return {"whole_machine": [(user + nice + system + interrupt + soft_interrupt) / TICKS_PER_SECOND],
+            "stolen": [steal / TICKS_PER_SECOND]}
 
 
 def read_cpu_nanoseconds(pid: int) -> int:
@@ -35,11 +36,13 @@ class CpuMeter:
         return {**{name: [sum(map(int, read_process_fields(pid)[PROCESS_TIME_FIELDS])) / TICKS_PER_SECOND
                           for pid in pids] for name, pids in self.groups.items()},
                 "commands": [usage.ru_utime + usage.ru_stime for usage in usages],
-                "whole_machine": [read_machine_seconds()]}
+                **read_machine_seconds()}
+
+    def measure_seconds(self) -> dict[str, float]:
+        return {name: sum(max(0.0, end - start) for start, end in zip(self.start_seconds[name], ends))
+                for name, ends in self.read_seconds().items()}
 
     def measure_cores(self) -> dict[str, float]:
         """Returns each group's mean number of busy cores."""
         elapsed = time.monotonic() - self.start_time
-        seconds = {name: sum(max(0.0, end - start) for start, end in zip(self.start_seconds[name], ends))
-                   for name, ends in self.read_seconds().items()}
-        return {name: round(value / elapsed, 2) for name, value in seconds.items()}
+        return {name: round(value / elapsed, 2) for name, value in self.measure_seconds().items()}

@@ -21,7 +21,7 @@ def read_received_bytes(pid: int) -> int | None:
 
 
 class LinkMeter:
-    """Measures from its construction until `summarize_use`. `pids` has one process behind each link."""
+    """Measures from its construction until its result is taken. `pids` has one process behind each link."""
 
     def __init__(self, pids: list[int], bits_per_second: int) -> None:
         self.received_bytes = dict.fromkeys(pids, 0)
@@ -42,6 +42,11 @@ class LinkMeter:
     def compute_utilizations(self, samples: list[tuple[float, int]]) -> list[float]:
         return [round((end_bytes - start_bytes) / (end - start) / self.bytes_per_second, 2)
                 for (start, start_bytes), (end, end_bytes) in zip(samples, samples[1:])]
+
+    def measure_mean_use(self) -> float:
+        self.is_stopped.set()
+        (start, start_bytes), (end, end_bytes) = self.samples[0], self.take_sample()
+        return round((end_bytes - start_bytes) / (end - start) / self.bytes_per_second, 3)
 
     def summarize_use(self, end_time: float) -> Document | None:
         """Returns None if the measurement was shorter than one interval."""

@@ -13,7 +13,7 @@ from drain_benchmark.free_space import get_free_bytes
 REPOSITORY = Path(__file__).resolve().parents[2]
 KINDS = ("block", "file", "bucket")
 FAULTS = ("kill-node", "replace-orchestrator", "duplicate-drain", "slow-host", "hot-volume")
-HUGE_VOLUME_KINDS = {"huge-disk": "block", "huge-bucket": "bucket"}  # By shape.
+HUGE_VOLUME_SHAPES = ("huge-disk", "huge-bucket", "skewed")
 SIZE_UNITS = {"": 1, "k": 1 << 10, "m": 1 << 20, "g": 1 << 30, "t": 1 << 40}
 RATE_UNITS = {"kbit": 1e3, "mbit": 1e6, "gbit": 1e9}
 DURATION_UNITS = {"ms": 1e-3, "s": 1.0, "m": 60.0}
@@ -55,13 +55,14 @@ class Options(LoadOptions):
     copies: int
     data_size: int
     shape: str
-    shards: int
+    shards: int | None
     aged: bool
     snapshots: int
     kinds: list[str]
     faults: list[str]
     before: float
     scan_interval: float
+    load: str
     tenant_iops: float | None
     probe_count: int | None
     probe_interval: float
@@ -125,9 +126,11 @@ def create_parser() -> argparse.ArgumentParser:
     add("--data-size", type=parse_size, default=argparse.SUPPRESS,
         help=f"the data in the rack; without it, 1/{SPACE_FACTOR} of the free space, up to {MAX_DEFAULT_SECONDS} s "
              "of the destinations' links")
-    add("--shape", choices=("fleet-bound", "largest-volume-bound", *HUGE_VOLUME_KINDS), default="fleet-bound",
-        help="which term sets the roofline, or which kind of volume holds 60%% of the rack's data")
-    add("--shards", type=parse_count, default=80, help="of the huge volume, approximately; 1 keeps it whole")
+    add("--shape", choices=("fleet-bound", "largest-volume-bound", *HUGE_VOLUME_SHAPES), default="fleet-bound",
+        help="which term sets the roofline, or which kind of volume holds 60%% of the rack's data; with 'skewed', one "
+             "file tree and one bucket of small objects hold 70%%")
+    add("--shards", type=parse_count,
+        help="of each huge volume, approximately; 1 keeps it whole; without it, 80, or 16 for --shape skewed")
     add("--aged", action=argparse.BooleanOptionalAction, default=True,
         help="overwrite nine tenths of each disk in random requests of 4 to 16 KiB, and use only entries of that size")
     add("--snapshots", type=parse_count, default=0,
@@ -136,7 +139,9 @@ def create_parser() -> argparse.ArgumentParser:
     add("--fault", dest="faults", choices=FAULTS, action="append", default=[], help="may be repeated")
     add("--before", type=parse_duration, default="10s", help="how long to measure the tenants before the drain")
     add("--scan-interval", type=parse_duration, default="1s", help="between the scans before and during the drain")
-    add("--tenant-iops", type=parse_count, help="of all tenants; without it, 2%% of the fleet's link rate")
+    add("--load", choices=("typical", "peak", "none"), default="typical",
+        help="the tenants use 2%% of the fleet's link rate, or half of the destinations' links, or send no request")
+    add("--tenant-iops", type=parse_count, help="of all tenants, instead of the rate of --load typical")
     add("--probe-count", type=parse_count, help="concurrent 4 KiB writers; without it, the tenants' request rate")
     add("--probe-interval", type=parse_duration, default="2ms", help="the least time between a probe's writes, or 0")
     add("--generators", type=parse_count, default=max(1, min(4, len(os.sched_getaffinity(0)) // 4)),
@@ -166,6 +171,10 @@ def parse_options(arguments: list[str]) -> Options:
         parser.error(f"--racks {options.racks} is not between {MIN_RACK_COUNT} and --nodes {options.nodes}")
     if options.link_rate is None and {"slow-host", "hot-volume"} & set(options.faults):
         parser.error("--fault slow-host and --fault hot-volume need a --link-rate")
+    if options.load != "typical" and options.tenant_iops:
+        parser.error(f"--tenant-iops {options.tenant_iops} contradicts --load {options.load}")
+    if options.load == "peak" and (options.link_rate is None or options.cluster_directory):
+        parser.error("--load peak needs a --link-rate, and no --cluster")
     if options.cluster_directory and (not options.hook or set(options.faults) - {"duplicate-drain", "hot-volume"}):
         parser.error("--cluster needs --hook, and allows no --fault except duplicate-drain and hot-volume")
     if options.oversubscription and (options.link_rate is None or options.cluster_directory):

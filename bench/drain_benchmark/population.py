@@ -10,7 +10,8 @@ from drain_benchmark.options import ClusterOptions, Options
 
 KIND_WEIGHTS = {"block": 6, "file": 1, "bucket": 1}
 DISK_SIZE = 40 << 30  # The median disk of the published traces.
-MAX_WHOLE_DISK_SIZE = 128 << 30
+DEFAULT_SHARD_SIZE = 64 << 30
+MAX_WHOLE_DISK_SIZE = 2 * DEFAULT_SHARD_SIZE
 # A tenant's requests never overlap, so a busy volume needs enough data for them not to wait for each other.
 MIN_DATA_BYTES = 256 << 10
 MIN_DATA_BYTES_PER_IOPS = 64 << 10
@@ -18,12 +19,13 @@ SIZE_SIGMA = 1.5
 RATE_SIGMA = 2.16  # A log-normal in which a tenth of the volumes get 81% of the requests.
 MEAN_REQUEST_BYTES = 32 << 10
 LOAD_FRACTION = 0.02  # 40,000 disks with 12 requests of 32 KB a second, over 600 links of 10 Gbit/s.
+PEAK_LINK_FRACTION = 0.5
+RECEIVED_BYTES_PER_REQUEST_BYTE = 1.5  # Three quarters are writes, which two copies receive.
 UNTHROTTLED_IOPS_PER_NODE = 100
 BURSTING_FRACTION = 0.2
 BURST_FACTOR = 100
 MAX_TENANT_LINK_FRACTION = 0.2  # Beyond this, a tenant would measure its own queue.
 HOT_VOLUME_LINK_FRACTION = 0.8  # Three quarters of this are writes.
-HUGE_VOLUME_FRACTION = 0.6  # Of the data in the rack.
 SNAPSHOT_CHANGE_FRACTION = 0.1  # Of a volume, after each snapshot.
 LARGEST_VOLUME_FACTORS = {"fleet-bound": 0.8, "largest-volume-bound": 2.0}  # Of the data per destination link.
 
@@ -36,6 +38,7 @@ class Volume:
     data_bytes: int = 0
     is_aged: bool = False
     has_large_objects: bool = False
+    shard_size: int = DEFAULT_SHARD_SIZE  # 0 for a volume that is kept whole.
     seed: int = 0
     mean_iops: float = 0
     burst_iops: float = 0
@@ -109,17 +112,16 @@ def draw_shares(count: int, sigma: float, total: float, limit: float, generator:
 
 
 def assign_sizes(volumes: list[Volume], options: Options, destination_count: int, generator: random.Random,
-                 huge_volume: Volume | None) -> None:
-    """Volumes with no copy in the rack get the minimum. Precondition: the rates are assigned."""
-    for volume in volumes:
+                 huge_volumes: list[Volume]) -> None:
+    """Volumes with no copy in the rack get the minimum. The rates and the huge volumes' sizes must be assigned."""
+    others = [volume for volume in volumes if volume not in huge_volumes]
+    for volume in others:
         peak_iops = volume.mean_iops + volume.burst_iops / 4
         volume.data_bytes = MIN_DATA_BYTES + int(MIN_DATA_BYTES_PER_IOPS * peak_iops)
-    if huge_volume:
-        huge_volume.data_bytes = int(HUGE_VOLUME_FRACTION * options.data_size)
     total = max(0, options.data_size - sum(volume.data_bytes for volume in volumes if volume.is_moved))
-    moved = [volume for volume in volumes if volume.is_moved and volume is not huge_volume]
+    moved = [volume for volume in others if volume.is_moved]
     generator.shuffle(moved)
-    factor = LARGEST_VOLUME_FACTORS["fleet-bound" if huge_volume else options.shape]
+    factor = LARGEST_VOLUME_FACTORS["fleet-bound" if huge_volumes else options.shape]
     largest = min(total, factor * total / destination_count)
     shares = [largest, *draw_shares(len(moved) - 1, SIZE_SIGMA, total - largest, largest, generator)]
     for volume, share in zip(moved, shares):
@@ -130,7 +132,8 @@ def assign_sizes(volumes: list[Volume], options: Options, destination_count: int
 def assign_rates(volumes: list[Volume], options: Options, link_count: int, generator: random.Random) -> float:
     """Returns the total request rate. Moved and unmoved volumes get the same mean."""
     link_iops = options.link_rate / 8 / MEAN_REQUEST_BYTES if options.link_rate else math.inf
-    total_iops = options.tenant_iops or link_count * (LOAD_FRACTION * link_iops if options.link_rate
+    load_fraction = PEAK_LINK_FRACTION / RECEIVED_BYTES_PER_REQUEST_BYTE if options.load == "peak" else LOAD_FRACTION
+    total_iops = options.tenant_iops or link_count * (load_fraction * link_iops if options.link_rate
                                                       else UNTHROTTLED_IOPS_PER_NODE)
     limit = min(total_iops, MAX_TENANT_LINK_FRACTION * link_iops)
     for is_moved in (True, False):

@@ -16,11 +16,12 @@ from drain_benchmark.cpu_meter import CpuMeter
 from drain_benchmark.existing_cluster import open_existing_cluster
 from drain_benchmark.footprint import measure_footprint
 from drain_benchmark.free_space import get_free_bytes, is_in_memory
-from drain_benchmark.huge_volume import create_huge_volume, pin_shards
+from drain_benchmark.huge_volume import create_huge_volumes, pin_shards
 from drain_benchmark.limits import Transfer, compute_holder_limit
 from drain_benchmark.link_meter import LinkMeter
 from drain_benchmark.options import Options
-from drain_benchmark.population import assign_rates, assign_sizes, count_copies, create_volumes, index_shards
+from drain_benchmark.population import (PEAK_LINK_FRACTION, assign_rates, assign_sizes, count_copies, create_volumes,
+                                        index_shards)
 from drain_benchmark.report import (Interval, compute_ratio, summarize_interruptions, summarize_latencies,
                                     summarize_values)
 from drain_benchmark.storage import MemoryReservation, measure_disk_copy, measure_new_page_cost, mount_huge_pages
@@ -59,14 +60,16 @@ class DrainRun:
         load_generator = build_load_generator(options)
         self.link_pids = {self.links[name]: nodes[name]["pid"] for name in self.other_nodes if nodes[name]["pid"]}
         self.link_use: Document | None = None
+        self.tenant_link_share = 0.0
+        self.drain_cpu_seconds: dict[str, float] = {}
         self.uplinks = RackUplinks(list(nodes.values())) if options.oversubscription else None
         if options.link_rate is not None:
             self.set_link_rates(BULK_LINK_RATE)
         self.volumes = create_volumes(cluster, self.rack_nodes, len(nodes), self.random)
-        self.huge_volume = create_huge_volume(cluster, self.random)
-        self.volumes += [self.huge_volume] if self.huge_volume else []
+        self.huge_volumes = create_huge_volumes(cluster, self.random)
+        self.volumes += self.huge_volumes
         self.tenant_iops = assign_rates(self.volumes, options, link_count, self.random)
-        assign_sizes(self.volumes, options, self.count_links(self.other_nodes), self.random, self.huge_volume)
+        assign_sizes(self.volumes, options, self.count_links(self.other_nodes), self.random, self.huge_volumes)
         self.tenants = Tenants(cluster, load_generator, self.volumes)
         self.probes = ProbeRotation(options, self.tenants, self.volumes, link_count, self.random)
 
@@ -117,7 +120,7 @@ class DrainRun:
     def describe_population(self, entries: list[Document]) -> Document:
         sizes = [entry["allocated_bytes"] for entry in entries for _ in range(count_copies(entry, self.rack_nodes))]
         huge_sizes = [entry["allocated_bytes"] for entry in entries for _ in range(count_copies(entry, self.rack_nodes))
-                      if self.huge_volume and entry["volume"] == self.huge_volume.name]
+                      if any(entry["volume"] == volume.name for volume in self.huge_volumes)]
         return {"nodes": len(self.links), "links": self.count_links(list(self.links)),
                 "volumes": len(self.volumes), "further_shards": len(entries) - len(self.volumes),
                 "nodes_in_rack": len(self.rack_nodes), "copies_in_rack": len(sizes),
@@ -126,16 +129,24 @@ class DrainRun:
                 "huge_volume_copies_in_rack": len(huge_sizes), "huge_volume_bytes_in_rack": sum(huge_sizes),
                 "tenant_iops": round(self.tenant_iops, 1)}
 
-    def compute_limits(self, population: Document) -> dict[str, float | None]:
-        """Returns the roofline, its two terms and the source limit."""
+    def find_largest_transfer_bytes(self, entries: list[Document]) -> int:
+        """A volume counts up to its shard size, whether or not the product has split it."""
+        moved_bytes: collections.Counter[str] = collections.Counter()
+        for entry in entries:
+            moved_bytes[entry["volume"]] += entry["allocated_bytes"] * count_copies(entry, self.rack_nodes)
+        return max(min(moved_bytes[volume.name], volume.shard_size or moved_bytes[volume.name])
+                   for volume in self.volumes)
+
+    def compute_limits(self, population: Document, entries: list[Document]) -> dict[str, float | None]:
+        """Returns the roofline, its two terms and the source limit. Precondition: the tenants are measured."""
         names = ("source_limit_seconds", "fleet_limit_seconds", "shard_limit_seconds", "roofline_seconds")
         if self.options.link_rate is None:
             return dict.fromkeys(names)
         link_seconds = population["bytes_in_rack"] * 8 / self.options.link_rate
         slow_link_loss = 1 - 1 / SLOW_HOST_FACTOR if "slow-host" in self.options.faults else 0
         source_limit = link_seconds / (self.count_links(self.rack_nodes) - slow_link_loss)
-        terms = (link_seconds / self.count_links(self.other_nodes),
-                 population["largest_shard_bytes"] * 8 / self.options.link_rate)
+        terms = (link_seconds / self.count_links(self.other_nodes) / (1 - self.tenant_link_share),
+                 self.find_largest_transfer_bytes(entries) * 8 / self.options.link_rate)
         return {name: round(seconds, 3) for name, seconds in zip(names, (source_limit, *terms, max(terms)))}
 
     def find_holder_limit(self, entries: list[Document]) -> float | None:
@@ -187,15 +198,29 @@ class DrainRun:
         return {"holder_limit_seconds_after_fill": holder_limit, "wait_seconds": round(change_time - start_time, 1),
                 "bytes_sent_per_allocated_byte": compute_ratio(sent_bytes, population["bytes_in_rack"])}
 
+    def start_link_meter(self) -> LinkMeter | None:
+        link_rate, link_pids = self.options.link_rate, list(self.link_pids.values())
+        return LinkMeter(link_pids, link_rate) if link_rate and link_pids else None
+
+    def start_tenants(self) -> None:
+        if self.options.load != "none":
+            self.tenants.broadcast_command("start")
+        self.probes.rotate_probes(self.list_remaining())
+        time.sleep(WARM_UP_SECONDS)
+        # Small files and objects limit the size of a request, so the peak rate is calibrated.
+        if self.options.load == "peak" and (link_meter := self.start_link_meter()):
+            time.sleep(self.options.before)
+            rate_factor = PEAK_LINK_FRACTION / link_meter.measure_mean_use()
+            self.tenants.broadcast_command("start", lambda _: {"rate_factor": rate_factor})
+
     def measure_before(self) -> tuple[Interval, list[float]]:
         """Throttles the links and starts the tenants. Returns the measured interval and the probes' longest gaps."""
         if self.options.link_rate is not None:
             self.set_link_rates(self.options.link_rate)
             if "slow-host" in self.options.faults:
                 self.cluster.set_link_rates(self.rack_nodes[:1], self.options.link_rate // SLOW_HOST_FACTOR)
-        self.tenants.broadcast_command("start")
-        self.probes.rotate_probes(self.list_remaining())
-        time.sleep(WARM_UP_SECONDS)
+        self.start_tenants()
+        link_meter = self.start_link_meter()
         meter = CpuMeter(self.cluster, self.tenants.list_pids())
         self.probes.measure_running()
         start_time = time.monotonic_ns()
@@ -205,6 +230,7 @@ class DrainRun:
             self.probes.rotate_probes(self.list_remaining())
             if time.monotonic_ns() - start_time >= self.options.before * 1e9:
                 self.busy_cores["before"] = meter.measure_cores()
+                self.tenant_link_share = link_meter.measure_mean_use() if link_meter else 0.0
                 return (start_time, time.monotonic_ns()), self.probes.measure_running()
 
     def start_drain(self) -> subprocess.Popen[bytes]:
@@ -227,8 +253,7 @@ class DrainRun:
     def drain_rack(self, roofline: float | None) -> Interval:
         """The drain lasts from the start of the first `fhv drain` to its exit."""
         meter = CpuMeter(self.cluster, self.tenants.list_pids())
-        link_rate, link_pids = self.options.link_rate, list(self.link_pids.values())
-        link_meter = LinkMeter(link_pids, link_rate) if link_rate and link_pids else None
+        link_meter = self.start_link_meter()
         start_time = time.monotonic_ns()
         drain = self.start_drain()
         exit_time = concurrent.futures.ThreadPoolExecutor(1).submit(record_exit_time, drain)
@@ -240,6 +265,7 @@ class DrainRun:
             log_progress(f"{len(remaining)} volumes have a copy in the rack")
             if time.monotonic_ns() - start_time > self.options.timeout * 1e9:
                 raise BenchmarkError(f"the drain exceeded --timeout: {self.cluster.read_log_tail('drain')}")
+        self.drain_cpu_seconds = meter.measure_seconds()
         self.busy_cores["during"] = meter.measure_cores()
         self.link_use = link_meter.summarize_use(exit_time.result() / 1e9) if link_meter else None
         self.probes.rotate_probes(set())
@@ -278,12 +304,11 @@ class DrainRun:
         except BenchmarkError as error:
             self.add_violation(str(error))
 
-    def describe_costs(self, moved_bytes: int, drain_seconds: float) -> Document:
-        """The nodes' CPU time counts what they used beyond their rate before the drain."""
+    def describe_costs(self, moved_bytes: int) -> Document:
+        """The nodes' CPU time includes the tenants'. Their rate before the drain includes polling that then stops."""
         if self.options.cluster_directory:
             return {}
-        added_cores = self.busy_cores["during"]["nodes"] - self.busy_cores["before"]["nodes"]
-        costs = {"cpu_seconds_per_gib": compute_ratio(added_cores * drain_seconds, moved_bytes / 2**30)}
+        costs = {"cpu_seconds_per_gib": compute_ratio(self.drain_cpu_seconds["nodes"], moved_bytes / 2**30)}
         if is_in_memory(self.cluster.root):
             return {**costs, "new_page_cpu_seconds_per_gib": measure_new_page_cost(self.cluster.root)}
         disk_rate = measure_disk_copy(self.cluster.root, min(moved_bytes, DISK_SAMPLE_BYTES), self.options.aged)
@@ -293,18 +318,18 @@ class DrainRun:
         log_progress(f"Writing {sum(volume.data_bytes for volume in self.volumes) >> 20} MiB to "
                      f"{len(self.volumes)} volumes ({', '.join(self.options.kinds)})")
         # A move undoes the ageing of a disk, but the shards of a bucket exist only once it is filled.
-        pin_shards(self.cluster, self.huge_volume, self.rack_nodes)
+        pin_shards(self.cluster, self.huge_volumes, self.rack_nodes)
         self.tenants.fill_volumes(self.options.snapshots)
-        pin_shards(self.cluster, self.huge_volume, self.rack_nodes)
+        pin_shards(self.cluster, self.huge_volumes, self.rack_nodes)
         balance = self.wait_for_balance()
         entries = list(self.scan_shards().values())
         population = self.describe_population(entries)
-        limits = self.compute_limits(population)
-        roofline = limits["roofline_seconds"]
         self.scan_seconds.clear()
         log_progress(f"Running the tenants for {self.options.before:g} s")
         reservation = MemoryReservation(self.cluster.root, int(RESERVATION_FACTOR * population["bytes_in_rack"]))
         before, gaps_before = self.measure_before()
+        limits = self.compute_limits(population, entries)
+        roofline = limits["roofline_seconds"]
         nodes_before = self.cluster.list_nodes()
         log_progress(f"Draining rack {RACK}: {population['copies_in_rack']} copies")
         scan_seconds = summarize_values(self.scan_seconds)
@@ -349,7 +374,9 @@ class DrainRun:
             "scan_seconds": scan_seconds,
             "per_node": footprint,
             "busy_cores": self.busy_cores,
-            **self.describe_costs(population["bytes_in_rack"], drain_seconds),
+            "steal_seconds": round(self.drain_cpu_seconds["stolen"], 2),
+            **self.describe_costs(population["bytes_in_rack"]),
+            "tenant_link_share": self.tenant_link_share,
             "link_utilization": self.link_use,
             "violations": self.violations,
             "uplink_limit_seconds": self.find_uplink_limit(population["bytes_in_rack"]),

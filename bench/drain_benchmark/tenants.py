@@ -153,7 +153,7 @@ class ProbeRotation:
                  generator: random.Random) -> None:
         self.interval = options.probe_interval
         self.tenants = tenants
-        self.candidates = [volume.name for volume in volumes if volume.is_moved]
+        self.candidates = [volume.name for volume in volumes if volume.is_moved and options.load != "none"]
         generator.shuffle(self.candidates)
         fleet_bytes_per_interval = link_count * (options.link_rate or 0) / 8 * options.probe_interval
         self.probe_count = options.probe_count or max(

@@ -23,6 +23,10 @@ def run_script(script_name, *arguments, expected_status=0):
     return result
 
 
+def compute_fleet_limit(report, link_count):
+    return report["population"]["bytes_in_rack"] / (link_count * 12.5e6 * (1 - report["tenant_link_share"]))
+
+
 def test_demo_reads_everything_back_and_cleans_up(tmp_path):
     output = run_script("demo", "--directory", tmp_path).stdout
     assert "Drain time:" in output and "0 wrong blocks" in output
@@ -38,7 +42,7 @@ def test_throttled_drain_breaks_no_promise(faults):
     report = json.loads(run_script("drain", "--link-rate=100mbit", *(f"--fault={fault}" for fault in faults)).stdout)
     population = report["population"]
     assert population["copies_in_rack"] >= 12 and report["verified_bytes"] >= 47 << 20
-    assert report["roofline_seconds"] == pytest.approx(population["bytes_in_rack"] / (6 * 12.5e6), rel=0.01)
+    assert report["roofline_seconds"] == pytest.approx(compute_fleet_limit(report, link_count=6), rel=0.01)
     assert round(population["bytes_in_rack"] / (8 * 12.5e6), 3) <= report["holder_limit_seconds"]
     assert report["interruption_ms"]["count"] >= 2
     assert report["detach_to_attach_ms"]["count"] >= 6 and report["detach_to_attach_ms"]["p50"] > 0
@@ -50,27 +54,48 @@ def test_nodes_that_share_a_link_count_as_one_in_the_roofline():
     report = json.loads(run_script("drain", "--link-rate=100mbit", "--nodes-per-link=2").stdout)
     population = report["population"]
     assert (population["nodes"], population["links"], report["violations"]) == (8, 4, [])
-    assert report["roofline_seconds"] == pytest.approx(population["bytes_in_rack"] / (3 * 12.5e6), rel=0.01)
+    assert report["roofline_seconds"] == pytest.approx(compute_fleet_limit(report, link_count=3), rel=0.01)
     assert report["detach_to_attach_ms"]["count"] == population["copies_in_rack"]
 
 
 @pytest.mark.root
 @pytest.mark.parametrize("shape, shard_count", [("huge-disk", 5), ("huge-bucket", 5), ("huge-disk", 1)])
-def test_roofline_counts_the_largest_shard(shape, shard_count):
+def test_roofline_counts_the_largest_volume_up_to_its_shard_size(shape, shard_count):
     arguments = ("--link-rate=100mbit", f"--shape={shape}", f"--shards={shard_count}")
     report = json.loads(run_script("drain", *arguments).stdout)
     population = report["population"]
     assert population["huge_volume_bytes_in_rack"] == pytest.approx(0.6 * (48 << 20), rel=0.05)
     assert (population["largest_shard_bytes"] < 10 << 20) == (shard_count > 1)
-    assert report["shard_limit_seconds"] == pytest.approx(population["largest_shard_bytes"] / 12.5e6, rel=0.01)
+    shard_size = 0.6 * (48 << 20) * (4 if shape == "huge-disk" else 1) / shard_count
+    expected_bytes = min(population["huge_volume_bytes_in_rack"], shard_size)
+    assert report["shard_limit_seconds"] == pytest.approx(expected_bytes / 12.5e6, rel=0.01)
     assert report["roofline_seconds"] == max(report["shard_limit_seconds"], report["fleet_limit_seconds"])
     assert report["verified_bytes"] >= 47 << 20 and report["violations"] == []
 
 
 @pytest.mark.root
+def test_skewed_rack_is_bound_by_the_fleet_without_tenants():
+    report = json.loads(run_script("drain", "--link-rate=100mbit", "--shape=skewed", "--load=none").stdout)
+    assert report["population"]["huge_volume_bytes_in_rack"] == pytest.approx(0.7 * (48 << 20), rel=0.1)
+    assert report["roofline_seconds"] == pytest.approx(compute_fleet_limit(report, link_count=6), rel=0.01)
+    assert report["tenant_latency_ms"]["moved"]["during"]["count"] == report["interruption_ms"]["count"] == 0
+    assert report["verified_bytes"] >= 47 << 20 and report["violations"] == []
+
+
+@pytest.mark.root
+@pytest.mark.large
+def test_peak_load_halves_the_link_rate_of_the_roofline():
+    report = json.loads(run_script("drain", "--link-rate=100mbit", "--load=peak", "--before=10s", "--copies=40").stdout)
+    assert report["tenant_link_share"] == pytest.approx(0.5, abs=0.1)
+    assert report["fleet_limit_seconds"] == pytest.approx(compute_fleet_limit(report, link_count=6), rel=0.01)
+    assert report["violations"] == []
+
+
+@pytest.mark.root
 def test_rack_uplinks_limit_the_drain():
     report = json.loads(run_script("drain", "--link-rate=100mbit", "--oversubscription=3", "--no-aged").stdout)
-    assert report["uplink_limit_seconds"] == pytest.approx(3 * report["roofline_seconds"], rel=0.01)
+    expected_seconds = 3 * report["population"]["bytes_in_rack"] / (6 * 12.5e6)
+    assert report["uplink_limit_seconds"] == pytest.approx(expected_seconds, rel=0.01)
     assert report["drain_seconds"] > report["uplink_limit_seconds"] and report["violations"] == []
     assert 0 < report["link_utilization"]["median"] < 0.4
 
