@@ -11,6 +11,7 @@ project(fhv VERSION 0.5.0 LANGUAGES C CXX)
 
 include(cmake/settings.cmake)
 include(cmake/layers.cmake)
+include(cmake/tests.cmake)
 
 # A layer may include only the layers that it names here, and theirs.
 add_layer(base)

@@ -8,10 +8,11 @@ import pytest
 
 from harness import BUILD_DIRECTORY, REPOSITORY
 
-SHARD_COUNT = 4
+SHARD_COUNT = 8
 NAMES = sorted(path.name for path in BUILD_DIRECTORY.glob("*_test") if path.is_file())
 
 
+@pytest.mark.skipif(os.environ.get("FHV_SANITIZER") == "thread", reason="TSan omits single-threaded executables")
 def test_every_unit_test_directory_is_built():
     expected_names = {f"{path.parent.name}_test" for path in (REPOSITORY / "tests/unit").glob("*/*.cpp")}
     assert expected_names <= set(NAMES)
@@ -23,8 +24,6 @@ def test_every_unit_test_directory_is_built():
 def test_executable(name, shard_index):
     if os.environ.get("FHV_SANITIZER") and name == "model_test":
         pytest.skip("model_test runs no product code")
-    if os.environ.get("FHV_SANITIZER") == "thread" and name == "simulation_test":
-        pytest.skip("simulation_test has one thread")
     environment = {**os.environ, "GTEST_TOTAL_SHARDS": str(SHARD_COUNT), "GTEST_SHARD_INDEX": str(shard_index)}
     result = subprocess.run([BUILD_DIRECTORY / name, "--gtest_brief=1"], env=environment, cwd=REPOSITORY, text=True,
                             errors="replace", stdout=subprocess.PIPE, stderr=subprocess.STDOUT)

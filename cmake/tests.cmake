@@ -1,0 +1,11 @@
+# Excludes the executables in the arguments from the TSan build. They abort if they start a thread.
+function(declare_single_threaded)
+  foreach(target IN LISTS ARGN)
+    if(FHV_SANITIZER STREQUAL thread)
+      set_target_properties(${target} PROPERTIES EXCLUDE_FROM_ALL ON)
+    elseif(NOT FHV_SANITIZER)
+      target_sources(${target} PRIVATE ${CMAKE_SOURCE_DIR}/tests/support/single_thread/thread_guard.cpp)
+      target_link_options(${target} PRIVATE -Wl,--wrap=pthread_create)
+    endif()
+  endforeach()
+endfunction()
