@@ -230,7 +230,7 @@ Task<Result<Configuration>> prepare_update(Transport& transport, const LocatedVo
   }
   FHV_TRY(co_return, check_shard_count(properties, shard_count));
   if (shard_count > count_shards(properties))
-    append_shard_group(next, static_cast<std::uint32_t>(shard_count), draw_random());
+    append_shard_group(next, static_cast<std::uint32_t>(shard_count), draw_random(), change.shard_type);
   properties.size_bytes = size_bytes;
   properties.iops_limit = change.iops_limit.value_or(properties.iops_limit);
   properties.bandwidth_limit = change.bandwidth_limit.value_or(properties.bandwidth_limit);

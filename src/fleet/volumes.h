@@ -95,6 +95,7 @@ struct PropertyChange {
   std::uint32_t min_shard_count = 1;        // For a bucket, the root included. A disk's count follows from its size.
   std::vector<RequestedNodes> shard_nodes;  // For the new shards, as in VolumeSpec.
   VolumeId expected_id;                     // As for delete_volume.
+  ShardType shard_type = ShardType::data;   // Of the new shards.
 };
 // Creates the shards that the change needs, which the root then adopts together with it (R22).
 Task<Result<VolumeStatus>> update_volume(Transport& transport, std::string name, PropertyChange change,

@@ -51,7 +51,7 @@ Task<Status> Coordinator::execute_on_shards(Request command, std::uint32_t first
   return await_first_failure(std::move(tasks), max_running_count);
 }
 
-Task<Result<Coordinator::Progress>> Coordinator::run_step() {
+Task<Result<Progress>> Coordinator::run_step() {
   FHV_TRY_VALUE(co_return, catalog, co_await fetch_catalog(root_));
   restore_failure_ = catalog.state.restore ? catalog.state.restore->failure : std::nullopt;
   if (const auto next = std::ranges::find_if_not(catalog.snapshots, is_complete); next != catalog.snapshots.end()) {
@@ -118,7 +118,7 @@ Task<Status> Coordinator::attempt_cut(const Catalog& catalog, const SnapshotInfo
 
 // The next generation continues from the stored idle time. The intervals between its updates start short and double, so
 // even a short generation contributes half of its time.
-Task<Result<Coordinator::Progress>> Coordinator::watch_import(const PendingRestore& restore) {
+Task<Result<Progress>> Coordinator::watch_import(const PendingRestore& restore) {
   const PendingImport& pending = *restore.pending_import;
   const Instant now = get_time();
   ImportRenewal& renewal = import_renewal_;
@@ -140,7 +140,7 @@ Task<Result<Coordinator::Progress>> Coordinator::watch_import(const PendingResto
   co_return Progress::advanced;
 }
 
-Task<Result<Coordinator::Progress>> Coordinator::advance_restore(const Catalog& catalog) {
+Task<Result<Progress>> Coordinator::advance_restore(const Catalog& catalog) {
   const PendingRestore& restore = *catalog.state.restore;
   if (is_open_import(restore)) co_return co_await watch_import(restore);
   bool are_all_copied = true;

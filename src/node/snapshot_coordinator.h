@@ -1,6 +1,7 @@
 #pragma once
 
 #include "client/snapshot_client.h"
+#include "node/owner_work.h"
 
 namespace fhv::snapshot {
 
@@ -12,7 +13,6 @@ class Coordinator {
   // `root` must outlive it.
   explicit Coordinator(VolumeClient& root) : root_(root) {}
 
-  enum class Progress : std::uint8_t { idle, advanced, waiting };
   // Does the next part of the work. The caller repeats it, also after a failure, until it yields `idle`.
   Task<Result<Progress>> run_step();
   // Why the pending restore cannot continue, according to the catalog of the last step.

@@ -1,9 +1,8 @@
 #include "node/snapshot_work.h"
 
-#include "base/log.h"
-#include "client/routed_volume.h"
 #include "node/former_copies.h"
 #include "node/owner_role.h"
+#include "node/owner_work.h"
 #include "node/scrubber.h"
 #include "node/snapshot_coordinator.h"
 #include "ownership/shards.h"
@@ -15,51 +14,6 @@ namespace fhv {
 namespace {
 
 using namespace snapshot;
-using Progress = Coordinator::Progress;
-
-// Outlasts a failover of a shard.
-constexpr Duration kShardRetryTimeout = 10s;
-constexpr Duration kMaxPollInterval = 100ms;
-
-// Sends requests to this generation's pipeline, so none can take effect in a later one.
-class LocalVolume final : public VolumeClient {
- public:
-  explicit LocalVolume(Volume& volume) : volume_(volume) {}
-
-  // One mutation runs at a time.
-  Task<Result<IoReply>> execute(IoCall call) override {
-    const Configuration& configuration = get_configuration();
-    IoRequest request{.target = {configuration.volume, configuration.owner.id, configuration.generation},
-                      .client = id_,
-                      .data = std::move(call.data),
-                      .snapshot_command = std::move(call.snapshot_command)};
-    if (call.is_mutation) request.request_id = RequestId{id_, 0, ++last_request_number_};
-    Result<IoReply> reply = co_await volume_.get_owner()->get_pipeline()->execute(std::move(request));
-    if (call.is_mutation) volume_.get_owner()->schedule_commit_report();
-    co_return reply;
-  }
-  Task<Status> wait_until_attached(Duration) override {
-    co_return volume_.get_owner()->is_serving() ? Status() : volume_.refuse_in_state("serve");
-  }
-  const Configuration& get_configuration() const override { return volume_.get_configuration(); }
-  Task<Result<std::shared_ptr<VolumeClient>>> open_shard(VolumeId shard) override {
-    if (!routed_root_) routed_root_.emplace(volume_.get_node().transport, get_configuration());
-    return routed_root_->volume.open_shard(shard);
-  }
-
- private:
-  struct RoutedRoot {
-    RoutedRoot(Transport& transport, const Configuration& configuration)
-        : context{transport}, volume(context, {kShardRetryTimeout}, configuration) {}
-    RoutingContext context;
-    RoutedVolume volume;
-  };
-
-  Volume& volume_;
-  const ClientId id_ = draw_id<ClientId>();
-  std::uint64_t last_request_number_ = 0;
-  std::optional<RoutedRoot> routed_root_;
-};
 
 // A restored extent has a new stamp, so no node could supply it later. This succeeds once every node has supplied what
 // it holds of `lost`.
@@ -179,47 +133,6 @@ Task<Result<Progress>> run_restore_step(Volume& volume, VolumeClient& shard, Cut
   co_return std::unexpected(status.error());
 }
 
-// Repeats a step until it finds no work, and again after each notification.
-class StepLoop {
- public:
-  StepLoop(Volume& volume, std::function<Task<Result<Progress>>()> run_step)
-      : volume_(volume), run_step_(std::move(run_step)) {}
-
-  void notify() {
-    is_notified_ = true;
-    notified_.notify_all();
-    if (!std::exchange(is_running_, true)) volume_.spawn(run_steps());
-  }
-
- private:
-  static Backoff make_backoff() { return {1ms, 1s}; }
-
-  Task<> run_steps() {
-    std::string last_message;
-    for (Backoff backoff = make_backoff(); volume_.get_owner()->is_active();) {
-      is_notified_ = false;
-      const Result<Progress> progress = co_await run_step_();
-      if (progress == Progress::idle && !is_notified_) break;
-      // A paused pipeline never resumes in this generation.
-      if (!volume_.get_owner()->is_serving()) break;
-      if (!progress && std::exchange(last_message, progress.error().message) != progress.error().message)
-        log_message(LogLevel::info, "volume '{}': snapshot work is retried: {}", volume_.get_name(), last_message);
-      if (is_notified_ || progress == Progress::advanced) {
-        backoff = make_backoff();
-      } else {
-        co_await notified_.wait_for(std::min(backoff.draw_delay(), progress ? kMaxPollInterval : Duration::max()));
-      }
-    }
-    is_running_ = false;
-  }
-
-  Volume& volume_;
-  const std::function<Task<Result<Progress>>()> run_step_;
-  bool is_running_ = false;
-  bool is_notified_ = false;
-  Signal notified_;
-};
-
 }  // namespace
 
 class SnapshotWork::Workers {
@@ -238,8 +151,9 @@ class SnapshotWork::Workers {
   LocalVolume root_{volume_};
   Coordinator coordinator_{root_};
   CutNumber freed_restore_ = 0;
-  StepLoop restore_loop_{volume_, [this] { return run_restore_step(volume_, restored_shard_, freed_restore_); }};
-  StepLoop coordinator_loop_{volume_, [this] { return coordinator_.run_step(); }};
+  StepLoop restore_loop_{volume_, "snapshot work",
+                         [this] { return run_restore_step(volume_, restored_shard_, freed_restore_); }};
+  StepLoop coordinator_loop_{volume_, "snapshot work", [this] { return coordinator_.run_step(); }};
 };
 
 SnapshotWork::SnapshotWork(Volume& volume) : volume_(volume) {}

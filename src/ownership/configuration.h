@@ -26,12 +26,18 @@ struct Member {
   bool operator==(const Member&) const = default;
 };
 
+enum class ShardType : std::uint8_t {
+  data,   // Holds bytes at addresses that the root assigns.
+  range,  // Holds a range of a bucket's keys. It needs FeatureLevel::release_0_5.
+};
+
 // The shards that one generation of a root created, from the end of the previous group or else from index 1.
 struct ShardGroup {
   static constexpr std::size_t kBaseFieldCount = 3;
   Generation root_generation = 0;
   std::uint64_t seed = 0;  // Random. The shards' ids are derived from it.
   std::uint32_t end_index = 0;
+  ShardType type = ShardType::data;
   bool operator==(const ShardGroup&) const = default;
 };
 
@@ -40,6 +46,7 @@ struct ShardParent {
   VolumeId root;
   Generation root_generation = 0;  // Only its successor can adopt the shard (R22).
   std::uint32_t index = 0;
+  ShardType type = ShardType::data;
   bool operator==(const ShardParent&) const = default;
 };
 

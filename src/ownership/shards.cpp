@@ -36,6 +36,22 @@ std::uint32_t count_shards(const VolumeProperties& root) {
   return root.shard_groups.empty() ? 1 : root.shard_groups.back().end_index;
 }
 
+bool has_range_shards(const VolumeProperties& root) {
+  return std::ranges::find(root.shard_groups, ShardType::range, &ShardGroup::type) != root.shard_groups.end();
+}
+
+bool has_shard_type(const VolumeProperties& root, std::uint32_t index, ShardType type) {
+  return index > 0 && index < count_shards(root) && find_group(root, index).type == type;
+}
+
+std::vector<std::uint32_t> list_shard_indexes(const VolumeProperties& root, ShardType type) {
+  std::vector<std::uint32_t> indexes;
+  for (std::uint32_t index = 1; index < count_shards(root); ++index) {
+    if (find_group(root, index).type == type) indexes.push_back(index);
+  }
+  return indexes;
+}
+
 // Part of the stored format. The ids of a group are distinct and odd, and as random as its seed.
 VolumeId get_shard_id(VolumeId root_id, const VolumeProperties& root, std::uint32_t index) {
   constexpr std::uint64_t kStride = 0x9e3779b97f4a7c16;  // Twice an odd number.
@@ -44,13 +60,15 @@ VolumeId get_shard_id(VolumeId root_id, const VolumeProperties& root, std::uint3
 
 VolumeProperties make_shard_properties(VolumeId root_id, const VolumeProperties& root, std::uint32_t index) {
   const RateLimits limits = get_limit_share(root);
+  const ShardGroup& group = find_group(root, index);
   return {.name = root.name,
           .kind = root.kind,
           .size_bytes = root.kind == VolumeKind::block ? get_shard_size(root) : 0,
           .tenant = root.tenant,
           .iops_limit = limits.iops,
           .bandwidth_limit = limits.bandwidth,
-          .parent = ShardParent{root_id, find_group(root, index).root_generation, index}};
+          .shard_size = group.type == ShardType::range ? get_shard_size(root) : 0,
+          .parent = ShardParent{root_id, group.root_generation, index, group.type}};
 }
 
 std::uint64_t get_local_size(const VolumeProperties& properties) {
@@ -88,11 +106,11 @@ Status check_shard_count(const VolumeProperties& root, std::uint64_t shard_count
                     root.name, shard_count, get_shard_size(root), kMaxShardCount);
 }
 
-void append_shard_group(Configuration& root, std::uint32_t shard_count, std::uint64_t seed) {
+void append_shard_group(Configuration& root, std::uint32_t shard_count, std::uint64_t seed, ShardType type) {
   VolumeProperties& properties = root.properties;
   if (properties.kind == VolumeKind::block) properties.root_size = get_root_size(properties);
   properties.shard_size = get_shard_size(properties);  // The map must not depend on a later version's default.
-  properties.shard_groups.push_back({root.generation, seed, shard_count});
+  properties.shard_groups.push_back({root.generation, seed, shard_count, type});
 }
 
 Adoption get_adoption(const Configuration& shard, const Configuration& root) {
@@ -123,6 +141,10 @@ Status validate_shard_map(const VolumeProperties& properties) {
       return make_error(ErrorCode::invalid_argument, "shard count {} of volume '{}' must increase, up to {}",
                         shard_count, name, kMaxShardCount);
     }
+    if (group.type > (properties.kind == VolumeKind::bucket ? ShardType::range : ShardType::data)) {
+      return make_error(ErrorCode::invalid_argument, "volume '{}' cannot have shards of type {}", name,
+                        std::to_underlying(group.type));
+    }
   }
   if (count_needed_shards(properties, properties.size_bytes) != shard_count) {
     return make_error(ErrorCode::invalid_argument, "size {} of block volume '{}' does not match its {} shards",
@@ -148,8 +170,10 @@ Result<VolumeProperties> apply_update(const Configuration& current, const Volume
     properties.is_kept_whole = requested.is_kept_whole;
     properties.shard_size = requested.shard_size;
   }
-  if (requested.shard_groups.size() > stored.shard_groups.size())
-    append_shard_group(next, requested.shard_groups.back().end_index, requested.shard_groups.back().seed);
+  if (requested.shard_groups.size() > stored.shard_groups.size()) {
+    const ShardGroup& group = requested.shard_groups.back();
+    append_shard_group(next, group.end_index, group.seed, group.type);
+  }
   if (properties.shard_groups != requested.shard_groups || properties.root_size != requested.root_size) {
     return make_error(ErrorCode::invalid_argument,
                       "the shard map for volume '{}' does not extend that of generation {}", stored.name,

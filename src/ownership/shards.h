@@ -19,6 +19,17 @@ inline bool has_parent(const VolumeProperties& properties) { return properties.p
 inline bool is_sharded(const VolumeProperties& properties) {
   return has_parent(properties) || !properties.shard_groups.empty();
 }
+inline bool is_range_shard(const VolumeProperties& properties) {
+  return has_parent(properties) && properties.parent->type == ShardType::range;
+}
+inline bool is_data_shard(const VolumeProperties& properties) {
+  return has_parent(properties) && properties.parent->type == ShardType::data;
+}
+bool has_range_shards(const VolumeProperties& root);
+// True for a root with range shards, and for each of those.
+inline bool is_split(const VolumeProperties& properties) {
+  return is_range_shard(properties) || has_range_shards(properties);
+}
 inline VolumeId get_root_id(const Configuration& configuration) {
   return has_parent(configuration.properties) ? configuration.properties.parent->root : configuration.volume;
 }
@@ -33,6 +44,9 @@ std::string get_display_name(const VolumeProperties& properties);
 
 // Includes the root.
 std::uint32_t count_shards(const VolumeProperties& root);
+// True if the map has a shard `index` of that type. The root has no type.
+bool has_shard_type(const VolumeProperties& root, std::uint32_t index, ShardType type);
+std::vector<std::uint32_t> list_shard_indexes(const VolumeProperties& root, ShardType type);
 // Precondition: index < count_shards(root).
 VolumeId get_shard_id(VolumeId root_id, const VolumeProperties& root, std::uint32_t index);
 // Precondition: 0 < index < count_shards(root).
@@ -67,7 +81,8 @@ std::uint64_t count_needed_shards(const VolumeProperties& root, std::uint64_t si
 Status check_shard_count(const VolumeProperties& root, std::uint64_t shard_count);
 // Extends the map to `shard_count` shards. Only the successor of `root.generation` may contain the result, except in a
 // claim. Precondition: the size of a disk is still the one that was passed to count_needed_shards.
-void append_shard_group(Configuration& root, std::uint32_t shard_count, std::uint64_t seed);
+void append_shard_group(Configuration& root, std::uint32_t shard_count, std::uint64_t seed,
+                        ShardType type = ShardType::data);
 
 enum class Adoption : std::uint8_t {
   pending,   // The root's next generation decides.
