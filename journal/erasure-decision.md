@@ -44,14 +44,14 @@ volume returned. Four runs failed a check at the erasure, and four more in a lat
 |---|---|
 | After the drain, the mirror returned with an old disk and the owner crashed. The drained node's undeleted copy took over (R12) | Kept and documented. Without it the volume stops, and had the node been erased at once, the same data would be missing. Waiting for each former copy's deletion would cost up to 10 s, and cover no stopped node |
 | All three holders of a deletion were stopped, cut off or rolled back (two runs) | No drain can see such a record, and the name index refutes the residual ones. In one run, a member's new disk had put two holders into one rack, so a replacement now gets no preference |
-| A stopped node whose disk was already empty started after its drain, and became a witness | Correct: it is a new node |
+| A stopped node whose disk was already empty started after its drain, and became a witness | Taken for correct at first, but [a bug](bug-new_disk_ends_drain.md) |
 | A configuration listed an earlier disk under the drained name (two runs) | The check compared names instead of ids |
 | The node was a member of an orphaned shard whose state was unknown | Intended: no volume needs that shard |
 | A creator with an outdated view claimed a name on an erased node. The claim's witness stopped, and was drained while the mirror was cut off | Open, in one of 1,500 runs. The drain cannot see a claim that is not registered. No data is involved, but the mirror lists the claim as `unknown`, and keeps the name, until `fhv node retire` names the two erased nodes. The step now leaves such a node unerased |
 
 A third campaign of 1,200 runs had 6,280 erasures, and none failed a check at the erasure. In one run the fault injector erased a
 move's destination just before the handoff and then the witness, so the complete owner waited for `retire --powered-off`. One run with
-over 70 shards exceeded the CPU limit, so the fault phase is no longer twice as long as in other runs. Without the copying of deletion
+over 70 shards exceeded the CPU limit, and the fault phase was halved for it. That hid the cause, so the phase has its length again. Without the copying of deletion
 records, 9 of the 58 runs in `simulation_test` failed.
 
 ## Cases in which the simulator does not erase
@@ -61,6 +61,6 @@ Each exclusion was removed in turn, or tested by a directed scenario. The campai
 | exclusion | result |
 |---|---|
 | The drained nodes have a deletion's last record | Removed. No run reached it |
-| A drained node has an empty or old disk | Now only if it has gained a role (5 times), which [can lose a volume](bug-new_disk_ends_drain.md) |
+| A drained node has an empty or old disk | It gained a role 5 times, which [could lose a volume](bug-new_disk_ends_drain.md). Removed with that fix |
 | It is a member of a claim or an orphaned shard | Kept. Erasing the orphans' members left a shard that never ended in four runs. A final retirement resolved two. In a third, the lone witness deleted the shard from an outdated generation, which the oracle reports as a second successor |
 | It has taken over by R12 | Kept. No run reached it. In a directed scenario, its erasure up to 3 s later lost no write once the crashed owner returned. Without that owner, reads failed |

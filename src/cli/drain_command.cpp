@@ -8,6 +8,7 @@
 #include "fleet/intent.h"
 #include "orchestrator/drain_control.h"
 #include "orchestrator/drain_estimate.h"
+#include "orchestrator/draining_peers.h"
 #include "orchestrator/json.h"
 #include "orchestrator/operations.h"
 #include "ownership/shards.h"
@@ -227,6 +228,9 @@ Task<Status> run_rebalance(const Arguments& arguments, Transport& transport) {
                  fmt::format("Cancelled the rebalance, and aborted {}", format_count(*move_count, "move")));
     co_return Status();
   }
+  FHV_TRY_VALUE(co_return, names, co_await enable_new_disks(transport, get_node_names(transport.list_nodes())));
+  for (const std::string& name : names)
+    ProgressLine().print_note(fmt::format("The drain of {} has ended, and its new disk takes roles", name));
   ProgressPrinter printer;
   const Status status =
       co_await rebalance_fleet(transport, arguments.get_number("--rate-limit"), printer.make_observer());

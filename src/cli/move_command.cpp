@@ -5,6 +5,7 @@
 #include "cli/units.h"
 #include "fleet/move.h"
 #include "fleet/scan.h"
+#include "orchestrator/draining_peers.h"
 #include "orchestrator/json.h"
 
 namespace fhv {
@@ -37,6 +38,8 @@ Task<Status> run_move(const Arguments& arguments, Transport& transport) {
     if (name == "list") co_return co_await list_moves(arguments, transport);
     co_return make_error(ErrorCode::invalid_argument, "--to is required to move volume {:?}", name);
   }
+  const std::set destination_names{arguments.get_text("--to")};
+  FHV_TRY(co_return, co_await enable_requested_nodes(transport, destination_names));
   ProgressLine progress;
   std::string last_error;
   const auto show_progress = [&](const LocatedVolume& located) {

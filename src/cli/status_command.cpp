@@ -51,6 +51,14 @@ void print_summary(const FleetView& view) {
     rows.push_back({"", fmt::format("{} not in this cluster.toml: {}", summary.unlisted_nodes.size(),
                                     join_names(summary.unlisted_nodes, kMaxNameCount))});
   }
+  std::vector<std::string> unused_names;
+  for (const NodeView& node : view.nodes) {
+    if (node.awaits_rebalance) unused_names.push_back(node.entry.name);
+  }
+  if (!unused_names.empty()) {
+    rows.push_back({"", fmt::format("{} with a new disk, unused until 'fhv rebalance': {}", unused_names.size(),
+                                    join_names(unused_names, kMaxNameCount))});
+  }
   const auto unresponsive_node = std::ranges::find_if(view.nodes, [](const NodeView& node) { return !node.status; });
   if (unresponsive_node != view.nodes.end()) rows.push_back({"", describe_unresponsive_node(*unresponsive_node)});
   if (const std::vector<std::string> counts = list_version_counts(view.nodes); counts.size() > 1) {

@@ -53,7 +53,8 @@ Task<Result<bool>> start_move(Transport& transport, const LocatedVolume& located
   }
   const bool is_swap = is_copy(find_role(configuration, destination->node.id));
   // The destination and the owner can both have missed a drain that other nodes store.
-  if (!is_swap && destination->intent.is_cordoned) {
+  if (!is_swap &&
+      (destination->intent.is_cordoned || located.view.nodes.find_node(request.destination_name)->awaits_rebalance)) {
     co_return make_refusal(
         ErrorCode::wrong_state, located.get_volume(),
         fmt::format("destination {0} is cordoned; 'fhv node uncordon {0}' ends that", request.destination_name));

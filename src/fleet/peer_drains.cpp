@@ -18,7 +18,8 @@ PeerDrains list_latest_drains(const NodeTable& nodes) {
 bool is_in_effect(const PeerDrain& drain, const NodeTable& nodes) {
   const NodeView* node = nodes.find_node(drain.node_name);
   if (node == nullptr) return false;
-  return node->status ? is_requested_for(drain, *node->status) : drain.state == PeerDrain::State::requested;
+  if (!node->status) return drain.state == PeerDrain::State::requested;
+  return is_requested_for(drain, *node->status) && !has_new_disk(drain, *node->status);
 }
 
 std::set<std::string> list_draining_peers(const NodeTable& nodes) {
@@ -30,10 +31,14 @@ std::set<std::string> list_draining_peers(const NodeTable& nodes) {
 }
 
 void apply_peer_cordons(NodeTable& nodes) {
-  for (const std::string& name : list_draining_peers(nodes)) {
-    NodeView& node = *nodes.find_node(name);
-    node.has_peer_drain = true;
-    if (node.status) node.status->intent.is_cordoned = true;
+  for (const auto& [name, drain] : list_latest_drains(nodes)) {
+    NodeView* node = nodes.find_node(name);
+    if (node == nullptr) continue;
+    node->awaits_rebalance =
+        node->status && is_requested_for(drain, *node->status) && has_new_disk(drain, *node->status);
+    const bool is_draining = is_in_effect(drain, nodes);
+    node->has_peer_drain |= is_draining || node->awaits_rebalance;
+    if (is_draining && node->status) node->status->intent.is_cordoned = true;
   }
 }
 

@@ -52,6 +52,9 @@ class DrainRehearsal {
     if (!unresponsive_names.empty())
       message +=
           fmt::format("; unreachable nodes: {}, such as {}", unresponsive_names.size(), unresponsive_names.front());
+    const NodeTable& nodes = planner_.get_input().view.nodes;
+    if (const auto unused = std::ranges::find_if(nodes, &NodeView::awaits_rebalance); unused != nodes.end())
+      message += fmt::format("; the new disk of {} is unused until 'fhv rebalance'", unused->entry.name);
     constexpr std::array kCodes{ErrorCode::unreachable, ErrorCode::wrong_state, ErrorCode::no_space};
     DrainAdmission admission{.status = make_error(kCodes.at(std::to_underlying(obstacle)), "{}", message),
                              .missing_bytes = missing_bytes_};

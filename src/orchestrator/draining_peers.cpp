@@ -1,5 +1,6 @@
 #include "orchestrator/draining_peers.h"
 
+#include "base/try.h"
 #include "fleet/intent.h"
 #include "fleet/reachability.h"
 #include "fleet/scan.h"
@@ -12,6 +13,7 @@ namespace {
 using State = PeerDrain::State;
 
 constexpr std::size_t kMinEndHolderCount = 3;
+constexpr Duration kRequestedNodeTimeout = 500ms;
 
 // An operator's change overrides a concurrent one of reconcile_draining_peers, which adds 1. The clock orders it after
 // the versions that only unresponsive nodes store.
@@ -41,8 +43,8 @@ Task<Status> store_drains(Transport& transport, const NodeTable& nodes, std::vec
     SetIntentRequest request;
     for (const auto& [name, drain] : drains) {
       const PeerDrain* stored = find_peer_drain(node.status->intent, name);
-      const bool is_holder =
-          name == node.entry.name || is_in_effect(drain, nodes) || (holds_ends && changed_names.contains(name));
+      const bool is_requested = drain.state == State::requested && nodes.find_node(name) != nullptr;
+      const bool is_holder = name == node.entry.name || is_requested || (holds_ends && changed_names.contains(name));
       if (stored != nullptr ? stored->version < drain.version : is_holder) request.draining_peers.push_back(drain);
     }
     if (!request.draining_peers.empty()) calls.push_back(set_intent(transport, {node.entry}, std::move(request)));
@@ -86,7 +88,8 @@ Task<> relay_drains(Transport& transport, const NodeTable& nodes, const PeerDrai
   for (const ReachedNode& reached : co_await probe_through_peers(transport, nodes, std::move(names))) {
     const PeerDrain& drain = drains.at(reached.node.name);
     const Result<NodeStatus> status = co_await relay_intent(transport, reached, SetIntentRequest());
-    if (!status || status->intent.is_draining || !is_requested_for(drain, *status)) continue;
+    if (!status || status->intent.is_draining || !is_requested_for(drain, *status) || has_new_disk(drain, *status))
+      continue;
     if (co_await is_latest_version(transport, nodes, drain))
       co_await relay_intent(transport, reached, make_drain_request(drain.rate_limit, drain.keeps_racks_apart));
   }
@@ -142,11 +145,37 @@ Task<Status> transfer_peer_drains(Transport& transport, NodeTable nodes, std::se
   co_return Status();
 }
 
+Task<Result<std::vector<std::string>>> enable_new_disks(Transport& transport, std::set<std::string> node_names) {
+  const NodeTable nodes = co_await query_nodes(transport, transport.list_nodes());
+  const PeerDrains drains = list_latest_drains(nodes);
+  std::vector<std::string> names;
+  std::vector<PeerDrain> changes;
+  for (const NodeView& node : nodes) {
+    if (!node.awaits_rebalance || !node_names.contains(node.entry.name)) continue;
+    names.push_back(node.entry.name);
+    changes.push_back({node.entry.name, choose_version(drains, node.entry.name), State::superseded});
+  }
+  if (changes.empty()) co_return names;
+  FHV_TRY(co_return, co_await store_drains(transport, nodes, std::move(changes)));
+  co_return names;
+}
+
+Task<Status> enable_requested_nodes(Transport& transport, std::set<std::string> node_names) {
+  std::vector<NodeEntry> entries = transport.list_nodes();
+  std::erase_if(entries, [&](const NodeEntry& entry) { return !node_names.contains(entry.name); });
+  const NodeTable nodes = co_await query_nodes(transport, std::move(entries), kRequestedNodeTimeout);
+  if (std::ranges::any_of(nodes, &NodeView::awaits_rebalance)) {
+    FHV_TRY(co_return, co_await enable_new_disks(transport, std::move(node_names)));
+  }
+  co_return Status();
+}
+
 Task<> reconcile_draining_peers(Transport& transport, NodeTable nodes) {
   const PeerDrains drains = list_latest_drains(nodes);
   std::vector<PeerDrain> changes;
   for (const auto& [name, drain] : drains) {
-    if (drain.state != State::requested) continue;
+    const NodeView* node = nodes.find_node(name);
+    if (drain.state != State::requested || (node != nullptr && node->awaits_rebalance)) continue;
     if (is_in_effect(drain, nodes)) {
       if (!nodes.get_status(name)) continue;
       if (!co_await transfer_drain(transport, nodes, drain)) continue;

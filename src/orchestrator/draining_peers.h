@@ -23,8 +23,15 @@ Task<Status> remove_draining_peers(Transport& transport, NodeTable nodes, std::s
 // Stores the intent on those of `node_names` whose drain other nodes store. Fails with `busy` unless each confirms it.
 Task<Status> transfer_peer_drains(Transport& transport, NodeTable nodes, std::set<std::string> node_names);
 
-// Stores the intent on each drained node that answers again, and then ends its stored drain. Also ends those of nodes
-// that have a new disk or have left the inventory, and relays the intent to a node that only its peers reach.
+// Ends the drain of those of `node_names` that have NodeView::awaits_rebalance, and yields their names. Only an
+// operator's request may call it, since those nodes can then no longer be erased.
+Task<Result<std::vector<std::string>>> enable_new_disks(Transport& transport, std::set<std::string> node_names);
+// Like enable_new_disks, for a request that gives `node_names` a role. It asks the fleet only if one of them reports
+// its drain.
+Task<Status> enable_requested_nodes(Transport& transport, std::set<std::string> node_names);
+
+// Stores the intent on each drained node that answers again with its disk, and then ends its stored drain. Also ends
+// those of nodes that have left the inventory, and relays the intent to a node that only its peers reach.
 Task<> reconcile_draining_peers(Transport& transport, NodeTable nodes);
 
 }  // namespace fhv

@@ -49,6 +49,7 @@ Json format_node(const NodeView& node) {
                         {"version", get_version(status)},
                         {"cordoned", status.intent.is_cordoned},
                         {"draining", status.intent.is_draining},
+                        {"awaits_rebalance", node.awaits_rebalance},
                         {"maintenance", status.intent.is_in_maintenance},
                         {"drain_rate_limit", status.intent.drain_rate_limit},
                         {"capacity_bytes", status.capacity_bytes},

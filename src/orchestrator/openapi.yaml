@@ -451,6 +451,7 @@ components:
         version: {type: [string, "null"]}
         cordoned: {type: [boolean, "null"]}
         draining: {type: [boolean, "null"]}
+        awaits_rebalance: {type: [boolean, "null"], description: Its new disk is unused until fhv rebalance.}
         maintenance: {type: [boolean, "null"]}
         used_fraction: {type: [number, "null"], description: Of the usable bytes that are allocated or reserved.}
         drain_rate_limit: {type: [integer, "null"]}

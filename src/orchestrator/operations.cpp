@@ -377,6 +377,7 @@ Task<DryRun> preview_drain(Transport& transport, std::vector<NodeEntry> nodes, b
 
 Task<DryRun> preview_rebalance(Transport& transport) {
   DryRun result{co_await scan_fleet(transport)};
+  for (const NodeView& node : result.view.nodes) result.view.nodes.find_node(node.entry.name)->awaits_rebalance = false;
   result.plan = preview_plan(result.view, {}, [](Planner& planner) {
     if (!supervise_rebalance(planner, {})) plan_rebalance(planner, {});
   });

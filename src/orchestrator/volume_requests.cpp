@@ -10,6 +10,7 @@
 #include "fleet/reserved_names.h"
 #include "fleet/scan.h"
 #include "fleet/usage.h"
+#include "orchestrator/draining_peers.h"
 #include "orchestrator/json.h"
 
 namespace fhv {
@@ -104,6 +105,11 @@ Result<CreateRequest> parse_create_request(std::string_view text, SpecFields fie
 
 Task<std::vector<Status>> create_user_volumes(Transport& transport, std::vector<CreateRequest> requests,
                                               std::string initiator, CloneObserver observer) {
+  std::set<std::string> node_names;
+  for (const CreateRequest& request : requests)
+    node_names.insert({request.spec.volume.owner_name, request.spec.volume.mirror_name});
+  if (const Status status = co_await enable_requested_nodes(transport, std::move(node_names)); !status)
+    co_return std::vector(requests.size(), status);
   std::map<std::string, std::vector<std::size_t>> indexes_by_source;
   for (std::size_t index = 0; index < requests.size(); ++index) {
     const std::optional<snapshot::SnapshotPath>& source = requests[index].source;

@@ -16,6 +16,8 @@ struct NodeView {
   std::vector<NodeEntry> differing_entries;
   bool is_retired = false;      // It answered with a banned id, so it has no status.
   bool has_peer_drain = false;  // Other nodes store its drain, which it may have missed.
+  // It has started with a new disk under that drain. It needs no draining, but gets no role until an operator acts.
+  bool awaits_rebalance = false;
 };
 
 // True if the node can be erased after its drain, so it must hold nothing that is needed. Precondition: it answered.
@@ -23,7 +25,7 @@ inline bool has_drain(const NodeView& node) { return node.status->intent.is_drai
 
 // True if the node answered and accepts new roles.
 inline bool is_schedulable(const NodeView& node) {
-  if (!node.status || has_hung_disk(*node.status)) return false;
+  if (!node.status || node.awaits_rebalance || has_hung_disk(*node.status)) return false;
   const NodeIntent& intent = node.status->intent;
   return !intent.is_cordoned && !intent.is_draining && !intent.is_in_maintenance;
 }

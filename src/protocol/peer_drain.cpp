@@ -7,10 +7,9 @@ namespace {
 
 constexpr std::ptrdiff_t kMaxEndedPeerDrainCount = 64;  // They are part of every status.
 
-bool is_latest_requested(const PeerDrain& drain, const PeerDrain* own_drain, NodeId node) {
+bool is_latest_requested(const PeerDrain& drain, const PeerDrain* own_drain) {
   const PeerDrain& latest = own_drain != nullptr && own_drain->version > drain.version ? *own_drain : drain;
-  return latest.state == PeerDrain::State::requested &&
-         (latest.node_ids.empty() || std::ranges::count(latest.node_ids, node) > 0);
+  return latest.state == PeerDrain::State::requested;
 }
 
 }  // namespace
@@ -21,13 +20,19 @@ const PeerDrain* find_peer_drain(const NodeIntent& intent, const std::string& no
 }
 
 bool is_requested_for(const PeerDrain& drain, const NodeStatus& status) {
-  return is_latest_requested(drain, find_peer_drain(status.intent, drain.node_name), status.node.id);
+  return is_latest_requested(drain, find_peer_drain(status.intent, drain.node_name));
+}
+
+bool has_new_disk(const PeerDrain& drain, const NodeStatus& status) {
+  const PeerDrain* own_drain = find_peer_drain(status.intent, drain.node_name);
+  const PeerDrain& latest = own_drain != nullptr && own_drain->version >= drain.version ? *own_drain : drain;
+  return !latest.node_ids.empty() && std::ranges::count(latest.node_ids, status.node.id) == 0;
 }
 
 bool is_peer_drained(const NodeIntent& intent, const Member& peer, const PeerDrain* own_drain) {
   const PeerDrain* drain = find_peer_drain(intent, peer.name);
   if (drain == nullptr) drain = own_drain;
-  return drain != nullptr && is_latest_requested(*drain, own_drain, peer.id);
+  return drain != nullptr && is_latest_requested(*drain, own_drain);
 }
 
 bool is_peer_drained(const NodeIntent& intent, const NodeStatus& peer) {
@@ -66,8 +71,7 @@ bool adopt_peer_drains(NodeIntent& intent, const NodeIntent& source, const std::
   for (PeerDrain drain : source.draining_peers) {
     const bool is_own = drain.node_name == own_name;
     const bool is_requested = drain.state == PeerDrain::State::requested;
-    if (is_own && is_requested && is_disk_new && drain.node_ids.empty())
-      drain = {own_name, drain.version + 1, PeerDrain::State::superseded};
+    if (is_own && is_requested && is_disk_new && drain.node_ids.empty()) drain.node_ids = {NodeId()};
     const PeerDrain* stored = find_peer_drain(intent, drain.node_name);
     if (stored != nullptr ? stored->version >= drain.version : !is_own && !is_requested) continue;
     merge_peer_drain(intent.draining_peers, std::move(drain), own_name);

@@ -7,8 +7,11 @@ namespace fhv {
 // Returns nullptr if `intent` stores no version of the drain of `node_name`.
 const PeerDrain* find_peer_drain(const NodeIntent& intent, const std::string& node_name);
 
-// True if `drain` is requested, and the node that reported `status` has neither a new disk nor a later end of it.
+// True if `drain` is requested, and the node that reported `status` stores no later end of it. A drain covers every
+// disk under its name, since it has permitted the erasure of whichever the node has.
 bool is_requested_for(const PeerDrain& drain, const NodeStatus& status);
+// True if the node that reported `status` has none of the disks that were known when `drain` was requested.
+bool has_new_disk(const PeerDrain& drain, const NodeStatus& status);
 
 // Like is_requested_for, with the drain that `intent` or `peer` stores. `own_drain` is the peer's version, or nullptr.
 bool is_peer_drained(const NodeIntent& intent, const Member& peer, const PeerDrain* own_drain);
@@ -23,8 +26,8 @@ bool has_missed_drain(const NodeIntent& intent, const std::vector<PeerDrain>& dr
 // it.
 void merge_peer_drain(std::vector<PeerDrain>& drains, PeerDrain drain, const std::string& own_name);
 
-// Copies from `source` the requested drains, the drain of `own_name`, and later versions of the stored ones. A drain
-// without node ids applies to any disk, so it ends if `is_disk_new`. Returns true if `intent` has changed.
+// Copies from `source` the requested drains, the drain of `own_name`, and later versions of the stored ones. If the own
+// drain lists no node id, it records `is_disk_new` for has_new_disk. Returns true if `intent` has changed.
 bool adopt_peer_drains(NodeIntent& intent, const NodeIntent& source, const std::string& own_name, bool is_disk_new);
 
 }  // namespace fhv

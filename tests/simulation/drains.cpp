@@ -82,6 +82,7 @@ void enable_drains(Scenario& scenario, std::uint64_t seed) {
   cluster.machine_count = 4 + random.draw_below(5);
   cluster.node_count = cluster.machine_count * (1 + random.draw_below(2));
   cluster.rack_count = 2 + random.draw_below(3);
+  scenario.fault_phase_duration *= 2;
   const auto get_weight = [&](OperatorAction action) -> unsigned& {
     return scenario.action_weights[std::to_underlying(action)];
   };
@@ -108,6 +109,7 @@ Task<> DrainOperator::run_drains(Transport& transport) {
   std::vector<NodeEntry> nodes;
   for (int count = 0; count < kMaxDrainCount; ++count) {
     co_await sleep_for(random_.draw_duration(10ms, scenario_.fault_phase_duration / 16));
+    co_await enable_new_disks(transport, get_node_names(transport.list_nodes()));
     if (nodes.empty() || random_.draw_chance(0.2)) nodes = draw_nodes();
     if (co_await drain_and_erase(transport, nodes)) nodes.clear();
     co_await run_on_hosts([this] { start_stopped_hosts(); });
@@ -135,7 +137,7 @@ std::vector<NodeEntry> DrainOperator::draw_nodes() {
 }
 
 Task<bool> DrainOperator::drain_and_erase(Transport& transport, std::vector<NodeEntry> nodes) {
-  const std::set<std::string> names = get_node_names(nodes);
+  std::set<std::string> names = get_node_names(nodes);
   draining_names_.insert(names.begin(), names.end());
   const bool stops_nodes = random_.draw_chance(0.25);
   const bool uses_api = random_.draw_chance(0.3);
@@ -176,7 +178,12 @@ Task<bool> DrainOperator::drain_and_erase(Transport& transport, std::vector<Node
       if (!disk_loss_.can_erase_drained_disk(cluster_.get_host(name))) return;
       if (std::ranges::count(lost_names, name) > 0) replaced_names.insert(name);
     }
-    if (!check_no_roles(names, replaced_names)) return;
+    // A node that has answered its drain stores it only on its own disk. The loss of that disk was its erasure.
+    std::erase_if(names, [&](const std::string& name) {
+      return std::ranges::count(lost_names, name) > 0 &&
+             find_latest_peer_drain(cluster_, name).state != PeerDrain::State::requested;
+    });
+    if (names.empty() || !check_no_roles(names)) return;
     // A drain succeeds without a node's answer only while other nodes store it.
     std::set<std::string> answering_names;
     for (const auto& [name, drain] : earlier_peer_drains) {
@@ -214,8 +221,7 @@ void DrainOperator::start_stopped_hosts() {
   }
 }
 
-bool DrainOperator::check_no_roles(const std::set<std::string>& node_names,
-                                   const std::set<std::string>& replaced_names) {
+bool DrainOperator::check_no_roles(const std::set<std::string>& node_names) {
   for (const auto& [id, history] : oracle_.get_volumes()) {
     const Configuration& latest = history.get_latest();
     for (const Member* member : {&latest.owner, &latest.mirror, &latest.witness}) {
@@ -226,8 +232,6 @@ bool DrainOperator::check_no_roles(const std::set<std::string>& node_names,
         // Neither has tenants' data. A drain cannot see an unregistered claim on unresponsive nodes, and does not wait
         // for an orphan in an unknown state.
         report_.increment_counter("drains.remaining_claims_and_orphans");
-      } else if (replaced_names.contains(member->name)) {
-        report_.increment_counter("drains.roles_of_replaced_disks");
       } else if (has_returned_as_last_holder(history, member->id)) {
         report_.increment_counter("drains.returns_of_a_last_holder");
       } else {

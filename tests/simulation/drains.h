@@ -35,8 +35,7 @@ class DrainOperator {
   Task<> run_on_hosts(std::function<void()> step);
   void start_stopped_hosts();
   // Both return false if the nodes must not be erased.
-  // `replaced_names` have an empty or old disk that the drain has not seen. It lacks the cordon, so it can gain roles.
-  bool check_no_roles(const std::set<std::string>& node_names, const std::set<std::string>& replaced_names);
+  bool check_no_roles(const std::set<std::string>& node_names);
   bool check_deletion_hosts(VolumeId id, const std::set<std::string>& node_names,
                             const std::set<std::string>& answering_names, std::size_t lost_disk_count);
 

@@ -1,5 +1,6 @@
 // A node that was stopped during its drain gets no role after its return.
 
+#include "orchestrator/draining_peers.h"
 #include "volume_fixture.h"
 
 namespace fhv {
@@ -159,6 +160,8 @@ TEST_F(DrainedDestination, DrainWithoutNodeIdsEndsOnlyWithANewDisk) {
   start_node("n3");
   const auto orchestrator = start_orchestrator("orchestrator");
   run_for(1min);
+  EXPECT_TRUE(scan().nodes.find_node("n3")->awaits_rebalance);
+  ASSERT_TRUE(caller->run_task(enable_new_disks(get_transport(), {"n3"})));
   EXPECT_TRUE(is_schedulable(*scan().nodes.find_node("n3")));
 }
 

@@ -45,6 +45,35 @@ TEST_F(StoredDrain, ReturnedNodeIsUnschedulableUntilTheCancellation) {
   EXPECT_TRUE(is_node_schedulable());
 }
 
+TEST_F(StoredDrain, NewDisksOfTwoRacksGainNoRoleFromCreationsFailoversOrRepairs) {
+  start_cluster(6, 6, 12);
+  const auto orchestrator = start_orchestrator("orchestrator");
+  for (const char* rack : {"r0", "r1"}) {
+    stop_nodes({get_rack(rack).front().name});
+    ASSERT_TRUE(drain_rack(rack));
+  }
+  for (const char* name : {"n0", "n1"}) cluster->get_host(name).replace_disk({});
+  start_nodes({"n0", "n1"});
+  specs.push_back(make_spec("later"));
+  ASSERT_TRUE(caller->run_task(create_volume(get_transport(), specs.back(), "test")));
+  stop_nodes({"n2"});
+  EXPECT_EQ(caller->run_task(access_volumes(true)), specs.size());
+  cluster->simulator.run_for(120s);
+  expect_drained("r0");
+  expect_drained("r1");
+}
+
+TEST_F(StoredDrain, RequestThatNamesTheNodeEndsTheDrainOnlyOfANewDisk) {
+  for (const bool is_disk_new : {false, true}) {
+    if (is_disk_new) cluster->get_host("n7").replace_disk({});
+    start_nodes({"n7"});
+    EXPECT_FALSE(is_node_schedulable());
+    ASSERT_TRUE(caller->run_task(enable_requested_nodes(get_transport(), {"n7"})));
+    EXPECT_EQ(is_node_schedulable(), is_disk_new);
+    stop_nodes({"n7"});
+  }
+}
+
 TEST_F(StoredDrain, ReturnedNodeBecomesNoRegistrar) {
   ASSERT_TRUE(caller->run_task(create_volume(get_transport(), make_spec("v0"), "test")));
   start_nodes({"n7"});
@@ -142,6 +171,7 @@ TEST_F(StoredDrain, OrchestratorKeepsTheMovesToANewDiskThatItHasNotProbedYet) {
     cluster->get_host("n3").replace_disk({});
     cluster->get_host("n3").start();
     cluster->simulator.run_for(10ms);
+    ASSERT_TRUE(caller->run_task(enable_new_disks(get_transport(), {"n3"})));
     EXPECT_TRUE(caller->run_task(rebalance_fleet(get_transport(), kDataSize, {})));
     EXPECT_GT(count_roles(get_rack("r3")), 0);
   }
