@@ -21,6 +21,7 @@ struct Options {
   int rack_count = 0;       // Unless 0, searches RackProtocol instead.
   int revival = 0;          // Searches RevivalProtocol instead.
   int loss_limit = 1;       // Its old disks between two passes of an orchestrator.
+  int offload_limit = 0;    // Unless 0, searches OffloadProtocol instead, with that many mutations.
   int lineage = 0;          // Searches LineageProtocol instead.
   int replacement_limit = 3;   // Its restarts with another disk.
   int client_count = 1;        // Its clients that survive and present their position.
@@ -64,6 +65,14 @@ struct Options {
   int relearned_records_suffice = 0;
   int no_deletion_copies = 0;
   int one_listed_peer_suffices = 0;
+  int converts_with_new_stamp = 0;
+  int converts_without_check = 0;
+  int no_tombstone_renewal = 0;
+  int gap_ignores_offload_stamp = 0;
+  int sweep_ignores_layers = 0;
+  int sweep_ignores_offloads = 0;
+  int sweep_without_confirmation = 0;
+  int shard_serves_holes = 0;
   int no_open_history = 0;
   int no_branch_points = 0;
   int no_branch_summary = 0;

@@ -7,6 +7,7 @@
 #include "lineage_protocol.h"
 #include "name_index_protocol.h"
 #include "name_protocol.h"
+#include "offload_protocol.h"
 #include "protocol.h"
 #include "rack_protocol.h"
 #include "retirement_protocol.h"
@@ -107,6 +108,7 @@ SearchResult search_states(const Options& options) {
   if (options.rack_count != 0) return search_protocol<RackProtocol>(options);
   if (options.retired_count != 0) return search_protocol<RetirementProtocol>(options);
   if (options.builder_count != 0) return search_protocol<NameIndexProtocol>(options);
+  if (options.offload_limit != 0) return search_protocol<OffloadProtocol>(options);
   if (options.revival) return search_protocol<RevivalProtocol>(options);
   if (options.lineage) return search_protocol<LineageProtocol>(options);
   return options.names ? search_protocol<NameProtocol>(options) : search_protocol<Protocol>(options);
