@@ -27,10 +27,11 @@ constexpr CallOptions kCompareDataOptions{Channel::bulk, 15s};
 
 // Joins the adjacent parts of an extent, which each copy splits differently.
 void append_change(std::vector<Change>& changes, Change change) {
-  if (!changes.empty() && change.operation.type == Operation::Type::write_extent) {
+  if (!changes.empty() && change.operation.type != Operation::Type::put_key) {
     Operation& last = changes.back().operation;
-    if (last.type == Operation::Type::write_extent && changes.back().sequence == change.sequence &&
-        last.object == change.operation.object && last.offset + last.length == change.operation.offset) {
+    if (last.type == change.operation.type && last.key == change.operation.key &&
+        changes.back().sequence == change.sequence && last.object == change.operation.object &&
+        last.offset + last.length == change.operation.offset) {
       last.length += change.operation.length;
       return;
     }

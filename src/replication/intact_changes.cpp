@@ -120,7 +120,8 @@ std::vector<Change> select_live_parts(const std::vector<Change>& changes, std::v
     excluded[index].end = std::max(excluded[index].end, excluded[index - 1].end);
   std::vector<Change> parts;
   for (const Change& change : changes) {
-    const bool is_extent = change.operation.type == Operation::Type::write_extent;
+    const bool is_extent = change.operation.type == Operation::Type::write_extent ||
+                           change.operation.type == Operation::Type::remote_extent;
     if (!is_extent && change.operation.type != Operation::Type::put_key) continue;
     for (auto [start, end] = get_address_range(change.operation); start < end;) {
       const auto next_excluded = std::ranges::upper_bound(excluded, start, {}, &AddressRange::end);

@@ -22,7 +22,9 @@ Task<Result<ChangeBatch>> list_trim_step(Store& store, VolumeId id, ChangeRange 
 
 // A tombstone with an equal stamp replaces a version in its own layer.
 Task<> remove_versions(Store& store, VolumeId id, std::vector<Change> versions) {
-  std::erase_if(versions, [](const Change& version) { return is_reserved_key(version.operation.key); });
+  std::erase_if(versions, [](const Change& version) {
+    return is_reserved_key(version.operation.key) || version.operation.type == Operation::Type::remote_extent;
+  });
   for (auto& [stamp, operation] : versions) {
     const bool is_key = operation.type == Operation::Type::put_key;
     operation.type = is_key ? Operation::Type::delete_key : Operation::Type::punch_extent;

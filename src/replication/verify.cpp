@@ -25,19 +25,29 @@ void hash_changes(const std::vector<Change>& changes, DigestReply& reply) {
     XXH3_64bits_update(&state, values, sizeof values);
   };
   std::optional<std::pair<std::uint64_t, std::uint64_t>> previous_end;
+  std::string_view previous_descriptor;
+  std::uint64_t remote_bytes = 0;
   for (const auto& [sequence, operation] : changes) {
     if (operation.type == Operation::Type::put_key) {
       hash_pair(operation.key.size(), operation.data.size());
       hash_bytes(operation.key);
-    } else if (operation.type == Operation::Type::write_extent) {
-      if (previous_end != std::pair(operation.object, operation.offset)) hash_pair(operation.object, operation.offset);
-      previous_end = {operation.object, operation.offset + operation.data.size()};
+    } else if (operation.type == Operation::Type::write_extent || operation.type == Operation::Type::remote_extent) {
+      // The copies can split an extent differently.
+      if (previous_end != std::pair(operation.object, operation.offset) || previous_descriptor != operation.key) {
+        hash_pair(operation.object, operation.offset);
+        hash_bytes(operation.key);
+      }
+      previous_end = {operation.object, operation.offset + operation.data.size() + operation.length};
+      previous_descriptor = operation.key;
+      remote_bytes += operation.length;
+      if (operation.type == Operation::Type::remote_extent) continue;
     } else {
       continue;
     }
     hash_bytes(operation.data.view());
     reply.byte_count += get_payload_size(operation);
   }
+  if (remote_bytes > 0) hash_pair(remote_bytes, 0);
   reply.digest = XXH3_64bits_digest(&state);
 }
 

@@ -43,8 +43,9 @@ Bytes encode_copy(const Copy& copy) {
 bool is_valid_operation(const Operation& operation) {
   if (is_snapshot_set_operation(operation)) return decode_snapshot_sequences(operation.data).has_value();
   if (operation.type == Operation::Type::put_key || operation.type == Operation::Type::delete_key) return true;
-  const bool has_no_data =
-      operation.type == Operation::Type::punch_extent || operation.type == Operation::Type::lose_extent;
+  const bool has_no_data = operation.type == Operation::Type::punch_extent ||
+                           operation.type == Operation::Type::lose_extent ||
+                           (is_remote_extent(operation) && has_valid_descriptor(operation));
   const std::uint64_t length = has_no_data ? operation.length : get_extent_size(operation);
   return (has_no_data || (operation.type == Operation::Type::write_extent && length <= kMaxMutationSize)) &&
          operation.offset <= kMaxObjectSize && length <= kMaxObjectSize - operation.offset;
@@ -66,7 +67,13 @@ std::vector<ContentSummary*> Copy::list_contents() {
 
 void Copy::update_byte_counts() {
   state.snapshot_bytes = 0;
-  for (const Layer& layer : layers.get_all()) state.snapshot_bytes += layer.content.allocated_bytes;
+  state.extent_bytes = content.allocated_bytes - content.key_bytes;
+  state.remote_bytes = state.remote_head_bytes = content.remote_bytes;
+  for (const Layer& layer : layers.get_all()) {
+    state.snapshot_bytes += layer.content.allocated_bytes;
+    state.extent_bytes += layer.content.allocated_bytes - layer.content.key_bytes;
+    state.remote_bytes += layer.content.remote_bytes;
+  }
   state.allocated_bytes = content.allocated_bytes + state.snapshot_bytes;
 }
 
@@ -342,7 +349,7 @@ Status Catalog::run_punch_step() {
   punching_volumes_.pop_front();
   punching_volumes_.push_back(volume);
   Copy& copy = modify_copy(volume);
-  copy.content.allocated_bytes += copy.punches.run_step(index_.get_extent_index(), copy.content.id, copy.layers);
+  copy.content.add_growth(copy.punches.run_step(index_.get_extent_index(), copy.content.id, copy.layers));
   update_state(volume, copy);
   return index_.take_status();
 }
@@ -350,8 +357,7 @@ Status Catalog::run_punch_step() {
 Result<ChangeRange> Catalog::complete_punches(VolumeId volume, ChangeRange range) {
   if (!get_copy(volume).state.is_punching) return range;
   Copy& copy = modify_copy(volume);
-  copy.content.allocated_bytes +=
-      copy.punches.complete_prefix(index_.get_extent_index(), copy.content.id, copy.layers, range);
+  copy.content.add_growth(copy.punches.complete_prefix(index_.get_extent_index(), copy.content.id, copy.layers, range));
   update_state(volume, copy);
   return make_result(index_.take_status(), std::move(range));
 }

@@ -20,11 +20,17 @@ constexpr std::size_t kValueBufferSize = 16 * kKiB;
 // An entry that is selected through the filter needs a second lookup.
 constexpr std::int64_t kVerifiedEntryCost = 8 * kEntryCost;
 
+// A flattened range does not show when an extent was offloaded.
+Extent select_stamps(Extent extent, const ChangeRange& range) {
+  if (range.is_flattened && extent.is_remote()) extent.offload_stamp = extent.stamp;
+  return extent;
+}
+
 // Visits a range's changes in address order, within the budget. The consumer has:
 //   std::int64_t kExtentCost             of a selected extent;
 //   std::uint64_t get_remaining_bytes()  0 stops the scan;
 //   void add_key(Sequence, std::string_view key, std::optional<std::string_view> value);
-//   void add_extent(const Extent&)       for tombstones, and data of at most get_remaining_bytes().
+//   void add_extent(const Extent&)       for each extent. A local one has at most get_remaining_bytes().
 template <typename Consumer>
 class ChangeScan {
  public:
@@ -127,15 +133,15 @@ class ChangeScan {
   }
 
   std::optional<Address> visit_extent(Extent extent, ByteAddress start, ByteAddress end) {
-    if (!is_selected(extent.stamp)) return std::nullopt;
+    extent = select_stamps(extent, range_);
+    if (!is_selected(extent.get_change_stamp())) return std::nullopt;
     budget_ -= Consumer::kExtentCost;
     const std::uint64_t object = extent.range.object;
     extent = extent.clip(object == start.object ? start.offset : 0, object == end.object ? end.offset : kMaxObjectSize);
     while (extent.range.length > 0) {
       const std::uint64_t remaining = consumer_.get_remaining_bytes();
       if (remaining == 0) return Address{Address::Space::extents, {}, object, extent.range.offset};
-      const std::uint64_t length =
-          extent.is_allocated() ? std::min(extent.range.length, remaining) : extent.range.length;
+      const std::uint64_t length = extent.is_local() ? std::min(extent.range.length, remaining) : extent.range.length;
       consumer_.add_extent(extent.clip(0, extent.range.offset + length));
       extent = extent.clip(extent.range.offset + length, kMaxObjectSize);
     }
@@ -176,6 +182,11 @@ struct PlanBuilder {
   }
 
   void list_extent(const Extent& extent) {
+    if (extent.is_remote()) {
+      plan.batch.changes.push_back(
+          {extent.offload_stamp, make_remote_operation(extent.get_remote_extent(), extent.stamp)});
+      return;
+    }
     const auto& [object, offset, length] = extent.range;
     const auto type = extent.is_allocated() ? Operation::Type::write_extent : Operation::Type::punch_extent;
     plan.batch.changes.push_back({extent.stamp, {.type = type, .object = object, .offset = offset, .length = length}});
@@ -183,7 +194,7 @@ struct PlanBuilder {
 
   void add_extent(const Extent& extent) {
     list_extent(extent);
-    if (!extent.is_allocated()) return;
+    if (!extent.is_local()) return;
     const std::uint64_t length = extent.range.length;
     if (!extent.has_data()) status = make_lost_extent_error(extent.range);
     plan.pieces.push_back({{extent.position, length}, plan.extent_bytes});
@@ -207,7 +218,7 @@ struct VersionCollector : PlanBuilder {
   }
   void add_extent(const Extent& extent) {
     extents.push_back(extent);
-    if (counts_extents && extent.is_allocated()) remaining_bytes -= extent.range.length;
+    if (counts_extents && extent.is_local()) remaining_bytes -= extent.range.length;
   }
 };
 
@@ -235,7 +246,7 @@ struct ChunkBuilder {
     if (is_chunk_full()) {
       start_chunk({Address::Space::extents, {}, extent.range.object, extent.range.offset});
     }
-    if (extent.is_allocated()) chunks.back().byte_count += extent.range.length;
+    if (extent.is_local()) chunks.back().byte_count += extent.range.length;
   }
 
   void start_chunk(Address start) {

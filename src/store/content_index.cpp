@@ -30,6 +30,16 @@ QueuedTombstone decode_tombstone(std::string_view queue_key) {
   return decode<QueuedTombstone>(get_key_text(queue_key, 2)).value_or(QueuedTombstone{});
 }
 
+// `data_position` is that of a write_extent's data.
+Extent make_extent(const Operation& operation, Sequence stamp, Position data_position) {
+  const ExtentRange range{operation.object, operation.offset, std::max(operation.length, get_extent_size(operation))};
+  if (operation.type == Operation::Type::write_extent) return {range, stamp, data_position};
+  if (!is_remote_extent(operation))
+    return {range, stamp, operation.type == Operation::Type::lose_extent ? Extent::kLost : Extent::kTombstone};
+  const auto [base, version_stamp] = decode_descriptor(operation);
+  return {range, version_stamp, base, std::max(stamp, version_stamp)};
+}
+
 // Each tombstone is looked up in every layer.
 std::size_t get_tombstone_budget(const Layers& layers) {
   return std::max<std::size_t>(kExaminedExtentsPerStep / (1 + layers.get_all().size()), 1);
@@ -70,11 +80,9 @@ void ContentIndex::prefetch_operation(const ContentSummary& copy, const Layers& 
     }
     return;
   }
-  const std::uint64_t length = std::max(operation.length, get_extent_size(operation));
-  const std::size_t allowance =
-      operation.type == Operation::Type::punch_extent ? 0 : DeferredPunches::get_write_allowance(length);
-  layers.load_extents(extents_, copy.id, {{operation.object, operation.offset, length}, stamp},
-                      DeferredPunches::kFirstStepExtents + allowance);
+  const Extent extent = make_extent(operation, stamp, 0);
+  const std::size_t allowance = extent.is_local() ? DeferredPunches::get_write_allowance(extent.range.length) : 0;
+  layers.load_extents(extents_, copy.id, extent, DeferredPunches::kFirstStepExtents + allowance);
   std::ignore = extent_table_.take_status();
 }
 
@@ -105,22 +113,9 @@ void ContentIndex::prefetch_tombstones(const ContentSummary& copy, const Layers&
 void ContentIndex::store_operation(ContentSummary& copy, Layers& layers, DeferredPunches& punches,
                                    const Operation& operation, Sequence stamp, Position data_position) {
   copy.highest_stamp = std::max(copy.highest_stamp, stamp);
-  Extent extent{{operation.object, operation.offset, operation.length}, stamp};
-  switch (operation.type) {
-    case Operation::Type::put_key:
-    case Operation::Type::delete_key:
-      return store_head_key(copy, layers, operation, stamp);
-    case Operation::Type::write_extent:
-      extent.range.length = get_extent_size(operation);
-      [[fallthrough]];
-    case Operation::Type::lose_extent:
-      extent.position = operation.type == Operation::Type::lose_extent ? Extent::kLost : data_position;
-      break;
-    case Operation::Type::punch_extent:
-      queue_tombstone(copy, operation, stamp);
-      break;
-  }
-  copy.allocated_bytes += punches.start_change(extents_, copy.id, layers, extent);
+  if (is_key_operation(operation)) return store_head_key(copy, layers, operation, stamp);
+  if (operation.type == Operation::Type::punch_extent) queue_tombstone(copy, operation, stamp);
+  copy.add_growth(punches.start_change(extents_, copy.id, layers, make_extent(operation, stamp, data_position)));
 }
 
 void ContentIndex::store_changes(ContentSummary& copy, Layers& layers, DeferredPunches& punches,
@@ -186,8 +181,7 @@ bool ContentIndex::store_key(ContentSummary& copy, const Operation& operation, S
   const bool is_put = operation.type == Operation::Type::put_key;
   if (const auto value = cached || is_new ? cached_view : key_table_.find_value(live_key)) {
     if (get_stamp(*value) > stamp) return false;
-    copy.allocated_bytes -= operation.key.size() + value->size() - kStampSize;
-
+    copy.remove_key_bytes(operation.key.size() + value->size() - kStampSize);
     if (!is_put) key_table_.delete_key(live_key);
   } else if (const auto tombstone = may_be_deleted ? key_table_.find_value(deleted_key) : std::nullopt) {
     if (get_stamp(*tombstone) > stamp) return false;
@@ -196,7 +190,7 @@ bool ContentIndex::store_key(ContentSummary& copy, const Operation& operation, S
   }
   if (is_put) {
     key_table_.put_value(live_key, view_object(stamp), operation.data.view());
-    copy.allocated_bytes += get_payload_size(operation);
+    copy.add_key_bytes(get_payload_size(operation));
   } else {
     key_table_.put_value(deleted_key, view_object(stamp));
     ++copy.deleted_key_count;
@@ -210,7 +204,7 @@ void ContentIndex::remove_layer_key(Layer& layer, const Change& version) {
   values_.invalidate_value(key);
   key_table_.delete_key(key);
   if (is_live) {
-    layer.content.allocated_bytes -= get_payload_size(version.operation);
+    layer.content.remove_key_bytes(get_payload_size(version.operation));
   } else {
     --layer.content.deleted_key_count;
   }

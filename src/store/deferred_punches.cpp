@@ -48,10 +48,10 @@ ExtentOverlay DeferredPunches::select_range(ExtentRange range, Sequence snapshot
 
 void DeferredPunches::renew_budget() { budget_ = kFirstStepExtents; }
 
-std::int64_t DeferredPunches::start_change(ExtentIndex& index, CopyId copy, Layers& layers, Extent extent) {
-  if (!is_empty() && extent.position != Extent::kLost) remove_replaced_parts(extent);
-  const std::size_t allowance = extent.is_allocated() ? get_write_allowance(extent.range.length) : 0;
-  const std::int64_t growth = store_prefix(index, copy, layers, extent, allowance);
+ByteGrowth DeferredPunches::start_change(ExtentIndex& index, CopyId copy, Layers& layers, Extent extent) {
+  if (!is_empty()) remove_replaced_parts(extent);
+  const std::size_t allowance = extent.is_local() ? get_write_allowance(extent.range.length) : 0;
+  const ByteGrowth growth = store_prefix(index, copy, layers, extent, allowance);
   if (extent.range.length > 0) defer_extent(index.get_segment_usage(), extent);
   return growth;
 }
@@ -73,7 +73,9 @@ void DeferredPunches::discard_writes(const Address& start) {
 void DeferredPunches::remove_replaced_parts(const Extent& extent) {
   for (std::size_t slot = 0, count = extents_.size(); slot < count; ++slot) {
     const Extent whole = extents_[slot];
-    if (whole.stamp != extent.stamp || intersect_extent(whole, extent.range).range.length == 0) continue;
+    if (whole.stamp != extent.stamp || !extent.overrides_extent(whole) ||
+        intersect_extent(whole, extent.range).range.length == 0)
+      continue;
     extents_[slot] = whole.clip(0, extent.range.offset);
     extents_.push_back(whole.clip(extent.get_end(), kMaxObjectSize));
   }
@@ -91,16 +93,16 @@ void DeferredPunches::prefetch_prefix(ExtentIndex& index, CopyId copy, const Lay
   }
 }
 
-std::int64_t DeferredPunches::run_step(ExtentIndex& index, CopyId copy, Layers& layers) {
+ByteGrowth DeferredPunches::run_step(ExtentIndex& index, CopyId copy, Layers& layers) {
   budget_ = kLaterStepExtents;
-  const std::int64_t growth = store_prefix(index, copy, layers, extents_.front());
+  const ByteGrowth growth = store_prefix(index, copy, layers, extents_.front());
   remove_empty_extents();
   return growth;
 }
 
-std::int64_t DeferredPunches::complete_prefix(ExtentIndex& index, CopyId copy, Layers& layers, ChangeRange& range) {
+ByteGrowth DeferredPunches::complete_prefix(ExtentIndex& index, CopyId copy, Layers& layers, ChangeRange& range) {
   renew_budget();
-  std::int64_t growth = 0;
+  ByteGrowth growth;
   for (std::size_t slot = 0, count = extents_.size(); slot < count; ++slot) {
     const Extent whole = extents_[slot];
     const std::uint64_t object = whole.range.object;
@@ -121,10 +123,10 @@ std::int64_t DeferredPunches::complete_prefix(ExtentIndex& index, CopyId copy, L
   return growth;
 }
 
-std::int64_t DeferredPunches::store_prefix(ExtentIndex& index, CopyId copy, Layers& layers, Extent& remainder,
-                                           std::size_t allowance) {
+ByteGrowth DeferredPunches::store_prefix(ExtentIndex& index, CopyId copy, Layers& layers, Extent& remainder,
+                                         std::size_t allowance) {
   std::size_t step_budget = std::max(budget_ + allowance, kMinStepExtents);
-  const std::int64_t growth = layers.store_prefix(index, copy, remainder, step_budget);
+  const ByteGrowth growth = layers.store_prefix(index, copy, remainder, step_budget);
   budget_ = std::min(budget_, step_budget);
   return growth;
 }

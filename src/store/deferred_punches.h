@@ -30,19 +30,19 @@ class DeferredPunches {
   // Renews the number of extents that the following calls of start_change may remove together.
   void renew_budget();
   // Stores the start of `extent`, and defers the rest.
-  std::int64_t start_change(ExtentIndex& index, CopyId copy, Layers& layers, Extent extent);
+  ByteGrowth start_change(ExtentIndex& index, CopyId copy, Layers& layers, Extent extent);
   // Defers all of `extent`, whose data then stays pinned until no write is deferred.
   void defer_extent(SegmentUsage& usage, const Extent& extent);
   // Forgets the deferred writes from `start` on. A gap must cover them.
   void discard_writes(const Address& start);
   // Stores a bounded part of the oldest change. Precondition: !is_empty().
-  std::int64_t run_step(ExtentIndex& index, CopyId copy, Layers& layers);
+  ByteGrowth run_step(ExtentIndex& index, CopyId copy, Layers& layers);
   // Stores a bounded part of the changes in `range`, and shortens it to a nonempty prefix in which none is deferred.
-  std::int64_t complete_prefix(ExtentIndex& index, CopyId copy, Layers& layers, ChangeRange& range);
+  ByteGrowth complete_prefix(ExtentIndex& index, CopyId copy, Layers& layers, ChangeRange& range);
 
  private:
-  std::int64_t store_prefix(ExtentIndex& index, CopyId copy, Layers& layers, Extent& remainder,
-                            std::size_t allowance = 0);
+  ByteGrowth store_prefix(ExtentIndex& index, CopyId copy, Layers& layers, Extent& remainder,
+                          std::size_t allowance = 0);
   void remove_replaced_parts(const Extent& extent);
   void remove_empty_extents();
 

@@ -211,6 +211,10 @@ class DiskStore final : public Store {
         [&] { return index_.list_extents(copy.content.id, copy.punches, clamp_range(range), max_count); });
   }
 
+  Result<std::vector<RemoteExtent>> list_remote_extents(ContentView view, ExtentRange range) override {
+    return reader_->list_remote_extents(view, range);
+  }
+
   Future<Result<ChangeBatch>> read_changes(VolumeId volume, const ChangeRange& range, std::size_t max_bytes) override {
     return start_task(scope_, unpack_read_changes(read_packed_changes(volume, range, max_bytes, IoClass::repair)));
   }

@@ -4,7 +4,7 @@
 
 #include "store/frame.h"
 #include "store/index_schema.h"
-#include "store/store.h"
+#include "store/remote_extent.h"
 
 namespace fhv::store {
 
@@ -23,23 +23,47 @@ struct Extent {
 
   ExtentRange range;
   Sequence stamp = 0;
-  Position position = kTombstone;
+  Position position = kTombstone;  // Of a remote extent: RemoteDescriptor::base.
+  Sequence offload_stamp = 0;      // 0 unless the extent is remote.
 
   std::uint64_t get_end() const { return range.offset + range.length; }
   ByteAddress get_start_address() const { return {range.object, range.offset}; }
   ByteAddress get_end_address() const { return {range.object, get_end()}; }
   bool is_allocated() const { return position != kTombstone; }
-  bool has_data() const { return position < kLost; }
+  bool has_data() const { return position < kLost && !is_remote(); }
+  bool is_remote() const { return offload_stamp != 0; }
+  bool is_local() const { return is_allocated() && !is_remote(); }
+  Sequence get_change_stamp() const { return std::max(stamp, offload_stamp); }
+  // Precondition: is_remote().
+  RemoteExtent get_remote_extent() const { return RemoteDescriptor{position}.locate_range(range); }
   bool overrides_extent(const Extent& existing) const {
-    return stamp > existing.stamp || (stamp == existing.stamp && position != kLost);
+    return stamp > existing.stamp ||
+           (stamp == existing.stamp && position != kLost && offload_stamp >= existing.offload_stamp);
   }
   // Returns the intersection with [start, end), which may be empty.
   Extent clip(std::uint64_t start, std::uint64_t end) const {
     start = std::clamp(start, range.offset, get_end());
     end = std::clamp(end, start, get_end());
-    return {{range.object, start, end - start}, stamp, has_data() ? position + (start - range.offset) : position};
+    return {{range.object, start, end - start},
+            stamp,
+            has_data() ? position + (start - range.offset) : position,
+            offload_stamp};
   }
 };
 using ExtentList = boost::container::small_vector<Extent, 4>;
+
+// A change in the lengths of the allocated extents.
+struct ByteGrowth {
+  std::int64_t local_bytes = 0;
+  std::int64_t remote_bytes = 0;
+
+  // `sign` is -1 for a removed extent.
+  void count_extent(const Extent& extent, std::int64_t sign = 1) {
+    if (extent.is_allocated()) (extent.is_remote() ? remote_bytes : local_bytes) += sign * extent.range.length;
+  }
+  ByteGrowth& operator+=(ByteGrowth other) {
+    return *this = {local_bytes + other.local_bytes, remote_bytes + other.remote_bytes};
+  }
+};
 
 }  // namespace fhv::store

@@ -59,15 +59,15 @@ void ExtentIndex::load_extents(CopyId copy, ExtentRange range, std::size_t max_c
       [&](std::span<const Extent> found) { return (count += found.size()) < max_count; });
 }
 
-std::int64_t ExtentIndex::store_prefix(CopyId copy, Extent& remainder, std::size_t& budget) {
+ByteGrowth ExtentIndex::store_prefix(CopyId copy, Extent& remainder, std::size_t& budget) {
   Extent extent = std::exchange(remainder, remainder.clip(kMaxObjectSize, kMaxObjectSize));
-  if (extent.range.length == 0) return 0;
+  if (extent.range.length == 0) return {};
   ExtentCache::Page* page = cache_.load_page(copy, extent.get_start_address());
-  if (page == nullptr) return 0;
+  if (page == nullptr) return {};
   const std::size_t slot = page->find_slot(extent.get_start_address());
   while (page->key.end < extent.get_end_address() && page->extents.size() - slot < budget) {
     page = cache_.join_next_page(*page);
-    if (page == nullptr) return 0;
+    if (page == nullptr) return {};
   }
   std::span<const Extent> covered = std::span(page->extents).subspan(slot);
   covered = covered.first(count_extents_below(covered, extent.get_end_address()));
@@ -79,17 +79,17 @@ std::int64_t ExtentIndex::store_prefix(CopyId copy, Extent& remainder, std::size
   budget -= covered.size();
 
   replacement_.clear();
-  std::int64_t growth = 0;
+  ByteGrowth growth;
   std::uint64_t stored_end = extent.range.offset;
   const auto store_up_to = [&](std::uint64_t end) {
     const Extent part = extent.clip(stored_end, end);
     append_nonempty(replacement_, part);
     if (part.has_data()) usage_.add_live_data(part.position, {copy, part.range});
-    if (part.is_allocated()) growth += part.range.length;
+    growth.count_extent(part);
   };
   Extent suffix;
   for (const Extent& existing : covered) {
-    if (existing.stamp > extent.stamp || (existing.stamp == extent.stamp && extent.position == Extent::kLost)) {
+    if (!extent.overrides_extent(existing)) {
       store_up_to(existing.range.offset);
       replacement_.push_back(existing);
       stored_end = existing.get_end();
@@ -99,7 +99,7 @@ std::int64_t ExtentIndex::store_prefix(CopyId copy, Extent& remainder, std::size
     suffix = existing.clip(extent.get_end(), kMaxObjectSize);
     const Extent removed = existing.clip(extent.range.offset, extent.get_end());
     if (removed.has_data()) usage_.remove_live_data({removed.position, removed.range.length});
-    if (removed.is_allocated()) growth -= removed.range.length;
+    growth.count_extent(removed, -1);
   }
   store_up_to(extent.get_end());
   append_nonempty(replacement_, suffix);
@@ -130,12 +130,12 @@ ExtentRange ExtentIndex::remove_tombstones(CopyId copy, ExtentRange range,
   return budget > 0 ? ExtentRange{} : Extent{range}.clip(extents.back().get_end(), kMaxObjectSize).range;
 }
 
-std::int64_t ExtentIndex::remove_extents(CopyId copy, ExtentRange range) {
-  std::int64_t growth = 0;
+ByteGrowth ExtentIndex::remove_extents(CopyId copy, ExtentRange range) {
+  ByteGrowth growth;
   for (const Extent& existing : find_extents(copy, range)) {
     const Extent removed = existing.clip(range.offset, range.offset + range.length);
     if (removed.has_data()) usage_.remove_live_data({removed.position, removed.range.length});
-    if (removed.is_allocated()) growth -= removed.range.length;
+    growth.count_extent(removed, -1);
     replace_extent(copy, existing, {existing.clip(0, range.offset), existing.clip(removed.get_end(), kMaxObjectSize)});
   }
   return growth;

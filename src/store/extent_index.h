@@ -18,13 +18,13 @@ class ExtentIndex {
   // Loads the pages of `range` into the cache, until they hold about `max_count` extents.
   void load_extents(CopyId copy, ExtentRange range, std::size_t max_count);
   // Stores `extent` wherever the existing stamp is not higher. Returns the change in allocated bytes.
-  std::int64_t store_extent(CopyId copy, Extent extent) {
+  ByteGrowth store_extent(CopyId copy, Extent extent) {
     std::size_t budget = SIZE_MAX;
     return store_prefix(copy, extent, budget);
   }
   // The same for a prefix of `remainder` that covers about `budget` extents, which must be positive. Removes that
   // prefix from `remainder`, and subtracts its extents from `budget`.
-  std::int64_t store_prefix(CopyId copy, Extent& remainder, std::size_t& budget);
+  ByteGrowth store_prefix(CopyId copy, Extent& remainder, std::size_t& budget);
   // Wherever the index still has the data of `source`, points it to the same offset from `target`, which may be kLost.
   void relocate_extent(CopyId copy, const Extent& source, Position target);
   // Removes the tombstones that intersect `range` and satisfy `is_expired`. Subtracts the extents that it examines from
@@ -32,7 +32,7 @@ class ExtentIndex {
   ExtentRange remove_tombstones(CopyId copy, ExtentRange range, const std::function<bool(const Extent&)>& is_expired,
                                 std::size_t& budget);
   // Leaves a hole in `range`, without a tombstone. Returns the change in allocated bytes.
-  std::int64_t remove_extents(CopyId copy, ExtentRange range);
+  ByteGrowth remove_extents(CopyId copy, ExtentRange range);
 
   SegmentUsage& get_segment_usage() { return usage_; }
   const ExtentCache& get_cache() const { return cache_; }

@@ -13,7 +13,7 @@ struct SingleExtent {
 };
 
 // The low bits of an extent's first byte.
-enum class Location : std::uint8_t { log, bulk, adjacent, tombstone, lost };
+enum class Location : std::uint8_t { log, bulk, adjacent, tombstone, lost, remote, same_remote };
 constexpr std::uint8_t kLocationMask = 7;
 // Each of these says that a field follows, which otherwise continues from the previous extent.
 constexpr std::uint8_t kHasObject = 8, kHasGap = 16, kHasLength = 32, kHasStamp = 64;
@@ -21,7 +21,7 @@ constexpr std::uint8_t kReservedFlag = 128;
 
 constexpr std::size_t kMaxVarintSize = 10;
 constexpr std::size_t kMaxHeaderSize = kStampSize + 4 + 2 * kMaxVarintSize;
-constexpr std::size_t kMaxEntrySize = 1 + 3 * kMaxVarintSize + 2 * sizeof(std::uint64_t);
+constexpr std::size_t kMaxEntrySize = 1 + 4 * kMaxVarintSize + 2 * sizeof(std::uint64_t);
 // Fixed-width fields are accessed as whole words.
 constexpr std::size_t kMaxPageSize = kMaxHeaderSize + kMaxPageExtents * kMaxEntrySize + sizeof(std::uint64_t);
 
@@ -77,7 +77,7 @@ PageHeader compute_header(std::span<const Extent> extents) {
   std::array<Position, 2> highest_positions{};
   for (const Extent& extent : extents) {
     lowest_stamp = std::min(lowest_stamp, extent.stamp);
-    header.highest_stamp = std::max(header.highest_stamp, extent.stamp);
+    header.highest_stamp = std::max(header.highest_stamp, extent.get_change_stamp());
     if (!extent.has_data()) continue;
     const std::size_t stream = get_stream_index(extent.position);
     header.position_bases[stream] = std::min(header.position_bases[stream], extent.position);
@@ -95,6 +95,10 @@ PageHeader compute_header(std::span<const Extent> extents) {
 Extent make_initial_extent(const PageHeader& header) { return {.stamp = header.highest_stamp}; }
 
 Location get_location(const Extent& extent, const Extent& previous) {
+  if (extent.is_remote()) {
+    const bool is_same = extent.position == previous.position && extent.offload_stamp == previous.offload_stamp;
+    return is_same ? Location::same_remote : Location::remote;
+  }
   if (!extent.has_data()) return extent.is_allocated() ? Location::lost : Location::tombstone;
   if (previous.has_data() && extent.position == previous.position + previous.range.length) return Location::adjacent;
   return static_cast<Location>(get_stream_index(extent.position));
@@ -132,6 +136,10 @@ void encode_page(std::span<const Extent> extents, std::string& output) {
     if (has_stamp) writer.write_fixed(header.highest_stamp - extent.stamp, header.stamp_width);
     if (location <= Location::bulk)
       writer.write_fixed(extent.position - header.position_bases[stream], header.position_widths[stream]);
+    if (location == Location::remote) {
+      writer.write_fixed(extent.position, sizeof(Position));
+      writer.write_varint(header.highest_stamp - extent.offload_stamp);
+    }
     previous = extent;
   }
   output.assign(buffer.data(), writer.next);
@@ -162,16 +170,20 @@ Status decode_page(std::string_view key, std::string_view value, std::vector<Ext
   for (std::size_t index = 0; index < count; ++index) {
     const std::uint64_t flags = reader.read_fixed(1), stream = flags & kLocationMask;
     const auto location = static_cast<Location>(stream);
-    if (location > Location::lost || (flags & kReservedFlag) != 0) return make_malformed_error(key);
-    extent.position += extent.range.length;
+    if (location > Location::same_remote || (flags & kReservedFlag) != 0) return make_malformed_error(key);
+    if (location == Location::adjacent) extent.position += extent.range.length;
     extent.range.offset = flags & kHasObject ? 0 : extent.get_end();
     if (flags & kHasObject) extent.range.object += reader.read_varint();
     if (flags & kHasGap) extent.range.offset += unpack_size(reader.read_varint());
     if (flags & kHasLength) extent.range.length = unpack_size(reader.read_varint());
     if (flags & kHasStamp) extent.stamp = header.highest_stamp - reader.read_fixed(header.stamp_width);
+    if (location != Location::same_remote) extent.offload_stamp = 0;
     if (location <= Location::bulk) {
       extent.position = header.position_bases[stream] + reader.read_fixed(header.position_widths[stream]);
-    } else if (location != Location::adjacent) {
+    } else if (location == Location::remote) {
+      extent.position = reader.read_fixed(sizeof(Position)) % kRemoteAddressLimit;
+      extent.offload_stamp = header.highest_stamp - reader.read_varint();
+    } else if (location == Location::tombstone || location == Location::lost) {
       extent.position = location == Location::lost ? Extent::kLost : Extent::kTombstone;
     }
     extents.push_back(extent);

@@ -36,25 +36,45 @@ std::optional<Future<Done>> ExtentReader::find_stepped_read(VolumeId volume) con
   return entry == stepped_reads_.end() ? std::nullopt : std::optional(entry->second);
 }
 
-Result<std::vector<ReadPiece>> ExtentReader::plan_step(Read& read) {
-  const Copy& copy = catalog_.get_copy(read.view.volume);
-  FHV_TRY(return, check_snapshot(copy.state, read.view.snapshot));
-  const ExtentRange remainder =
-      clamp_range({read.range.object, read.range.offset + read.planned_size, read.range.length - read.planned_size});
-  ExtentRange step = remainder;
+Status ExtentReader::visit_step(ContentView view, ExtentRange& range, const auto& visit) {
+  const Copy& copy = catalog_.get_copy(view.volume);
+  FHV_TRY(return, check_snapshot(copy.state, view.snapshot));
   const ExtentList extents = loader_.run_read([&] {
-    return copy.layers.find_visible_extents(index_.get_extent_index(), copy.content.id, read.view.snapshot, step,
+    return copy.layers.find_visible_extents(index_.get_extent_index(), copy.content.id, view.snapshot, range,
                                             kMaxStepExtentCount);
   });
   FHV_TRY(return, index_.take_status());
-  ExtentOverlay overlay = copy.punches.select_range(step, read.view.snapshot);
+  ExtentOverlay overlay = copy.punches.select_range(range, view.snapshot);
+  if (std::ranges::all_of(extents, [&](const Extent& stored) { return overlay.visit_through(stored, visit); }))
+    overlay.visit_hole(kMaxObjectSize, visit);
+  return {};
+}
+
+Result<std::vector<RemoteExtent>> ExtentReader::list_remote_extents(ContentView view, ExtentRange range) {
+  std::vector<RemoteExtent> extents;
+  for (range = clamp_range(range); range.length > 0;) {
+    ExtentRange step = range;
+    FHV_TRY(return, visit_step(view, step, [&](const Extent& extent) {
+                    if (extent.is_remote()) append_remote_extent(extents, extent.get_remote_extent());
+                    return true;
+                  }));
+    range = {range.object, range.offset + step.length, range.length - step.length};
+  }
+  return extents;
+}
+
+Result<std::vector<ReadPiece>> ExtentReader::plan_step(Read& read) {
+  const ExtentRange remainder =
+      clamp_range({read.range.object, read.range.offset + read.planned_size, read.range.length - read.planned_size});
+  ExtentRange step = remainder;
   char* const output = read.output.mutable_data();
   std::vector<ReadPiece> pieces;
   std::uint64_t filled_size = read.planned_size;
   Status status;
   const auto add_piece = [&](const Extent& extent) {
+    if (extent.is_remote() && read.view.skips_remote_extents) return true;
     if (!extent.has_data()) {
-      status = make_lost_extent_error(extent.range);
+      status = extent.is_remote() ? make_remote_read_error(extent.range) : make_lost_extent_error(extent.range);
       return false;
     }
     const std::uint64_t offset = extent.range.offset - read.range.offset;
@@ -63,8 +83,7 @@ Result<std::vector<ReadPiece>> ExtentReader::plan_step(Read& read) {
     pieces.push_back({{extent.position, extent.range.length}, offset});
     return true;
   };
-  if (std::ranges::all_of(extents, [&](const Extent& stored) { return overlay.visit_through(stored, add_piece); }))
-    overlay.visit_hole(kMaxObjectSize, add_piece);
+  FHV_TRY(return, visit_step(read.view, step, add_piece));
   FHV_TRY(return, status);
   read.planned_size = step.length == remainder.length ? read.range.length : read.planned_size + step.length;
   std::fill(output + filled_size, output + read.planned_size, 0);

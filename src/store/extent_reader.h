@@ -5,7 +5,7 @@
 
 namespace fhv::store {
 
-// Implements Store::read_extent and Store::find_stepped_read.
+// Implements Store::read_extent, Store::find_stepped_read and Store::list_remote_extents.
 class ExtentReader {
  public:
   ExtentReader(Store& store, Catalog& catalog, ContentIndex& index, IndexLoader& loader, Streams& streams)
@@ -14,6 +14,7 @@ class ExtentReader {
   // The first step is planned when the task starts.
   Task<Result<Bytes>> read_extent(ContentView view, ExtentRange range);
   std::optional<Future<Done>> find_stepped_read(VolumeId volume) const;
+  Result<std::vector<RemoteExtent>> list_remote_extents(ContentView view, ExtentRange range);
 
  private:
   struct Read {
@@ -23,6 +24,8 @@ class ExtentReader {
     std::uint64_t planned_size = 0;
   };
 
+  // Shortens `range` to one step, and calls `visit` with each allocated extent there until it returns false.
+  Status visit_step(ContentView view, ExtentRange& range, const auto& visit);
   // Advances read.planned_size, zeroes the holes up to there, and returns where the data between them is stored.
   Result<std::vector<ReadPiece>> plan_step(Read& read);
   // `pieces` are those of the first step.

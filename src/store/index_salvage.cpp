@@ -21,6 +21,8 @@ struct CopyTotals {
   CopyId copy = 0;
   std::uint64_t allocated_bytes = 0;
   std::uint64_t deleted_key_count = 0;
+  std::uint64_t remote_bytes = 0;
+  std::uint64_t key_bytes = 0;
 };
 struct SalvageRecord {
   std::vector<KeyRange> lost_extent_ranges;  // By Family.
@@ -112,14 +114,18 @@ class IndexCopier {
         FHV_TRY(return, decode_page(key, value, extents));
         const CopyId copy = get_key_number(key, 0);
         for (const Extent& extent : extents) {
-          if (extent.is_allocated()) totals_[copy].allocated_bytes += extent.range.length;
+          if (extent.is_local()) totals_[copy].allocated_bytes += extent.range.length;
+          if (extent.is_remote()) totals_[copy].remote_bytes += extent.range.length;
           if (extent.has_data()) index_.get_segment_usage().add_live_data(extent.position, {copy, extent.range});
         }
         break;
       }
-      case KeyKind::live_key:
-        totals_[get_key_number(key, 0)].allocated_bytes += get_key_text(key, 1).size() + value.size() - kStampSize;
+      case KeyKind::live_key: {
+        CopyTotals& totals = totals_[get_key_number(key, 0)];
+        for (std::uint64_t* total : {&totals.allocated_bytes, &totals.key_bytes})
+          *total += get_key_text(key, 1).size() + value.size() - kStampSize;
         break;
+      }
       case KeyKind::deleted_key:
         ++totals_[get_key_number(key, 0)].deleted_key_count;
         break;
@@ -246,6 +252,8 @@ Result<LostAddresses> load_salvage_result(ContentIndex& index, Catalog& catalog)
       }
       content->allocated_bytes = totals.allocated_bytes;
       content->deleted_key_count = totals.deleted_key_count;
+      content->remote_bytes = totals.remote_bytes;
+      content->key_bytes = totals.key_bytes;
     }
     copy.update_byte_counts();
     copy.is_dirty = true;

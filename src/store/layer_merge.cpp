@@ -50,7 +50,7 @@ std::uint64_t merge_extent(ContentIndex& index, ContentSummary& head, Layers& la
   const ExtentList newest = extents.find_extents(head.id, extent.range, budget);
   if (newest.size() == budget) extent = extent.clip(0, newest.back().get_end());
   budget -= extent.get_end() < whole_end ? budget : newest.size();
-  source.content.allocated_bytes += extents.remove_extents(source.content.id, extent.range);
+  source.content.add_growth(extents.remove_extents(source.content.id, extent.range));
   for (const Extent& above : newest) {
     const auto [object, offset, length] = above.range;
     if (Layer* target = layers.find_layer(extent.stamp, above.stamp)) {

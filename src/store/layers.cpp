@@ -22,6 +22,7 @@ void append_extent(std::vector<Extent>& extents, const Extent& extent) {
   if (!extents.empty()) {
     Extent& last = extents.back();
     if (last.get_end_address() == extent.get_start_address() && last.stamp == extent.stamp &&
+        last.offload_stamp == extent.offload_stamp &&
         last.position + (last.has_data() ? last.range.length : 0) == extent.position) {
       last.range.length += extent.range.length;
       return;
@@ -91,7 +92,7 @@ const Layer* Layers::find_layer(Sequence stamp, Sequence newer_stamp) const {
   return *found < newer_stamp ? &layers_[layer_indexes_[found - snapshots_.begin()]] : nullptr;
 }
 
-std::int64_t Layers::store_prefix(ExtentIndex& index, CopyId head, Extent& remainder, std::size_t& budget) {
+ByteGrowth Layers::store_prefix(ExtentIndex& index, CopyId head, Extent& remainder, std::size_t& budget) {
   if (snapshots_.empty()) return index.store_prefix(head, remainder, budget);
   Extent extent = remainder;
   // A merged change can lie below one extent of the head, and above many of its own layer.
@@ -101,7 +102,7 @@ std::int64_t Layers::store_prefix(ExtentIndex& index, CopyId head, Extent& remai
   budget -= extent.range.length < remainder.range.length ? budget : covered.size();
   remainder = remainder.clip(extent.get_end(), kMaxObjectSize);
 
-  const std::int64_t growth = index.store_extent(head, extent);
+  const ByteGrowth growth = index.store_extent(head, extent);
   for (const Extent& existing : covered) {
     const Extent older = select_older_part(existing, extent);
     if (Layer* layer = find_layer(older.stamp, std::max(existing.stamp, extent.stamp)))
@@ -147,8 +148,8 @@ ExtentList Layers::find_visible_extents(ExtentIndex& index, CopyId head, Sequenc
 }
 
 void store_layer_extent(ExtentIndex& index, Layer& layer, const Extent& extent) {
-  layer.content.highest_stamp = std::max(layer.content.highest_stamp, extent.stamp);
-  layer.content.allocated_bytes += index.store_extent(layer.content.id, extent);
+  layer.content.highest_stamp = std::max(layer.content.highest_stamp, extent.get_change_stamp());
+  layer.content.add_growth(index.store_extent(layer.content.id, extent));
 }
 
 Extent limit_extent(ExtentIndex& index, CopyId copy, const Extent& extent, std::size_t max_count) {
@@ -170,7 +171,8 @@ std::vector<Extent> overlay_extents(std::span<const Extent> preferred, std::span
     std::optional<Extent> first = find_next(preferred), second = find_next(other);
     if (!first && !second) return result;
     const auto rank = [](const Extent& extent) {
-      return std::tuple(extent.get_start_address(), ~extent.stamp, extent.position == Extent::kLost);
+      return std::tuple(extent.get_start_address(), ~extent.stamp, ~extent.offload_stamp,
+                        extent.position == Extent::kLost);
     };
     if (!first || (second && rank(*second) < rank(*first))) std::swap(first, second);
     if (second && second->range.object == first->range.object)

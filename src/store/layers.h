@@ -10,8 +10,21 @@ struct ContentSummary {
   CopyId id = 0;  // 0 has no entries.
   std::uint64_t allocated_bytes = 0;
   std::uint64_t deleted_key_count = 0;
-  Sequence highest_stamp = 0;
+  Sequence highest_stamp = 0;                                           // Offload stamps count too.
   Sequence lowest_queued_stamp = std::numeric_limits<Sequence>::max();  // A lower bound for the tombstone queue.
+  std::uint64_t remote_bytes = 0;
+  // The part of allocated_bytes that keys have added since release 0.5.0, modulo 2^64.
+  std::uint64_t key_bytes = 0;
+
+  void add_growth(ByteGrowth growth) {
+    allocated_bytes += growth.local_bytes;
+    remote_bytes += growth.remote_bytes;
+  }
+  void add_key_bytes(std::uint64_t byte_count) {
+    allocated_bytes += byte_count;
+    key_bytes += byte_count;
+  }
+  void remove_key_bytes(std::uint64_t byte_count) { add_key_bytes(-byte_count); }
 };
 
 // The versions that `snapshot` is the oldest to see, and that the head has replaced. Part of the stored format: append
@@ -53,7 +66,7 @@ class Layers {
   }
 
   // Like the method of ExtentIndex for the copy `head`. Where two versions meet, the older one goes to its layer.
-  std::int64_t store_prefix(ExtentIndex& index, CopyId head, Extent& remainder, std::size_t& budget);
+  ByteGrowth store_prefix(ExtentIndex& index, CopyId head, Extent& remainder, std::size_t& budget);
   // Loads the pages that it will change with a budget of `max_count`.
   void load_extents(ExtentIndex& index, CopyId head, const Extent& extent, std::size_t max_count) const;
 
@@ -75,7 +88,7 @@ class Layers {
 void store_layer_extent(ExtentIndex& index, Layer& layer, const Extent& extent);
 // Returns the prefix of `extent` that intersects at most `max_count` extents of `copy`.
 Extent limit_extent(ExtentIndex& index, CopyId copy, const Extent& extent, std::size_t max_count);
-// Returns at each address the extent with the higher stamp. Between equal stamps, `preferred` wins unless it is lost.
+// Returns at each address the extent with the higher stamp. Between equal stamps, `preferred` wins if it overrides.
 // All three lists are in address order and without overlaps.
 std::vector<Extent> overlay_extents(std::span<const Extent> preferred, std::span<const Extent> other);
 

@@ -21,6 +21,8 @@ namespace fhv {
 //
 // A snapshot is a sequence. At each address it sees the version with the highest stamp up to that sequence. The
 // snapshots divide the stamps into layers, and a copy keeps the newest version that each layer has at an address.
+//
+// The bytes of a remote extent are in another volume. See store/remote_extent.h.
 
 inline constexpr std::size_t kMaxKeySize = 4 * kKiB;
 inline constexpr std::size_t kMaxValueSize = kMiB;
@@ -48,13 +50,14 @@ struct ContentView {
       : volume(volume_id), snapshot(snapshot_sequence) {}
   VolumeId volume;
   Sequence snapshot;
+  bool skips_remote_extents = false;  // read_extent yields zeros for them instead of failing with `unsupported`.
 };
 
 struct Operation {
   // lose_extent stands for allocated bytes that are unreadable at the source of a transfer or a restore.
-  enum class Type : std::uint8_t { put_key, delete_key, write_extent, punch_extent, lose_extent };
+  enum class Type : std::uint8_t { put_key, delete_key, write_extent, punch_extent, lose_extent, remote_extent };
   Type type = Type::put_key;
-  std::string key;
+  std::string key;  // Of a remote_extent: its RemoteDescriptor.
   std::uint64_t object = 0;
   std::uint64_t offset = 0;
   std::uint64_t length = 0;  // Of an extent without `data`. The cost of a punch depends on the data it removes.
@@ -145,6 +148,11 @@ struct CopyState {
   bool is_merging_layers = false;
   // is_punching holds for a write. All its bytes count as growth until then, so callers add no data if they can wait.
   bool is_overwriting = false;
+  // The part of allocated_bytes that is extent data. It also counts the keys that a release before 0.5.0 stored.
+  std::uint64_t extent_bytes = 0;
+  // The lengths of the remote extents, which allocated_bytes omits, in all layers and in the head.
+  std::uint64_t remote_bytes = 0;
+  std::uint64_t remote_head_bytes = 0;
 
   Sequence get_last_sequence() const { return applied + tail.size(); }
 };
@@ -158,6 +166,11 @@ struct ExtentRange {
   std::uint64_t object = 0;
   std::uint64_t offset = 0;
   std::uint64_t length = 0;
+};
+
+struct RemoteExtent {
+  ExtentRange range;
+  std::uint64_t address = 0;  // Of its first byte.
 };
 
 // Growth stops this fraction of the capacity below the point at which overwrites would be refused. The margin absorbs
@@ -279,6 +292,8 @@ class Store {
   // Returns the first `max_count` maximal allocated ranges within `range`. If that has very many extents, the result
   // can stop early, except for up to 1 MiB of the head. It then ends with a further, empty range where it stopped.
   virtual Result<std::vector<ExtentRange>> list_extents(ContentView view, ExtentRange range, std::size_t max_count) = 0;
+  // Returns the maximal remote extents within `range`. It visits every extent there, so the caller must bound those.
+  virtual Result<std::vector<RemoteExtent>> list_remote_extents(ContentView view, ExtentRange range) = 0;
 
   // These bound the index entries that they examine, so they can stop early, even with no change, but always advance.
   // Yields about `max_bytes` of changes; the limit is exceeded by at most one key and value, or 4 KiB, per layer.

@@ -111,8 +111,7 @@ std::vector<ChangeChunk> split_versions(const Versions& versions, const Address&
   // Each is an address, and the change there in the number of versions that have data.
   std::vector<std::pair<ByteAddress, int>> edges;
   for (const Extent& extent : versions.extents) {
-    if (extent.is_allocated())
-      edges.insert(edges.end(), {{extent.get_start_address(), 1}, {extent.get_end_address(), -1}});
+    if (extent.is_local()) edges.insert(edges.end(), {{extent.get_start_address(), 1}, {extent.get_end_address(), -1}});
   }
   std::ranges::sort(edges);
   ByteAddress position;

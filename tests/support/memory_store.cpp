@@ -15,7 +15,8 @@ void check_operation(const Operation& operation) {
     FHV_CHECK(operation.key.size() <= kMaxKeySize && operation.data.size() <= kMaxValueSize);
     return;
   }
-  const std::uint64_t length = is_tombstone(operation) ? operation.length : operation.data.size();
+  const std::uint64_t length = operation.data.empty() ? operation.length : operation.data.size();
+  FHV_CHECK(!is_remote_extent(operation) || has_valid_descriptor(operation));
   FHV_CHECK(operation.offset <= kMaxObjectSize && length <= kMaxObjectSize - operation.offset);
 }
 
@@ -35,12 +36,12 @@ void visit_extents(const MemoryCopy& copy, Sequence snapshot, ExtentRange range,
 // Stores in its layer each part of `entry` that a head version of a later layer replaces.
 void retain_entry(MemoryCopy& copy, const StampedContent::Entry& entry) {
   const Operation& operation = entry.change.operation;
-  const Sequence layer = find_layer(copy.state.snapshots.sequences, entry.change.sequence);
+  const Sequence layer = find_layer(copy.state.snapshots.sequences, get_version_stamp(entry.change));
   if (layer == kHead || is_reserved_key(operation.key)) return;
   StampedContent source;
   source.store_entry(entry);
   copy.content.visit_entries(get_start_address(operation), get_end_address(operation), [&](const auto& head) {
-    if (head.change.sequence <= layer) return true;
+    if (get_version_stamp(head.change) <= layer) return true;
     source.visit_entries(get_start_address(head.change.operation), get_end_address(head.change.operation),
                          [&](const auto& part) {
                            copy.layers[layer].store_entry(part);
@@ -96,7 +97,7 @@ void MemoryCopy::store_change(const Change& change) {
 StampedContent MemoryCopy::flatten_layers(Sequence snapshot, const Address& start, const Address& end) const {
   StampedContent result;
   const auto add_entry = [&](const auto& entry) {
-    if (entry.change.sequence <= snapshot) result.store_entry(entry);
+    if (get_version_stamp(entry.change) <= snapshot) result.store_entry(entry);
     return true;
   };
   for (const auto& [layer, versions] : layers) {
@@ -126,7 +127,13 @@ void MemoryStore::modify_copy(VolumeId volume, std::function<void(MemoryCopy&)> 
     MemoryCopy& copy = image.copies[volume];
     modification(copy);
     copy.state.snapshot_bytes = 0;
-    for (const auto& [snapshot, content] : copy.layers) copy.state.snapshot_bytes += content.get_allocated_bytes();
+    copy.state.extent_bytes = copy.content.get_extent_bytes();
+    copy.state.remote_bytes = copy.state.remote_head_bytes = copy.content.get_remote_bytes();
+    for (const auto& [snapshot, content] : copy.layers) {
+      copy.state.snapshot_bytes += content.get_allocated_bytes();
+      copy.state.extent_bytes += content.get_extent_bytes();
+      copy.state.remote_bytes += content.get_remote_bytes();
+    }
     copy.state.allocated_bytes = copy.content.get_allocated_bytes() + copy.state.snapshot_bytes;
     if (&image == &durable_image_ && observer_ != nullptr) observer_->observe_durable_copy(volume);
   });
@@ -340,6 +347,7 @@ Future<Result<Bytes>> MemoryStore::read_extent(ContentView view, ExtentRange ran
     const Operation& operation = entry.change.operation;
     std::ranges::copy(operation.data.view(), result->mutable_data() + (operation.offset - range.offset));
     if (entry.is_corrupt) result = make_corruption_error(volume);
+    if (is_remote_extent(operation) && !view.skips_remote_extents) result = make_remote_read_error(range);
     return result.has_value();
   });
   return delay_read(std::move(result));
@@ -355,7 +363,19 @@ Result<std::vector<ExtentRange>> MemoryStore::list_extents(ContentView view, Ext
       extents.push_back({operation.object, operation.offset, 0});
       if (extents.size() > max_listed_range_count) return false;
     }
-    extents.back().length += operation.data.size();
+    extents.back().length += operation.data.size() + operation.length;
+    return true;
+  });
+  return extents;
+}
+
+Result<std::vector<RemoteExtent>> MemoryStore::list_remote_extents(ContentView view, ExtentRange range) {
+  FHV_TRY(return, check_snapshot(get_copy(view.volume), view.snapshot));
+  std::vector<RemoteExtent> extents;
+  visit_extents(image_.get_copy(view.volume), view.snapshot, range, [&](const auto& entry) {
+    const Operation& operation = entry.change.operation;
+    const ExtentRange part{operation.object, operation.offset, operation.length};
+    if (is_remote_extent(operation)) append_remote_extent(extents, decode_descriptor(operation).locate_range(part));
     return true;
   });
   return extents;
@@ -369,7 +389,7 @@ ChangeBatch MemoryStore::select_changes(VolumeId volume, const ChangeRange& rang
     const StampedContent visible = copy.flatten_layers(range.through, range.start, range.end);
     for (const auto& [address, entry] : visible.get_entries()) {
       if (!is_reserved_key(address.key) && (range.after > 0 || !is_tombstone(entry.change.operation)))
-        content.store_entry(entry);
+        content.store_entry({{get_version_stamp(entry.change), entry.change.operation}, entry.is_corrupt});
     }
     return select_layer_changes(content, range, max_bytes, has_corruption);
   }
@@ -444,7 +464,7 @@ Result<ChangeBatch> MemoryStore::list_changes(VolumeId volume, const ChangeRange
   if (batch.next < keys.end) return batch;
   ChangeBatch listed = select_changes(volume, extents, kMaxObjectSize, has_corruption);
   for (Change& change : listed.changes) {
-    if (!is_tombstone(change.operation)) change.operation.length = std::exchange(change.operation.data, {}).size();
+    if (!change.operation.data.empty()) change.operation.length = std::exchange(change.operation.data, {}).size();
     batch.changes.push_back(std::move(change));
   }
   batch.next = std::move(listed.next);

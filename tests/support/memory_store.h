@@ -86,6 +86,7 @@ class MemoryStore final : public Store {
                                           std::size_t max_count) override;
   Future<Result<Bytes>> read_extent(ContentView view, ExtentRange range) override;
   Result<std::vector<ExtentRange>> list_extents(ContentView view, ExtentRange range, std::size_t max_count) override;
+  Result<std::vector<RemoteExtent>> list_remote_extents(ContentView view, ExtentRange range) override;
   Future<Result<ChangeBatch>> read_changes(VolumeId volume, const ChangeRange& range, std::size_t max_bytes) override;
   Result<ChangeBatch> list_changes(VolumeId volume, const ChangeRange& range, std::size_t max_bytes) override;
   Result<std::vector<ChangeChunk>> split_changes(VolumeId volume, const ChangeRange& range, std::size_t chunk_bytes,

@@ -3,8 +3,9 @@
 namespace fhv {
 namespace {
 
-std::uint64_t get_live_size(const Operation& operation) {
-  return is_tombstone(operation) ? 0 : get_payload_size(operation);
+// The version stamp, and the offload stamp or 0.
+std::pair<Sequence, Sequence> get_rank(const Change& change) {
+  return {get_version_stamp(change), is_remote_extent(change.operation) ? change.sequence : 0};
 }
 
 }  // namespace
@@ -30,13 +31,13 @@ Address get_start_address(const Operation& operation) {
 
 Address get_end_address(const Operation& operation) {
   if (is_key_operation(operation)) return make_key_address(operation.key + '\0');
-  const std::uint64_t length = is_tombstone(operation) ? operation.length : operation.data.size();
+  const std::uint64_t length = operation.data.empty() ? operation.length : operation.data.size();
   return make_extent_address(operation.object, operation.offset + length);
 }
 
 Change clip_extent_change(Change change, std::uint64_t start, std::uint64_t end) {
   Operation& operation = change.operation;
-  if (is_tombstone(operation)) {
+  if (operation.data.empty()) {
     operation.length = end - start;
   } else {
     operation.data = operation.data.slice(start - operation.offset, end - start);
@@ -45,14 +46,20 @@ Change clip_extent_change(Change change, std::uint64_t start, std::uint64_t end)
   return change;
 }
 
+void StampedContent::count_bytes(const Operation& operation, std::int64_t sign) {
+  if (operation.type == Operation::Type::put_key) key_bytes_ += sign * get_payload_size(operation);
+  if (operation.type == Operation::Type::write_extent) extent_bytes_ += sign * operation.data.size();
+  if (is_remote_extent(operation)) remote_bytes_ += sign * operation.length;
+}
+
 void StampedContent::insert_entry(Entry entry) {
-  allocated_bytes_ += get_live_size(entry.change.operation);
+  count_bytes(entry.change.operation, 1);
   Address start = get_start_address(entry.change.operation);
   entries_.emplace(std::move(start), std::move(entry));
 }
 
 StampedContent::Iterator StampedContent::erase_entry(Iterator position) {
-  allocated_bytes_ -= get_live_size(position->second.change.operation);
+  count_bytes(position->second.change.operation, -1);
   return entries_.erase(position);
 }
 
@@ -97,8 +104,8 @@ void StampedContent::store_entry(const Entry& entry) {
     if (unwritten_offset < offset) insert_entry({clip_extent_change(change, unwritten_offset, offset), is_lost});
   };
   for (auto position = entries_.lower_bound(start); position != entries_.end() && position->first < end;) {
-    if (const Sequence stamp = position->second.change.sequence;
-        stamp < change.sequence || (stamp == change.sequence && !is_lost)) {
+    if (const auto rank = get_rank(position->second.change);
+        rank < get_rank(change) || (rank == get_rank(change) && !is_lost)) {
       position = erase_entry(position);
       continue;
     }
@@ -117,7 +124,8 @@ void StampedContent::remove_tombstones(Sequence horizon, const std::function<boo
 }
 
 void StampedContent::mark_corrupt(const Address& address) {
-  if (const auto position = entries_.find(address); position != entries_.end()) position->second.is_corrupt = true;
+  if (const auto position = entries_.find(address); position != entries_.end())
+    position->second.is_corrupt = !is_remote_extent(position->second.change.operation);
 }
 
 void StampedContent::visit_entries(const Address& start, const Address& end, const Visitor& visitor) const {

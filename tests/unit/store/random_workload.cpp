@@ -12,8 +12,8 @@ constexpr std::uint64_t kObjectSpan = 512 * kKiB;
 bool join_changes(Change& previous, const Change& next) {
   Operation& left = previous.operation;
   const Operation& right = next.operation;
-  const bool is_extent = left.type == Operation::Type::write_extent || left.type == Operation::Type::punch_extent;
-  if (!is_extent || previous.sequence != next.sequence || left.type != right.type || left.object != right.object ||
+  if (is_key_operation(left) || left.key != right.key || previous.sequence != next.sequence ||
+      left.type != right.type || left.object != right.object ||
       left.offset + left.length + left.data.size() != right.offset) {
     return false;
   }
@@ -74,6 +74,22 @@ Operation RandomWorkloadTest::draw_operation() {
   return choice < 4 ? make_punch(range) : make_write(range.offset, make_random_bytes(range.length), range.object);
 }
 
+std::vector<Operation> RandomWorkloadTest::draw_offload(VolumeId volume) {
+  const Sequence sequence = reference_->get_copy(volume).get_last_sequence() + 1;
+  std::vector operations{make_remote_operation({draw_range(), draw_below(kRemoteAddressLimit)}, sequence)};
+  const auto [object, offset, length] = draw_range();
+  const ChangeRange range{.start = make_extent_address(object, offset),
+                          .end = make_extent_address(object, offset + length)};
+  std::uint64_t address = draw_below(kRemoteAddressLimit / 2);
+  for (const ChangeBatch batch = reference_->list_changes(volume, range, kMiB).value();
+       const auto& [stamp, version] : batch.changes) {
+    if (version.type != Operation::Type::write_extent || stamp >= sequence) continue;
+    operations.push_back(make_remote_operation({{object, version.offset, version.length}, address}, stamp));
+    address += version.length;
+  }
+  return operations;
+}
+
 RandomWorkloadTest::Modification RandomWorkloadTest::make_merge(VolumeId volume, const std::vector<Change>& changes) {
   Modification merge = [=, this](Store& store) { wait_for_result(store.merge(volume, changes)); };
   if (changes.size() > 1) {
@@ -111,6 +127,13 @@ RandomWorkloadTest::Modification RandomWorkloadTest::draw_modification() {
     return make_merge(volume, changes);
   }
   if (choice < 500) return [=](Store& store) { store.apply(volume, in_tail); };
+  if (has_remote_extents_ && copy.tail.empty() && choice < 750) {
+    // It is applied at once, before a tombstone above one of its versions can expire.
+    return [=, mutation = Mutation{copy.applied + 1, draw_offload(volume)}](Store& store) {
+      store.append(volume, mutation);
+      store.apply(volume, mutation.sequence);
+    };
+  }
   Mutation mutation{copy.get_last_sequence() + 1, std::vector<Operation>(draw_below(4))};
   for (Operation& operation : mutation.operations) operation = draw_operation();
   mutation.changes_snapshots = has_snapshots_ && draw_below(15) == 0;
@@ -136,7 +159,7 @@ std::vector<Bytes> RandomWorkloadTest::collect_changes(Store& store, VolumeId vo
   // The order of layers within a batch depends on where the batches end.
   if (!range.is_flattened && !store.get_copy(volume).snapshots.sequences.empty())
     std::ranges::sort(changes, {}, [](const Change& change) {
-      return std::pair(change.sequence, get_start_address(change.operation));
+      return std::pair(get_version_stamp(change), get_start_address(change.operation));
     });
   return normalize_changes(changes, store.get_copy(volume).tombstone_horizon);
 }

@@ -10,6 +10,8 @@ int get_seed_count();
 // The workloads of the seeds from this one on create and delete snapshots.
 inline constexpr int kFirstSnapshotSeed = 1'000'000;
 inline auto list_snapshot_seeds() { return testing::Range(kFirstSnapshotSeed, kFirstSnapshotSeed + get_seed_count()); }
+// Those from this one on also have remote extents, and every second one has snapshots.
+inline constexpr int kFirstRemoteSeed = 2'000'000;
 
 // Applies one seeded sequence of modifications to the disk store and to the reference implementation.
 class RandomWorkloadTest : public DiskStoreTest {
@@ -48,9 +50,12 @@ class RandomWorkloadTest : public DiskStoreTest {
 
   std::optional<MemoryStore> reference_{std::in_place};
   bool has_snapshots_ = false;
+  bool has_remote_extents_ = false;
 
  private:
   Operation draw_operation();
+  // Offloads parts of existing versions, and adds a new remote version, as a restore does.
+  std::vector<Operation> draw_offload(VolumeId volume);
   Operation draw_snapshot_change(const CopyState& copy);
   Modification make_merge(VolumeId volume, const std::vector<Change>& changes);
 };

@@ -7,7 +7,10 @@ namespace {
 
 class ReferenceComparisonTest : public RandomWorkloadTest, public testing::WithParamInterface<int> {
  protected:
-  ReferenceComparisonTest() { has_snapshots_ = GetParam() >= kFirstSnapshotSeed; }
+  ReferenceComparisonTest() {
+    has_remote_extents_ = GetParam() >= kFirstRemoteSeed;
+    has_snapshots_ = has_remote_extents_ ? GetParam() % 2 == 0 : GetParam() >= kFirstSnapshotSeed;
+  }
 
   void commit_to_both(const std::vector<Operation>& operations) {
     commit(operations);
@@ -36,6 +39,11 @@ class ReferenceComparisonTest : public RandomWorkloadTest, public testing::WithP
     const std::size_t max_count = draw_below(6);
     ASSERT_TRUE(encode(store_->list_extents(volume, range, max_count).value()) ==
                 encode(reference_->list_extents(volume, range, max_count).value()));
+    const std::vector<RemoteExtent> remote_extents = reference_->list_remote_extents(volume, range).value();
+    ASSERT_TRUE(encode(store_->list_remote_extents(volume, range).value()) == encode(remote_extents));
+    if (!remote_extents.empty())
+      ASSERT_EQ(wait_for_result(store_->read_extent(volume, range)).error().code, ErrorCode::unsupported);
+    volume.skips_remote_extents = !remote_extents.empty();
     // The read must not see the modifications that are made while it is in progress.
     const auto actual = store_->read_extent(volume, range);
     const auto expected = reference_->read_extent(volume, range);
@@ -69,7 +77,8 @@ class ReferenceComparisonTest : public RandomWorkloadTest, public testing::WithP
       range.end = chunk.end;
       const ChangeBatch batch = wait_for_result(store_->read_changes(volume, range, kMaxMutationSize)).value();
       std::uint64_t byte_count = 0;
-      for (const Change& change : batch.changes) byte_count += get_payload_size(change.operation);
+      for (const auto& [stamp, operation] : batch.changes)
+        byte_count += is_remote_extent(operation) ? 0 : get_payload_size(operation);
       // Tombstones can be removed between the two calls, and a key's tombstone counts its length.
       ASSERT_LE(byte_count, chunk.byte_count);
       const std::size_t layer_count = 1 + store_->get_copy(volume).snapshots.sequences.size();
@@ -102,6 +111,9 @@ TEST_P(ReferenceComparisonTest, AgreesAcrossCheckpointsCollectionAndRestarts) {
   for (VolumeId volume{1}; volume.value <= kVolumeCount; ++volume.value) {
     EXPECT_TRUE(wait_until([&] { return !store_->get_copy(volume).is_merging_layers; }));
     EXPECT_EQ(store_->get_copy(volume).snapshot_bytes, reference_->get_copy(volume).snapshot_bytes);
+    EXPECT_EQ(store_->get_copy(volume).extent_bytes, reference_->get_copy(volume).extent_bytes);
+    EXPECT_EQ(store_->get_copy(volume).remote_bytes, reference_->get_copy(volume).remote_bytes);
+    EXPECT_EQ(store_->get_copy(volume).remote_head_bytes, reference_->get_copy(volume).remote_head_bytes);
   }
 
   // Any error in the accounting of live bytes would now leave a segment behind.
@@ -165,6 +177,11 @@ TEST_P(ReferenceComparisonTest, AgreesWhileWritesAreDeferred) {
       writes.push_back(make_write(index * kStride, make_random_bytes(1 + draw_below(kStride))));
     commit_to_both(writes);
     change_snapshots();
+    if (has_remote_extents_) {
+      commit_to_both(
+          {make_remote_operation({{0, draw_below(1000), kSpan / 2}, kMiB}, store_->get_copy(kVolume).applied + 1)});
+      ASSERT_TRUE(store_->get_copy(kVolume).is_punching);
+    }
     // The first write fills whole segments, to which only its deferred part refers.
     commit_to_both({make_write(draw_below(1000), make_random_bytes(3 * options_.segment_bytes)), draw_change()});
     ASSERT_TRUE(store_->get_copy(kVolume).is_overwriting);
@@ -173,7 +190,8 @@ TEST_P(ReferenceComparisonTest, AgreesWhileWritesAreDeferred) {
     for (auto count = draw_below(20); count > 0; --count) {
       commit_to_both({draw_change(), draw_change()});
       change_snapshots();
-      const ContentView view = draw_view(kVolume);
+      ContentView view = draw_view(kVolume);
+      view.skips_remote_extents = has_remote_extents_;
       const ExtentRange range{0, draw_below(kSpan), draw_below(kSpan / 4)};
       reads.emplace_back(store_->read_extent(view, range), reference_->read_extent(view, range));
       const std::size_t max_count = draw_below(4);
@@ -197,6 +215,8 @@ TEST_P(ReferenceComparisonTest, AgreesWhileWritesAreDeferred) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, ReferenceComparisonTest, testing::Range(0, get_seed_count()));
 INSTANTIATE_TEST_SUITE_P(Snapshots, ReferenceComparisonTest, list_snapshot_seeds());
+INSTANTIATE_TEST_SUITE_P(RemoteExtents, ReferenceComparisonTest,
+                         testing::Range(kFirstRemoteSeed, kFirstRemoteSeed + get_seed_count() / 2));
 
 }  // namespace
 }  // namespace fhv
