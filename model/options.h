@@ -17,6 +17,7 @@ struct Options {
   int discards = 0;         // Adds backfill sources, committed writes and the discard of a lost tail (R18).
   int data_loss_limit = 0;  // Restarts that lose a node's writes but not its votes. Two losses exceed the fault budget.
   int keepers = 0;          // Adds the catch-up without the witness, between copies whose keepers confirm them (R28).
+  int skips = 0;            // Adds the catch-up without any one member, if neither of the others is reverted (R33).
   int names = 0;            // Searches NameProtocol instead.
   int rack_count = 0;       // Unless 0, searches RackProtocol instead.
   int revival = 0;          // Searches RevivalProtocol instead.
@@ -96,6 +97,8 @@ struct Options {
   int declares_before_publication = 0;
   int proposes_before_publication = 0;
   int one_confirmed_copy_suffices = 0;
+  int skips_with_reverted_copy = 0;
+  int skips_with_reverted_witness = 0;
 };
 
 // `text` holds words of the form name=value, or name for name=1.

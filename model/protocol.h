@@ -61,6 +61,7 @@ class Protocol {
   void expand_catch_up(int node);
   void publish_position(State& state, int node) const;
   void expand_catch_up_without_witness(int node);
+  void expand_skip(int node);
 
   // data_path.cpp
   void expand_owner_io(int node);

@@ -1,6 +1,7 @@
-// Restarts, old disks and the catch-up (R13, R28).
+// Restarts, old disks and the catch-up (R13, R28, R33).
 
 #include <algorithm>
+#include <bit>
 #include <utility>
 
 #include "protocol.h"
@@ -33,6 +34,7 @@ void Protocol::expand_restarts(int node) {
     next.nodes[node] = {state_.snapshot, next_boot};
     next.snapshot_node = kNoNode;
     next.snapshot = {};
+    if (options_.skips) next.reverted_nodes |= 1 << node;
     if (std::exchange(next.is_snapshot_refuted, 0) != 0) {
       next.rolled_back_node = node;
       next.first_intact_boot = next_boot;
@@ -56,7 +58,22 @@ void Protocol::expand_catch_up_without_witness(int node) {
     add_transition("skip the witness", node).nodes[node].heard_roles = kAllRoles;
 }
 
+// The switches replace the operator's assertion with the keepers' confirmation, as an automatic rule would have to.
+void Protocol::expand_skip(int node) {
+  const std::uint8_t heard_roles = state_.nodes[node].heard_roles;
+  if (std::popcount(heard_roles) != 2) return;
+  const Configuration current = get_own_configuration(node);
+  for (int role = kOwner; role <= kWitness; ++role) {
+    const int member = current.member[role];
+    if ((heard_roles >> role & 1) == 0 || (state_.reverted_nodes >> member & 1) == 0) continue;
+    if (!(role == kWitness ? options_.skips_with_reverted_witness : options_.skips_with_reverted_copy)) return;
+    if (member == state_.rolled_back_node && current.boot[role] < state_.first_intact_boot) return;
+  }
+  add_transition("skip the third member", node).nodes[node].heard_roles = kAllRoles;
+}
+
 void Protocol::expand_catch_up(int node) {
+  if (options_.skips) expand_skip(node);
   if (options_.keepers) expand_catch_up_without_witness(node);
   const Node& self = state_.nodes[node];
   const int role = get_role(state_, node);

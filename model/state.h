@@ -100,6 +100,8 @@ struct State {
   // With Options::keepers only (R28). The keepers hold a position beyond the snapshot only if a ballot has needed that.
   std::uint8_t is_snapshot_refuted;
   std::uint8_t rolled_back_node, first_intact_boot;  // That node knows that its earlier boots have lost state.
+  // With Options::skips only (R33): one bit per node that has started from an old disk, which the operator knows.
+  std::uint8_t reverted_nodes, padding;
   Violation violation;
   std::uint8_t message_count;
   std::array<Message, kMaxMessages> messages;  // Sorted.

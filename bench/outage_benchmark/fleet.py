@@ -10,7 +10,7 @@ from drain_benchmark.population import (DISK_SIZE, KIND_WEIGHTS, MAX_TENANT_LINK
                                         create_access_keys, draw_shares)
 from drain_benchmark.report import Interval, summarize_values
 from drain_benchmark.tenants import Tenants, build_load_generator
-from outage_benchmark.options import Options
+from outage_benchmark.options import HOST_SCENARIOS, Options
 
 DRAINED_RACK, FAILED_RACK = "r0", "r1"
 COPY_ROLES = ("owner", "mirror")
@@ -38,7 +38,7 @@ class LoadedFleet:
         self.violations: list[str] = []
         self.samples: dict[str, list[list[int]]] = {}
         self.nodes = {name: node for name, node in cluster.list_processes().items() if "rack" in node}
-        self.set_link_rates(BULK_LINK_RATE)
+        self.remove_link_limits()
         log_progress(f"Creating {self.options.volumes} volumes")
         self.volumes = self.create_volumes()
         self.names = {volume.name for volume in self.volumes}
@@ -55,6 +55,9 @@ class LoadedFleet:
             link_nodes = {self.cluster.get_link_name(node): name for name, node in self.nodes.items()}
             self.cluster.throttle_links(list(link_nodes.values()), bits_per_second)
 
+    def remove_link_limits(self) -> None:
+        self.set_link_rates(BULK_LINK_RATE)
+
     def create_volumes(self) -> list[Volume]:
         options, generator = self.options, random.Random(self.options.seed)
         kinds = generator.choices(options.kinds, [KIND_WEIGHTS[kind] for kind in options.kinds], k=options.volumes)
@@ -66,9 +69,11 @@ class LoadedFleet:
         link_iops = (options.link_rate or BULK_LINK_RATE) / 8 / MEAN_REQUEST_BYTES
         rates = draw_shares(len(entries), RATE_SIGMA, options.tenant_iops,
                             MAX_TENANT_LINK_FRACTION * link_iops / BUSY_TENANTS_PER_LINK, generator)
-        sizes = draw_shares(len(moved_names), SIZE_SIGMA, options.data_size, options.data_size / options.nodes,
-                            generator)
-        extra_bytes = dict(zip(sorted(moved_names), sizes))
+        is_uniform = options.scenario in HOST_SCENARIOS
+        filled_names = sorted(entries if is_uniform else moved_names)
+        max_bytes = options.data_size / options.nodes / (options.racks if is_uniform else 1)
+        sizes = draw_shares(len(filled_names), SIZE_SIGMA, options.data_size, max_bytes, generator)
+        extra_bytes = dict(zip(filled_names, sizes))
         volumes = [Volume(name, entry["kind"], name in moved_names, seed=generator.getrandbits(63), mean_iops=rate,
                           data_bytes=int(MIN_DATA_BYTES + MIN_DATA_BYTES_PER_IOPS * rate + extra_bytes.get(name, 0)))
                    for (name, entry), rate in zip(sorted(entries.items()), rates)]
@@ -109,5 +114,5 @@ class LoadedFleet:
 
     def read_back(self) -> None:
         log_progress("Reading every byte back")
-        self.set_link_rates(BULK_LINK_RATE)
+        self.remove_link_limits()
         self.violations += self.tenants.verify_volumes()

@@ -8,7 +8,8 @@ from pathlib import Path
 from drain_benchmark.options import (KINDS, REPOSITORY, LoadOptions, parse_count, parse_duration, parse_kinds,
                                      parse_link_rate, parse_size)
 
-SCENARIOS = ("rack-loss", "restart", "overload", "idle")
+HOST_SCENARIOS = ("host-loss", "drain-host-loss", "reboot")
+SCENARIOS = (*HOST_SCENARIOS, "rack-loss", "restart", "overload", "idle")
 MIN_RACK_COUNT = 5  # Three racks must remain besides the drained and the failed one.
 
 
@@ -27,6 +28,7 @@ class Options(LoadOptions):
     duration: float
     rack_returns: bool
     missing_hosts: int
+    crash: bool
 
 
 def create_parser() -> argparse.ArgumentParser:
@@ -45,13 +47,15 @@ def create_parser() -> argparse.ArgumentParser:
     add("--nodes-per-link", type=parse_count, default=6, help="how many nodes a host has, with a --link-rate")
     add("--volumes", type=parse_count, default=8000, help="the number of volumes")
     add("--kinds", type=parse_kinds, default=",".join(KINDS), help="the kinds of volume")
-    add("--data-size", type=parse_size, default="1G", help="the data in the drained rack, beyond each volume's minimum")
+    add("--data-size", type=parse_size, default="1G",
+        help=f"beyond each volume's minimum: of the drained rack, or of all volumes for {', '.join(HOST_SCENARIOS)}")
     add("--tenant-iops", type=parse_count, default=1000, help="of all tenants; the mean request has 32 KiB")
     add("--generators", type=parse_count, default=8, help="load generator processes, each with its own gateways")
     add("--window", type=parse_duration, default="15s", help="how long to measure before and after the fault")
     add("--duration", type=parse_duration, default="30s", help="of the outage, the overload or the idle period")
     add("--rack-returns", action=argparse.BooleanOptionalAction, default=True, help="for rack-loss")
     add("--missing-hosts", type=int, choices=(0, 1), default=1, help="for restart, the hosts that stay down")
+    add("--crash", action="store_true", help="the failed host refuses connections instead of being silent")
     add("--timeout", type=parse_duration, default="10m", help="for each phase")
     return parser
 

@@ -10,7 +10,7 @@ DOWNTIME_SECONDS = 3
 
 
 def run_restart(fleet: LoadedFleet) -> Document:
-    """The missing host starts --duration after the others, so that its volumes can be read back too."""
+    """After --duration, the operator resumes the volumes of the missing host, which then starts."""
     cluster, options = fleet.cluster, fleet.options
     links = {name: cluster.get_link_name(node) for name, node in fleet.nodes.items()}
     missing_links = [links[name] for name in fleet.list_rack_nodes(FAILED_RACK)[:options.missing_hosts]]
@@ -25,12 +25,16 @@ def run_restart(fleet: LoadedFleet) -> Document:
     time.sleep(DOWNTIME_SECONDS)
     cluster.run_commands([["cluster", "start", name] for name in fleet.nodes if name not in missing_nodes])
     start_time, _ = measure_interval(options.duration)
+    skip_time = time.monotonic()
+    skipped = cluster.run_command("node", "skip", *missing_nodes, "--not-reverted")["volumes"] if missing_nodes else []
+    skip_seconds = round(time.monotonic() - skip_time, 1)
     cluster.run_commands([["cluster", "start", name] for name in missing_nodes])
     after = measure_interval(options.window)
     fleet.stop_load()
     return {
         "latency_ms": {"before": fleet.summarize_latencies(complete_names, before),
                        "after": fleet.summarize_latencies(complete_names, after)},
+        "skip": {"volume_count": len(skipped), "seconds": skip_seconds},
         "recovery_seconds": summarize_values([
             max(0, min(end for start, end in fleet.list_requests([name]) if start >= kill_time) - start_time) / 1e9
             for name in complete_names]),

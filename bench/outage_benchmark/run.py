@@ -2,13 +2,15 @@
 
 from drain_benchmark.cluster import Document, open_cluster, raise_descriptor_limit
 from outage_benchmark.fleet import LoadedFleet
+from outage_benchmark.host_loss import run_drain_host_loss, run_host_loss, run_reboot
 from outage_benchmark.idle import run_idle
 from outage_benchmark.options import Options
 from outage_benchmark.overload import run_overload
 from outage_benchmark.rack_loss import run_rack_loss
 from outage_benchmark.restart import run_restart
 
-SCENARIO_FUNCTIONS = {"rack-loss": run_rack_loss, "restart": run_restart, "overload": run_overload, "idle": run_idle}
+SCENARIO_FUNCTIONS = {"host-loss": run_host_loss, "drain-host-loss": run_drain_host_loss, "reboot": run_reboot,
+                      "rack-loss": run_rack_loss, "restart": run_restart, "overload": run_overload, "idle": run_idle}
 MAX_VIOLATION_COUNT = 5
 
 

@@ -65,7 +65,11 @@ Result<std::shared_ptr<PositionFile>> open_node_position_file(const Arguments& a
 NodeOptions get_node_options(const Arguments& arguments) {
   NodeOptions options{.name = arguments.get_text("--name"), .version = FHV_VERSION};
   if (timespec uptime{}; ::clock_gettime(CLOCK_BOOTTIME, &uptime) == 0) options.host_uptime = uptime.tv_sec * 1s;
-  if (arguments.has_value("--backfill-grace")) options.backfill_grace = arguments.get_duration("--backfill-grace");
+  if (arguments.has_value("--backfill-grace")) {
+    const auto default_ratio = options.backfill_grace / options.backfill_delay;
+    options.backfill_grace = arguments.get_duration("--backfill-grace");
+    options.backfill_delay = options.backfill_grace / default_ratio;
+  }
   if (arguments.has_value("--scrub-period")) options.scrub_period = arguments.get_duration("--scrub-period");
   options.accepts_new_keys = arguments.has_value("--accept-new-keys");
   options.open_position_file = [&arguments](NodeId id) { return open_node_position_file(arguments, id); };

@@ -76,6 +76,10 @@ void print_summary(const FleetView& view) {
                                        format_size(summary.capacity_bytes))});
   rows.push_back(
       {"Moves", fmt::format("{}, {} to copy", summary.move_count, format_size(summary.remaining_move_bytes))});
+  if (summary.single_copy_count > 0) {
+    rows.push_back({"One copy", fmt::format("{}, which one more failure would lose; listed first",
+                                            format_count(summary.single_copy_count, "volume"))});
+  }
   add_problems(rows, "At risk", summary.volumes_at_risk, is_partial);
   add_problems(rows, "Stalled", summary.stalled_moves, is_partial);
   for (std::size_t index = 0; index < std::min(summary.fullest_nodes.size(), kMaxRowCount); ++index) {

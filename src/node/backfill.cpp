@@ -21,32 +21,38 @@ bool needs_reverse_merge(const Volume& volume, const ExchangeReply& holder) {
               .is_same_host(holder.node.name, node.self.name);
 }
 
+TransferJob make_job(const Volume& volume) {
+  const Configuration& configuration = volume.get_configuration();
+  TransferJob job{.volume = configuration.volume, .generation = configuration.generation, .is_repair = true};
+  job.sources.push_back({.member = volume.get_other_copy()});
+  for (const Member& source : configuration.backfill_sources) {
+    if (!volume.get_node().is_banned(source.id))
+      job.sources.push_back({.member = source, .kind = JobSource::Kind::fallback});
+  }
+  return job;
+}
+
 }  // namespace
 
-Instant Backfill::get_grace_end() const {
-  const NodeContext& node = volume_.get_node();
-  const std::optional<Displacement>& displacement = volume_.get_configuration().displacement;
-  if (!displacement || node.is_banned(displacement->node)) return displacement_time_;
-  // Once both copies have been complete, the displaced node has no data to wait for.
-  if (std::ranges::count(volume_.get_configuration().backfill_sources, displacement->node, &Member::id) == 0)
-    return displacement_time_;
-  return displacement_time_ + node.options.backfill_grace * (displacement->is_planned ? kMaintenanceGraceFactor : 1);
-}
-
-void Backfill::end_grace() {
-  displacement_time_ = Instant::min();
-  volume_.get_change_signal().notify_all();
-}
-
 Task<> Backfill::fill_gaps() {
+  TransferJob job = make_job(volume_);
+  co_await run_job(job);
+}
+
+Task<> Backfill::fill_new_mirror() {
+  co_await schedule_.wait_for_start();
+  TransferJob job = make_job(volume_);
+  TaskScope pauses;
+  pauses.spawn(schedule_.follow_displaced_node(job.is_paused));
+  co_await run_job(job);
+}
+
+Task<> Backfill::run_job(TransferJob& job) {
   NodeContext& node = volume_.get_node();
   const Configuration& configuration = volume_.get_configuration();
-  TransferJob job{.volume = configuration.volume, .generation = configuration.generation, .is_repair = true};
-  job.sources.push_back({.member = volume_.get_other_copy()});
-  for (const Member& source : configuration.backfill_sources) {
-    if (!node.is_banned(source.id)) job.sources.push_back({.member = source, .kind = JobSource::Kind::fallback});
-  }
-  for (Backoff backoff(20ms, 5s);;) {
+  const Backoff initial_backoff(20ms, 5s);
+  for (Backoff backoff = initial_backoff;;) {
+    const Sequence initial_sequence = get_copy_report(volume_.get_copy()).complete_through;
     Status filled = co_await node.transfers.fill_gaps(job);
     if (!filled && job.sources.size() > 1) {
       // The other copy may be damaged. An attempt without it splits the gap where a superseded copy's data ends.
@@ -71,6 +77,8 @@ Task<> Backfill::fill_gaps() {
       }
     }
     if (co_await discard_lost_tail(volume_)) continue;
+    // Where the sources hold alternate gaps, each attempt fills one and fails at the next.
+    if (get_copy_report(volume_.get_copy()).complete_through > initial_sequence) backoff = initial_backoff;
     co_await sleep_for(backoff.draw_delay());
   }
   lost_range_.reset();

@@ -148,10 +148,8 @@ Task<> MirrorRole::fill_copy() {
   const ScopedAmount counted(node_.new_mirror_count, lacks_old_data(volume_.get_copy()) ? 1 : 0,
                              volume_.get_change_signal());
   // A gap that does not start at 0 is a resynchronization, which is cheap enough to start at once.
-  while (lacks_old_data(volume_.get_copy()) && get_time() < volume_.get_backfill().get_grace_end()) {
-    co_await volume_.get_change_signal().wait_until(volume_.get_backfill().get_grace_end());
-  }
-  co_await volume_.get_backfill().fill_gaps();
+  Backfill& backfill = volume_.get_backfill();
+  co_await (lacks_old_data(volume_.get_copy()) ? backfill.fill_new_mirror() : backfill.fill_gaps());
 }
 
 Task<> MirrorRole::run_backfill() {

@@ -309,7 +309,8 @@ Task<Status> MoveSource::run_handoff(VerbRequest request, Provenance provenance)
                                !topology.is_same_host(next.witness.name, destination.name);
     const bool has_new_witness = !keeps_witness && witness && topology.check_witness(witness->name, next);
     if (has_new_witness) next.witness = *witness;
-    if (has_new_witness || topology.separate_witness(next, source, destination)) next.displacement.reset();
+    if (has_new_witness || topology.separate_witness(next, source, destination))
+      topology.review_displacement(next, pipeline_.is_mirror_complete());
   });
 }
 

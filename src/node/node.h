@@ -12,8 +12,10 @@ namespace fhv {
 
 struct NodeOptions {
   std::string name;
-  // How long a failed copy may take to return before its replacement copies the bulk data.
+  // How long a failed copy may take to return before its replacement copies the bulk data: if its rack has failed too,
+  // and if only its host has.
   Duration backfill_grace = 60s;
+  Duration backfill_delay = 1s;
   // The time for one pass over all stored data; zero disables the scrub.
   Duration scrub_period = 7 * 24h;
   // Deletions are remembered for at least this long. A copy that was away for less is resynchronized by what changed.

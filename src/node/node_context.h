@@ -42,8 +42,8 @@ struct NodeContext {
   bool may_lack_records = true;
   Signal intent_changed;
   std::vector<std::function<void(const Configuration&)>> install_observers;  // They must not call the volume.
-  std::set<VolumeId> seeded_volumes;  // Includes every volume that has an incoming move.
-  std::vector<Member> known_peers;    // As in NodeMetadata, like the next.
+  std::set<VolumeId> seeded_volumes;                                         // Those that have an incoming move.
+  std::vector<Member> known_peers;                                           // As in NodeMetadata, like the next.
   std::vector<std::string> root_key_ids;
   PositionSigner signer;
   Keeper keeper{*this};

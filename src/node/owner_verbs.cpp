@@ -106,7 +106,8 @@ Task<Status> OwnerVerbs::run_verb(VerbRequest request) {
     case Verb::abort:
       co_return co_await moves_.run_abort(request.move, with_cause(Cause::rollback));
     case Verb::replace_witness:
-      co_return co_await run_witness_replacement(request.node_name, with_cause(Cause::witness_change));
+      co_return co_await run_witness_replacement(request.node_name, request.allows_return,
+                                                 with_cause(Cause::witness_change));
     case Verb::update:
       co_return co_await run_update(request.properties, with_cause(Cause::update));
     case Verb::end_displacement:
@@ -149,7 +150,7 @@ Task<Status> OwnerVerbs::run_swap(MoveId move, Provenance provenance) {
   });
 }
 
-Task<Status> OwnerVerbs::run_witness_replacement(std::string node_name, Provenance provenance) {
+Task<Status> OwnerVerbs::run_witness_replacement(std::string node_name, bool allows_return, Provenance provenance) {
   const Result<Member> witness = co_await changer_.resolve_witness(node_name);
   if (!witness) co_return std::unexpected(witness.error());
   if (const Role role = find_role(volume_.get_configuration(), witness->id); role != Role::none) {
@@ -164,8 +165,10 @@ Task<Status> OwnerVerbs::run_witness_replacement(std::string node_name, Provenan
   if (Status separated = topology.check_witness(node_name, volume_.get_configuration()); !separated)
     co_return volume_.attach_status(std::move(separated.error()));
   co_return co_await changer_.change_generation(std::move(provenance), [&](Configuration& next) {
+    if (!allows_return) next.displacement.reset();
+    if (is_displaced(next, next.witness.id)) next.displacement->is_planned = false;  // The maintenance is overdue.
     next.witness = *witness;
-    next.displacement.reset();
+    topology.review_displacement(next, pipeline_.is_mirror_complete());
   });
 }
 

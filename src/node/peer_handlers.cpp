@@ -301,7 +301,7 @@ Task<Result<PullChangesReply>> handle_pull(HandlerContext& context, PullChangesR
   Result<PullChangesReply> reply = co_await context.node.transfers.get_source().serve_pull(request, report_damage);
   if (!reply && reply.error().code == ErrorCode::wrong_state) {
     // Only repairs are not staged. The other copy's damage cannot be repaired until this one is complete.
-    if (!request.may_stage) context.volumes.find_volume(id)->get_backfill().end_grace();
+    if (!request.may_stage) context.volumes.find_volume(id)->get_backfill().get_schedule().end_grace();
     if (context.node.transfers.is_backfilling(id)) reply.error().code = ErrorCode::busy;
   }
   co_return reply;

@@ -7,6 +7,8 @@
 namespace fhv {
 namespace {
 
+constexpr Duration kSharedProbeTimeout = 500ms;
+constexpr Duration kSharedProbeLifetime = 500ms;
 // Timeouts are counted in ticks, so they stretch while the prober itself is frozen or waits for a CPU. Towards a
 // silence that the witness must confirm anyway, one late wake-up counts as several.
 constexpr Duration kTickInterval = 50ms;
@@ -155,6 +157,18 @@ Task<Result<ProbeReply>> PeerMonitor::probe_with_padding(std::string node_name) 
 
 // A dropped packet blocks its connection, so Channel::control, which carries the ballots, is not used. Channel::bulk
 // bypasses a backlog of mutations.
+Future<Result<ProbeReply>> PeerMonitor::share_probe(const std::string& node_name) {
+  const auto [entry, is_new] = shared_probes_.try_emplace(node_name);
+  if (is_new) scope_.spawn(run_shared_probe(node_name, entry->second));
+  return entry->second;
+}
+
+Task<> PeerMonitor::run_shared_probe(std::string node_name, Future<Result<ProbeReply>> answer) {
+  answer.set_value(co_await transport_.call(node_name, ProbeRequest{}, {.timeout = kSharedProbeTimeout}));
+  co_await sleep_for(kSharedProbeLifetime);
+  shared_probes_.erase(node_name);
+}
+
 Task<> PeerMonitor::run_padded_probe(std::string node_name, Future<Result<ProbeReply>> answer) {
   const Instant start_time = std::max(get_time(), next_padded_probe_time_);
   next_padded_probe_time_ = start_time + kPaddedProbeInterval;

@@ -37,6 +37,10 @@ class PeerMonitor {
   // probes are answered. Concurrent calls share one probe, and its result is reused for some seconds.
   Task<Result<ProbeReply>> probe_with_padding(std::string node_name);
 
+  // Returns a probe of `node_name` that is in progress, or that ended within the last half second. It causes no
+  // verdict.
+  Future<Result<ProbeReply>> share_probe(const std::string& node_name);
+
  private:
   struct Check {
     bool has_waiting_client = false;
@@ -47,6 +51,7 @@ class PeerMonitor {
   };
 
   Task<> run_padded_probe(std::string node_name, Future<Result<ProbeReply>> answer);
+  Task<> run_shared_probe(std::string node_name, Future<Result<ProbeReply>> answer);
   Task<> run_check(Member peer, const Check& check);
   Task<> wait_for_probe(const Member& peer, const Check& check, Future<Result<ProbeReply>> answer);
   Task<> run_watch(Member peer, const std::shared_ptr<Watch>& watch);
@@ -61,6 +66,7 @@ class PeerMonitor {
   std::set<NodeId> unresponsive_peers_;               // By their last verdicts, of which only the first is logged.
   Instant next_padded_probe_time_;
   std::map<std::string, Future<Result<ProbeReply>>> padded_probes_;
+  std::map<std::string, Future<Result<ProbeReply>>> shared_probes_;
   TaskScope scope_;
 };
 

@@ -159,11 +159,37 @@ Task<> Proposer::catch_up_from_confirmed_copies(Future<Done> finished) {
   if (is_confirmed(current.owner) && is_confirmed(current.mirror)) finished.set_value({});
 }
 
+void Proposer::skip_member(NodeId peer) {
+  skipped_peer_ = peer;
+  catch_up_progress_.notify_all();
+}
+
+// R33: two current disks are a majority that remembers its votes, and one of them has every acknowledged write.
+Task<> Proposer::catch_up_without_skipped_member(Future<Done> finished) {
+  const Configuration& current = volume_.get_configuration();
+  const auto is_settled = [&](const Member* member) {
+    if (member->id == skipped_peer_) return silent_peers_.contains(member->id);
+    const std::optional<MemberReport> report = find_report(*member);
+    return report && report->disk_state != DiskState::rolled_back;
+  };
+  while (!skipped_peer_) co_await catch_up_progress_.wait();
+  co_await node_.disk_check.get_initial_check();
+  co_await node_.ban_fetcher.get_initial_fetch();
+  // A keeper can have refuted the third member's disk since its first report.
+  for (const Member& peer : list_other_members()) {
+    if (peer.id != skipped_peer_) co_await catch_up_from(peer);
+  }
+  while (!std::ranges::all_of(std::array{&current.owner, &current.mirror, &current.witness}, is_settled))
+    co_await catch_up_progress_.wait();
+  finished.set_value({});
+}
+
 Task<> Proposer::run_catch_up() {
   const Future<Done> finished;
   TaskScope alternatives;
   alternatives.spawn(catch_up_from_all_members(finished));
   alternatives.spawn(catch_up_from_confirmed_copies(finished));
+  alternatives.spawn(catch_up_without_skipped_member(finished));
   co_await finished;
   alternatives.cancel();
   has_caught_up_ = true;

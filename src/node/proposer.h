@@ -18,6 +18,10 @@ class Proposer {
   // The state of this node's disk since the boot that the configuration lists.
   DiskState get_disk_state() const;
 
+  // The operator asserts that neither this machine nor the third member's was reverted, so the catch-up needs no answer
+  // from the silent member `peer` (R33). That holds for this boot and generation only.
+  void skip_member(NodeId peer);
+
   // Seals the copy, and runs ballots until a successor is known.
   void start_recovery();
   // As start_recovery, but does not wait for the other copy to answer.
@@ -62,6 +66,7 @@ class Proposer {
   Task<> run_catch_up();
   Task<> catch_up_from_all_members(Future<Done> finished);
   Task<> catch_up_from_confirmed_copies(Future<Done> finished);
+  Task<> catch_up_without_skipped_member(Future<Done> finished);
   std::optional<MemberReport> find_report(const Member& member) const;
   bool is_confirmed(const Member& member) const;
   bool may_both_copies_lack_commits() const;
@@ -93,6 +98,7 @@ class Proposer {
   Sequence adopted_sequence_ = 0;
   std::map<NodeId, MemberReport> peer_reports_;
   std::set<NodeId> silent_peers_;  // Those whose last request of the catch-up got no report.
+  NodeId skipped_peer_;
   Signal catch_up_progress_;
   Ballot highest_ballot_;
   Instant claim_renewal_time_ = Instant::min();

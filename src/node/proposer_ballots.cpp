@@ -17,11 +17,14 @@ constexpr Duration kSlowReplyTime = 250ms;
 // The vote of a healthy copy follows that of the witness sooner, so a handoff seldom waits for the keepers.
 constexpr Duration kCopyVoteDelay = 2ms;
 
+Proximity get_witness_proximity(const NodeContext& node, const Configuration& current) {
+  return Topology(node.transport.list_nodes(), current, {}).get_proximity(node.self.name, current.witness.name);
+}
+
 // An earlier version, or an edit of the inventory, can have left the witness on the survivor's host.
 bool can_witness_become_mirror(const NodeContext& node, const Configuration& current,
                                const std::optional<ExchangeReply>& reply) {
-  return reply && reply->can_host_copy &&
-         !Topology(node.transport.list_nodes(), current, {}).is_same_host(node.self.name, current.witness.name);
+  return reply && reply->can_host_copy && get_witness_proximity(node, current) != Proximity::same_host;
 }
 
 bool is_mirror_complete(const Volume& volume) {
@@ -186,12 +189,15 @@ Task<std::optional<Configuration>> Proposer::choose_successor(const Round& round
         is_incomplete && !input.holds_every_commit
             ? !input.witness && input.is_other_copy_retired
             : current.generation > 0 && !can_witness_become_mirror(node_, current, round.witness_reply);
+    std::vector<PeerDrain> witness_drains;
+    if (round.witness_reply) witness_drains = round.witness_reply->requested_drains;
     if (needs_spare) {
-      std::vector<PeerDrain> witness_drains;
-      if (round.witness_reply) witness_drains = round.witness_reply->requested_drains;
       input.spare = co_await find_spare(node_, current, !input.witness, std::move(witness_drains));
+      if (input.spare && !co_await reserve_role(volume_, *input.spare)) co_return std::nullopt;
+    } else if (!is_incomplete && !is_forced && current.generation > 0 &&
+               get_witness_proximity(node_, current) == Proximity::same_rack) {
+      input.spare = co_await reserve_spare_in_other_rack(volume_, std::move(witness_drains));
     }
-    if (input.spare && !co_await reserve_role(volume_, *input.spare)) co_return std::nullopt;
   }
   std::optional<Configuration> successor = draft_recovery_successor(volume_.get_record(), input);
   if (!successor) co_return std::nullopt;

@@ -13,6 +13,7 @@ namespace {
 constexpr Duration kSpareQueryTimeout = 500ms;
 // A failover waits only this long for a better spare than the first.
 constexpr Duration kAlternativeWaitLimit = 20ms;
+constexpr Duration kOptionalSpareTimeout = 100ms;  // For the query, and again for the reservation.
 constexpr Duration kReservationTimeout = 2s;
 constexpr std::size_t kSpareCandidateCount = 8;
 
@@ -24,7 +25,8 @@ struct Sample {
 };
 
 // A member's name can denote a new node with an empty disk, so members are queried too if few others exist.
-Sample sample_nodes(const NodeContext& node, const Configuration& current) {
+// No queried node is closer to this one than `max_proximity`.
+Sample sample_nodes(const NodeContext& node, const Configuration& current, Proximity max_proximity) {
   std::vector<NodeEntry> entries = node.transport.list_nodes();
   const Topology topology(entries);
   const auto is_member = [&](const NodeEntry& entry) {
@@ -46,7 +48,7 @@ Sample sample_nodes(const NodeContext& node, const Configuration& current) {
   auto& [nodes, query_count, avoided_names] = sample;
   for (const auto& rank : ranks) {
     NodeEntry& entry = *std::get<NodeEntry*>(rank);
-    const bool is_queried = query_count < kSpareCandidateCount && std::get<0>(rank) != Proximity::same_host;
+    const bool is_queried = query_count < kSpareCandidateCount && std::get<0>(rank) <= max_proximity;
     query_count += is_queried ? 1 : 0;
     const auto is_sibling = [&](const Member& holder) {
       return holder.name != entry.name && topology.is_same_host(holder.name, entry.name);
@@ -64,11 +66,10 @@ const Candidate* choose_spare(Placement& placement, PlacementRequest request, co
   return placement.choose_node(request);
 }
 
-}  // namespace
-
-Task<std::optional<Member>> find_spare(NodeContext& node, Configuration current, bool may_use_headroom,
-                                       std::vector<PeerDrain> witness_drains) {
-  auto [nodes, query_count, avoided_names] = sample_nodes(node, current);
+Task<std::optional<Member>> query_sample(NodeContext& node, const Configuration& current, Sample sample,
+                                         bool may_use_headroom, std::vector<PeerDrain> witness_drains,
+                                         Duration timeout) {
+  auto& [nodes, query_count, avoided_names] = sample;
   const PlacementRequest request{
       .purpose = Purpose::moved_copy,
       .volume = current.volume,
@@ -79,9 +80,8 @@ Task<std::optional<Member>> find_spare(NodeContext& node, Configuration current,
   std::vector<Future<Result<Bytes>>> queries;
   queries.reserve(query_count);
   for (const NodeView& candidate : std::span(nodes).first(query_count))
-    queries.push_back(
-        node.transport.start_request(candidate.entry.name, GetNodeRequest{}, {.timeout = kSpareQueryTimeout}));
-  Instant deadline = get_time() + kSpareQueryTimeout;
+    queries.push_back(node.transport.start_request(candidate.entry.name, GetNodeRequest{}, {.timeout = timeout}));
+  Instant deadline = get_time() + timeout;
   std::optional<Member> spare;
   std::deque<std::size_t> pending_indexes(query_count);
   std::iota(pending_indexes.begin(), pending_indexes.end(), 0);
@@ -104,6 +104,28 @@ Task<std::optional<Member>> find_spare(NodeContext& node, Configuration current,
     }
   }
   co_return spare;
+}
+
+}  // namespace
+
+Task<std::optional<Member>> find_spare(NodeContext& node, Configuration current, bool may_use_headroom,
+                                       std::vector<PeerDrain> witness_drains) {
+  co_return co_await query_sample(node, current, sample_nodes(node, current, Proximity::same_rack), may_use_headroom,
+                                  std::move(witness_drains), kSpareQueryTimeout);
+}
+
+Task<std::optional<Member>> reserve_spare_in_other_rack(Volume& volume, std::vector<PeerDrain> witness_drains) {
+  NodeContext& node = volume.get_node();
+  const Configuration& current = volume.get_configuration();
+  // With more racks a witness seldom shares one, and the orchestrator's move costs less than a longer failover.
+  if (Topology(node.transport.list_nodes()).get_rack_count() != 2) co_return std::nullopt;
+  const std::optional<Member> spare =
+      co_await query_sample(node, current, sample_nodes(node, current, Proximity::different_racks),
+                            /*may_use_headroom=*/false, std::move(witness_drains), kOptionalSpareTimeout);
+  if (!spare) co_return std::nullopt;
+  const std::optional<Status> reserved =
+      co_await await_with_timeout(reserve_role(volume, *spare), kOptionalSpareTimeout);
+  co_return reserved && *reserved ? spare : std::nullopt;
 }
 
 Task<Status> reserve_role(Volume& volume, Member candidate) {

@@ -11,6 +11,10 @@ namespace fhv {
 Task<std::optional<Member>> find_spare(NodeContext& node, Configuration current, bool may_use_headroom = false,
                                        std::vector<PeerDrain> witness_drains = {});
 
+// For a failover whose witness could become the mirror, but is in this node's rack. Yields a node of another rack that
+// has answered quickly and has passed reserve_role.
+Task<std::optional<Member>> reserve_spare_in_other_rack(Volume& volume, std::vector<PeerDrain> witness_drains);
+
 // For a task of the volume, before it proposes a successor with the new member `candidate`. Stores the configuration on
 // that node, and then fails if it is cordoned or too old for the volume. So a drain either makes this fail, or finds
 // the record, and waits until the volume is redundant.

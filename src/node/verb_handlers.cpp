@@ -209,7 +209,7 @@ Task<Result<VolumeStatus>> run_failover(Volume& volume, const VerbRequest& reque
     return volume.is_active_copy() && volume.is_complete() && request.target.generation > 0;
   };
   // The other copy may be giving up corrupt data, which cannot be repaired until this one is complete.
-  if (!request.is_planned && !volume.is_complete()) volume.get_backfill().end_grace();
+  if (!request.is_planned && !volume.is_complete()) volume.get_backfill().get_schedule().end_grace();
   if (!can_take_over()) co_return volume.refuse_in_state("fail over");
   const Member witness = volume.get_configuration().witness;
   const Result<ProbeReply> probe =
@@ -252,6 +252,25 @@ Task<Result<VolumeStatus>> restart_lost_shard(Volume& volume, const VerbRequest&
   co_return volume.get_status();
 }
 
+Task<Result<VolumeStatus>> skip_member(Volume& volume, const VerbRequest& request) {
+  const Configuration& configuration = volume.get_configuration();
+  const std::array members{configuration.owner, configuration.mirror, configuration.witness};
+  const auto skipped = std::ranges::find(members, request.node_name, &Member::name);
+  if (volume.get_proposer() == nullptr || skipped == members.end() || skipped->id == request.target.node) {
+    co_return volume.refuse(ErrorCode::wrong_state, "node {:?} is no other member of volume '{}'", request.node_name,
+                            volume.get_name());
+  }
+  volume.get_proposer()->skip_member(skipped->id);
+  const Instant deadline = get_time() + kVerbTimeout;
+  while (volume.check_generation(request.target.generation) && !volume.get_proposer()->can_vote()) {
+    if (co_await volume.get_change_signal().wait_until(deadline)) continue;
+    co_return volume.refuse(ErrorCode::timeout,
+                            "a remaining member of volume '{}' has an old disk, or does not reach {}",
+                            volume.get_name(), volume.get_node().self.name);
+  }
+  co_return volume.get_status();
+}
+
 Task<Result<VolumeStatus>> erase_lost_volume(Volume& volume, const VerbRequest& request) {
   if (volume.get_configuration().is_deleted) co_return volume.refuse_in_state("delete");
   volume.install(make_lost_volume_deletion(volume.get_record(), request.initiator, get_unix_milliseconds()));
@@ -287,6 +306,7 @@ Task<Result<VolumeStatus>> handle_verb(HandlerContext& context, VerbRequest requ
   if (!found) co_return std::unexpected(found.error());
   Volume& volume = **found;
   if (request.verb == Verb::failover) co_return co_await run_failover(volume, request);
+  if (request.verb == Verb::skip_member) co_return co_await skip_member(volume, request);
   if (request.verb == Verb::accept_loss) {
     const Configuration& configuration = volume.get_configuration();
     const bool is_lost_shard = has_parent(configuration.properties) && configuration.generation > 0 &&

@@ -67,7 +67,7 @@ void Volume::install(const Configuration& next) {
   const Sequence last_valid = std::min({next.start_sequence, find_divergence_limit(get_configuration(), next),
                                         find_discard_limit(get_configuration().generation, next)});
   restrict_quarantined_copies(node_.store, next.volume, next.is_deleted ? 0 : last_valid);
-  if (next.displacement != get_configuration().displacement) backfill_.start_grace();
+  backfill_.get_schedule().observe_successor(next);
   const bool is_consecutive = next.generation == get_configuration().generation + 1;
   const bool is_expected = expects_successor(record_, node_.self.id) && is_consecutive;
   if (next.mirror != get_configuration().mirror) failed_start_count_ = 0;
@@ -155,7 +155,11 @@ void Volume::start_generation() {
 }
 
 void Volume::handle_record_change() {
-  if (record_.incoming_move) node_.seeded_volumes.insert(record_.configuration.volume);
+  if (record_.incoming_move) {
+    node_.seeded_volumes.insert(record_.configuration.volume);
+  } else {
+    node_.seeded_volumes.erase(record_.configuration.volume);
+  }
   save_record(node_.store, record_);
   if (owner_ && is_sealed(record_)) owner_->stop();
   changed_.notify_all();

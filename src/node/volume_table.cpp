@@ -173,10 +173,6 @@ Task<NodeStatus> VolumeTable::compute_deferred_status() const {
 }
 
 VolumeTable::SeedCapacity VolumeTable::get_seed_capacity() {
-  std::erase_if(node_.seeded_volumes, [&](VolumeId id) {
-    const auto entry = volumes_.find(id);
-    return entry == volumes_.end() || !entry->second->get_record().incoming_move;
-  });
   SeedCapacity capacity{static_cast<std::uint32_t>(node_.seeded_volumes.size()), node_.store.get_usage().free_bytes};
   for (const VolumeId id : node_.seeded_volumes)
     capacity.free_bytes -= std::min(capacity.free_bytes, volumes_.at(id)->get_destination().get_reserved_bytes());

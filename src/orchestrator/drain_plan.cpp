@@ -165,11 +165,18 @@ void plan_volume(Planner& planner, const VolumeView& volume) {
 }
 
 // Another drain or a failover can change one member while a move replaces another, so that both end in one rack.
-// Returns true while the drain replaces such a witness. Copies are left to the repair, since a move would delay the
-// end.
+// Returns true while the drain separates them. Copies that share a rack without a failover did so before the drain, and
+// are left to the repair.
 bool plan_separation(Planner& planner, const VolumeView& volume) {
-  if (!can_separate_members(volume) || volume.move) return false;
-  const std::optional<Relocation> relocation = choose_separate_witness(planner, volume);
+  if (!can_separate_members(volume)) return false;
+  const bool has_failed_over = volume.configuration.displacement.has_value();
+  if (volume.move) {
+    if (!has_failed_over || volume.move->plan.initiator != kRepairInitiator) return false;
+    planner.add_pending(volume, planner.get_attempts(volume).is_waiting ? "" : planner.supervise_move(volume));
+    return true;
+  }
+  std::optional<Relocation> relocation = has_failed_over ? choose_separate_mirror(planner, volume) : std::nullopt;
+  if (!relocation) relocation = choose_separate_witness(planner, volume);
   const AttemptHistory& attempts = planner.get_attempts(volume);
   if (!relocation || attempts.count >= kMaxSeparationAttemptCount) return false;
   if (!attempts.is_waiting) planner.add_relocation(volume, relocation, kRepairInitiator);

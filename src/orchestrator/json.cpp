@@ -138,6 +138,7 @@ Json format_status(const FleetView& view, const FleetSummary& summary) {
                    {"move_count", summary.move_count},
                    {"remaining_move_bytes", summary.remaining_move_bytes},
                    {"at_risk_count", summary.volumes_at_risk.size()},
+                   {"single_copy_count", summary.single_copy_count},
                    {"at_risk", format_problems(summary.volumes_at_risk)},
                    {"shared_host_count", summary.shared_host_count},
                    {"shared_rack_count", summary.shared_rack_count},

@@ -478,6 +478,7 @@ components:
         move_count: {type: integer}
         remaining_move_bytes: {type: integer}
         at_risk_count: {type: integer}
+        single_copy_count: {type: integer, description: The volumes that one more lost disk would destroy.}
         shared_host_count: {type: integer}
         shared_rack_count: {type: integer}
         stalled_move_count: {type: integer}

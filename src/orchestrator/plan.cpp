@@ -271,7 +271,15 @@ bool Planner::add_relocation(const VolumeView& volume, const std::optional<Reloc
   assign_relocation(volume, *relocation);
   const std::string& name = relocation->destination->get_name();
   if (relocation->role == Role::witness) {
-    add_verb(volume, {.verb = Verb::replace_witness, .node_name = name, .initiator = std::string(initiator)},
+    const auto may_return = [&](const Member& source) {
+      return is_displaced(volume.configuration, source.id) && !is_draining(source.name) &&
+             get_unresponsive_duration(source) != Duration::max();
+    };
+    add_verb(volume,
+             {.verb = Verb::replace_witness,
+              .node_name = name,
+              .initiator = std::string(initiator),
+              .allows_return = std::ranges::any_of(volume.configuration.backfill_sources, may_return)},
              fmt::format("move the witness from {} to {}", volume.configuration.witness.name, name));
   } else {
     add_move(volume, *relocation, initiator);

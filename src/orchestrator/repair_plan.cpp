@@ -6,8 +6,12 @@
 namespace fhv {
 namespace {
 
-// A failover copies nothing until the nodes' own grace period ends, so an isolated failure is reported early.
-constexpr Duration kReportDelay = 5s;
+// The repair of an idle volume starts with its failover. A crashed process gets time to restart, and a silent node has
+// had the timeout of a probe already.
+constexpr Duration kCrashReportDelay = 3s;
+constexpr Duration kSilenceReportDelay = 250ms;
+// With several silent hosts, the failovers of the volumes with waiting clients end first.
+constexpr Duration kOutageReportDelay = 5s;
 // With members on this many unresponsive hosts, the cause is more likely a network than disks. Repair then waits
 // longer, and each node receives only a few copies at a time.
 constexpr std::size_t kMassFailureHostCount = 3;
@@ -34,6 +38,9 @@ class RepairPlanner {
       const NodeView* node = planner.get_input().view.nodes.find_node(std::string(name));
       unresponsive_hosts.insert(node != nullptr ? get_host_name(node->entry) : std::string(name));
     }
+    for (const NodeView& node : planner.get_input().view.nodes) {
+      if (node.status) responsive_ids_.insert(node.status->node.id);
+    }
     is_mass_failure_ = unresponsive_hosts.size() >= kMassFailureHostCount;
     grace_ = planner.get_input().grace * (is_mass_failure_ ? kMassFailureGraceFactor : 1);
   }
@@ -53,9 +60,16 @@ class RepairPlanner {
     if (planner_.add_informs(volume) || !is_repairable) return;
     if (volume.move) return planner_.add_pending(volume, planner_.supervise_move(volume));
     if (planner_.add_backfill_relocation(volume, kRepairInitiator, {})) return;
-    if (is_mass_failure_ || !can_separate_members(volume)) return;
-    const bool is_due = copy_proximity == Proximity::same_host || overdue_.contains(configuration.volume);
-    if (is_due && separate_mirror(volume)) return;
+    if (is_mass_failure_) return;
+    // A displacement shows that a failover has chosen the mirror, and not an operator.
+    const bool is_due =
+        copy_proximity == Proximity::same_host || configuration.displacement || overdue_.contains(configuration.volume);
+    if (is_due && can_separate_copies(planner_, volume) && separate_mirror(volume)) return;
+    if (!can_separate_members(volume)) return;
+    if (configuration.displacement && !responsive_ids_.contains(configuration.displacement->node)) {
+      return planner_.add_verb(volume, {.verb = Verb::end_displacement, .initiator = std::string(kRepairInitiator)},
+                               "stop waiting for the node whose copy has been replaced");
+    }
     planner_.add_relocation(volume, choose_separate_witness(planner_, volume), kRepairInitiator);
   }
 
@@ -76,7 +90,11 @@ class RepairPlanner {
     const Configuration& configuration = volume.configuration;
     const Duration unresponsive_duration = std::max(planner_.get_unresponsive_duration(configuration.owner),
                                                     planner_.get_unresponsive_duration(configuration.mirror));
-    if (unresponsive_duration < (is_mass_failure_ ? grace_ : std::min(grace_, kReportDelay))) return;
+    const bool has_crashed =
+        planner_.has_crashed(configuration.owner.name) || planner_.has_crashed(configuration.mirror.name);
+    Duration delay = has_crashed ? kCrashReportDelay : kSilenceReportDelay;
+    if (planner_.has_mass_outage()) delay = kOutageReportDelay;
+    if (unresponsive_duration < (is_mass_failure_ ? grace_ : std::min(grace_, delay))) return;
     // The failover makes the witness the mirror.
     if (is_mass_failure_ && transfer_counts_[configuration.witness.name]++ >= kMaxTransfersPerNode) return;
     planner_.add_unresponsive_report(volume);
@@ -89,18 +107,22 @@ class RepairPlanner {
                                              : attempts.count >= kMaxInformCount;
   }
 
+  // Returns false if no node qualifies. A move that exceeds the limit of transfers is left to a later pass.
   bool separate_mirror(const VolumeView& volume) {
     const std::string& mirror_name = volume.configuration.mirror.name;
-    if (transfer_counts_[mirror_name] >= kMaxTransfersPerNode) return false;
     const std::optional<Relocation> relocation = choose_separate_mirror(planner_, volume);
-    if (!relocation || transfer_counts_[relocation->destination->get_name()] >= kMaxTransfersPerNode) return false;
-    count_transfer(mirror_name, relocation->destination->get_name());
+    if (!relocation) return false;
+    const std::string& destination_name = relocation->destination->get_name();
+    if (std::max(transfer_counts_[mirror_name], transfer_counts_[destination_name]) >= kMaxTransfersPerNode)
+      return true;
+    count_transfer(mirror_name, destination_name);
     return planner_.add_relocation(volume, relocation, kRepairInitiator);
   }
 
   Planner& planner_;
   const std::set<VolumeId>& overdue_;
   std::map<std::string, int> transfer_counts_;
+  std::set<NodeId> responsive_ids_;
   bool is_mass_failure_ = false;
   Duration grace_{};
 };

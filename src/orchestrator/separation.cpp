@@ -6,6 +6,13 @@ bool can_separate_members(const VolumeView& volume) {
   return is_redundant(volume) && volume.state == VolumeState::attached && !is_witness_displaced(volume.configuration);
 }
 
+bool can_separate_copies(const Planner& planner, const VolumeView& volume) {
+  const Member& witness = volume.configuration.witness;
+  return can_separate_members(volume) ||
+         (volume.state == VolumeState::attached && is_witness_displaced(volume.configuration) &&
+          planner.is_unresponsive(witness) && !planner.is_in_maintenance(witness));
+}
+
 std::optional<Relocation> choose_separate_mirror(Planner& planner, const VolumeView& volume) {
   const Configuration& configuration = volume.configuration;
   const Proximity proximity = planner.get_topology().get_proximity(configuration.owner.name, configuration.mirror.name);

@@ -8,6 +8,8 @@ namespace fhv {
 
 // True if the volume is healthy enough for an optional change of its members.
 bool can_separate_members(const VolumeView& volume);
+// Also true without the witness that a failover has displaced, since one rack then holds all the data.
+bool can_separate_copies(const Planner& planner, const VolumeView& volume);
 std::optional<Relocation> choose_separate_mirror(Planner& planner, const VolumeView& volume);
 std::optional<Relocation> choose_separate_witness(Planner& planner, const VolumeView& volume);
 

@@ -122,11 +122,26 @@ void add_node(FleetSummary& summary, const NodeView& node) {
   summary.fullest_nodes.push_back(&node);
 }
 
+// True if at most one node that answers has the volume's older data. A restarted copy is not reported as complete
+// before its next generation, and a backfill source can replace the owner (R12).
+bool has_single_copy(const VolumeView& volume) {
+  const Configuration& configuration = volume.configuration;
+  const auto holds_data = [&](const RecordSummary& record) {
+    if (std::ranges::count(volume.complete_copies, record.node.name) > 0) return true;
+    if (std::ranges::count(configuration.backfill_sources, record.node.id, &Member::id) > 0) return record.has_data;
+    const Role role = find_role(configuration, record.node.id);
+    const bool was_complete = role == Role::owner || (role == Role::mirror && configuration.backfill_sources.empty());
+    return was_complete && (record.state != LocalState::attached || record.generation < configuration.generation);
+  };
+  return std::ranges::count_if(volume.records, holds_data) < 2;
+}
+
 auto get_severity(const VolumeProblem& problem) {
   const VolumeView& volume = *problem.volume;
-  return std::tuple(volume.state != VolumeState::unknown, volume.lost_mutation_count == 0,
-                    volume.complete_copies.size(), problem.sharing != Proximity::different_racks,
-                    problem.sharing == Proximity::same_rack, std::string_view(volume.configuration.properties.name));
+  return std::tuple(!has_single_copy(volume) && volume.lost_mutation_count == 0, volume.state != VolumeState::unknown,
+                    volume.lost_mutation_count == 0, volume.complete_copies.size(),
+                    problem.sharing != Proximity::different_racks, problem.sharing == Proximity::same_rack,
+                    std::string_view(volume.configuration.properties.name));
 }
 
 // Reports the most severe of the problems of one volume's shards, if there is any.
@@ -162,6 +177,8 @@ void add_volume(FleetSummary& summary, const ShardSet& set, const NodeTable& nod
     if (std::string cause = describe_stall(*shard->move, nodes); !cause.empty())
       stalls.push_back({shard, std::move(cause)});
   }
+  const auto is_exposed = [](const VolumeProblem& risk) { return has_single_copy(*risk.volume); };
+  summary.single_copy_count += std::ranges::any_of(risks, is_exposed) ? 1 : 0;
   summary.shared_host_count += proximity == Proximity::same_host ? 1 : 0;
   summary.shared_rack_count += proximity == Proximity::same_rack ? 1 : 0;
   add_worst_problem(summary.volumes_at_risk, risks, set.get_shards().size());
@@ -244,6 +261,8 @@ std::string format_fleet_metrics(const FleetView& view) {
   writer.add_gauge("fhv_fleet_volumes_at_risk",
                    "Volumes with a member that is unreachable, hung, outdated or incomplete, or shares a rack",
                    summary.volumes_at_risk.size());
+  writer.add_gauge("fhv_fleet_volumes_with_single_copy", "Volumes that the loss of one more disk would destroy",
+                   summary.single_copy_count);
   writer.add_gauge("fhv_fleet_volumes_sharing_host", "Volumes with two members on one host", summary.shared_host_count);
   writer.add_gauge("fhv_fleet_volumes_sharing_rack", "Volumes on three hosts with two members in one rack",
                    summary.shared_rack_count);

@@ -41,6 +41,7 @@ struct FleetSummary {
   std::uint64_t allocated_bytes = 0;
   std::size_t move_count = 0;
   std::uint64_t remaining_move_bytes = 0;
+  std::size_t single_copy_count = 0;           // Of volumes that one more lost disk destroys. They are listed first.
   std::size_t shared_host_count = 0;           // Of volumes with two members on one host.
   std::size_t shared_rack_count = 0;           // Of the other volumes with two members in one rack.
   std::vector<VolumeProblem> volumes_at_risk;  // The most severe first.

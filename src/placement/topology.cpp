@@ -74,6 +74,11 @@ Status Topology::check_witness(std::string_view node_name, const Configuration& 
   return check_other_host(node_name, configuration, configuration.mirror);
 }
 
+void Topology::review_displacement(Configuration& successor, bool is_mirror_complete) const {
+  if (is_mirror_complete && get_proximity(successor.owner.name, successor.mirror.name) == Proximity::different_racks)
+    successor.displacement.reset();
+}
+
 bool Topology::separate_witness(Configuration& successor, const Member& previous, const Member& replacement) const {
   if (!is_same_host(replacement.name, successor.witness.name) || is_same_host(replacement.name, previous.name))
     return false;

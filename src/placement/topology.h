@@ -72,6 +72,9 @@ class Topology {
   // `successor` has replaced the copy `previous` with `replacement`. If that is on the witness's host, `previous`
   // becomes the witness, so that the volume keeps its hosts, and the result is true.
   bool separate_witness(Configuration& successor, const Member& previous, const Member& replacement) const;
+  // For a successor with a new witness. Ends its displacement, unless the return of that node would still save a
+  // backfill or separate the copies.
+  void review_displacement(Configuration& successor, bool is_mirror_complete) const;
 
  private:
   struct NameHash : std::hash<std::string_view> {

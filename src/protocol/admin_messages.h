@@ -125,6 +125,7 @@ enum class Verb : std::uint8_t {
   erase,             // If both copies are retired, sent to another node that has the latest record.
   accept_loss,       // Resumes without the mutations that VolumeStatus::lost_mutation_count reports.
   end_displacement,  // The displaced node will not take its role back, so the backfill starts. Refused during a move.
+  skip_member,       // Sent to a restarted member, which ends its catch-up without the member `node_name` (R33).
 };
 
 // Sent to the owner unless the verb says otherwise. Replies once the verb has taken effect.
@@ -142,6 +143,7 @@ struct VerbRequest {
   // For erase: the caller has reserved the volume's name. Without that, the erase of a disk fails with `fenced` if a
   // TCP client can reconnect.
   bool is_name_reserved = false;
+  bool allows_return = false;  // For replace_witness: a displaced node may still take its role back.
 };
 
 struct VerifyReply {

@@ -28,6 +28,18 @@ def test_rack_loss_during_a_drain_leaves_other_volumes_alone(tmp_path, option):
 def test_no_request_fails_through_a_restart_of_every_node(tmp_path):
     report = run_scenario(tmp_path, "restart --link-rate none --duration 3s")
     assert report["recovery_seconds"]["count"] > 0 and report["error_count"] == 0
+    assert report["skip"]["volume_count"] > 0
+
+
+@pytest.mark.parametrize("scenario", ["host-loss", "drain-host-loss --crash"])
+def test_every_volume_regains_copies_in_two_racks_after_a_host_fails(tmp_path, scenario):
+    report = run_scenario(tmp_path, f"{scenario} --link-rate none")
+    assert report["violations"] == [] and report["verified_bytes"] > 16 << 20
+
+
+def test_no_data_differs_after_a_reboot(tmp_path):
+    report = run_scenario(tmp_path, "reboot --link-rate none --crash --duration 2s")
+    assert report["violations"] == [] and report["copy_counts"]["before"] > 0
 
 
 @pytest.mark.root

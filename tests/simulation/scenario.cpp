@@ -39,6 +39,8 @@ SimulatedCluster::Options draw_cluster(Simulator& random) {
                    .index_miss_interval = cluster.seed % 4 == 1 ? 3U : 0U};
   if (cluster.seed % 5 == 0) cluster.node.max_keeper_count = 0;
   cluster.node.backfill_grace = random.draw_duration(100ms, 60s);
+  // In half of the runs, the failure of a single host also leaves a mirror incomplete for that long.
+  cluster.node.backfill_delay = cluster.node.backfill_grace / (cluster.seed / 60 % 2 == 0 ? 1 : 60);
   if (random.draw_chance(0.5)) cluster.node.tombstone_retention = random.draw_duration(1ms, 2s);
   if (random.draw_chance(0.6)) cluster.node.archive_delay = random.draw_duration(300ms, 10s);
   return cluster;

@@ -406,6 +406,7 @@ TEST_F(IncompleteAudit, CompletesImmediatelyAfterTheUnresponsiveNodeReturns) {
 class LostVolume : public SimulatedFleet {
  protected:
   void SetUp() override {
+    node_options.backfill_delay = node_options.backfill_grace;  // A new mirror stays incomplete.
     start_cluster(6, 6, 1);
     configuration = scan().volumes.begin()->second.configuration;
   }

@@ -12,6 +12,7 @@ class BlockedRestore : public SnapshotFixture {
   static constexpr std::uint64_t kDiskSize = 16 * kMiB;
 
   void SetUp() override {
+    node_options.backfill_delay = node_options.backfill_grace;  // A new mirror stays incomplete.
     SnapshotFixture::SetUp();
     ASSERT_TRUE(create_disk({{.name = "disk", .size_bytes = kDiskSize}}));
   }

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <optional>
+
+#include "io/scheduler.h"
+#include "io/task.h"
+#include "ownership/configuration.h"
+
+namespace fhv {
+
+class Volume;
+
+// Decides when a new mirror copies the old data, and when it waits for the displaced node, which needs only what has
+// changed (journal/repair-start.md). No safety rule depends on it, so its state is in memory.
+class BackfillSchedule {
+ public:
+  explicit BackfillSchedule(Volume& volume) : volume_(volume) {}
+
+  // To be called before the volume installs `next`.
+  void observe_successor(const Configuration& next);
+  // For a backfill that the other copy's damage needs. Nothing delays it during the current displacement.
+  void end_grace();
+
+  Task<> wait_for_start();
+  // Keeps `is_paused` true while the displaced node is expected to take its role back.
+  Task<> follow_displaced_node(bool& is_paused);
+
+ private:
+  struct Absence {
+    Instant start_time = get_time();
+    std::optional<Instant> return_time;  // When the displaced node first answered.
+    bool has_lost_witness_role = false;  // A planner has stopped waiting for that node.
+    bool is_backfill_urgent = false;
+  };
+
+  const Member* find_awaited_node() const;
+  Instant get_grace_end() const;
+  Task<bool> is_node_returning(const Member& displaced);
+  Task<bool> is_mirror_being_replaced() const;
+
+  Volume& volume_;
+  Absence absence_;
+};
+
+}  // namespace fhv
