@@ -20,6 +20,7 @@ constexpr std::uint64_t kAllocationOverhead = 32 * kKiB;
 constexpr int kDeletionPauseFactor = 15;
 constexpr Duration kMaxDeletionPause = 25ms;
 constexpr std::uint64_t kDeletionStepSize = 4 * kMiB;
+constexpr Duration kBusyCreationInterval = 5s;
 constexpr Duration kSampleInterval = 100ms;
 constexpr Duration kSpaceRetryInterval = 1s;
 constexpr Duration kErrorLogInterval = 10s;
@@ -58,13 +59,17 @@ Task<SegmentFile> SegmentFiles::create_segment(SegmentId segment) {
   usage_.add_segment(segment);
   unused_bytes_ += static_cast<std::int64_t>(get_layout().get_segment_payload_size());
   ++created_count_;
+  // On a tmpfs, allocation takes memory, and saves time only for a stream that fills its segments quickly.
+  const bool is_busy = get_time() < std::exchange(creation_times_.at(segment < kFirstBulkSegment ? 0 : 1), get_time()) +
+                                        kBusyCreationInterval;
+  const bool needs_allocation = is_busy || !directory_.is_in_memory();
   for (;;) {
     std::optional<SegmentId> recycled;
     if (auto& candidates = recycled_.empty() ? pending_deletions_ : recycled_; !candidates.empty()) {
       recycled = candidates.back();
       candidates.pop_back();
     }
-    auto create_file = [this, segment, recycled, should_allocate = has_spare_space()] {
+    auto create_file = [this, segment, recycled, should_allocate = needs_allocation && has_spare_space()] {
       return directory_.create_segment(segment, recycled, should_allocate);
     };
     const bool is_urgent = segment < kFirstBulkSegment || !has_spare_space();

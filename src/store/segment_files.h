@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <unordered_map>
 
 #include "store/reserve_file.h"
@@ -101,6 +102,7 @@ class SegmentFiles {
   std::uint64_t min_capacity_ = 0;
   Instant next_sample_time_;
   Instant next_error_time_;
+  std::array<Instant, 2> creation_times_{Instant::min(), Instant::min()};  // Of the last log and bulk segments.
   std::vector<SegmentId> pending_deletions_;
   TaskScope deletion_scope_;
   TaskScope reserve_scope_;
