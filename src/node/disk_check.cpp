@@ -17,6 +17,8 @@ constexpr Duration kRefreshInterval = 30s;  // An idle node finds a dead keeper 
 constexpr Duration kReviewInterval = 2min;  // The same for a change of the inventory.
 constexpr Duration kMinRetryDelay = 100ms, kMaxRetryDelay = 5s;
 constexpr Duration kAwaitedRetryInterval = 250ms;  // While a ballot waits for the keeper.
+constexpr std::size_t kMinReceiverCount = 4;       // Of a position. Two can be reverted with one rack.
+constexpr Duration kFurtherReceiverDelay = 200ms;  // A ballot then asks the other keepers too.
 constexpr Duration kRelayDelay = 1s;
 constexpr Duration kSlowPublicationTime = 3s;
 constexpr Duration kConfirmationTimeout = 5min;
@@ -73,7 +75,10 @@ Task<> DiskCheck::publish_position(std::string relay_name) {
   start_publication();
   const auto is_stored = [this, offset = synced_offset_](const Link& link) { return has_offset(link, offset); };
   const Instant start_time = get_time();
+  bool has_asked_all = false;
   while (!has_write_quorum(record_.keepers, is_stored) || !has_write_quorum(record_.previous_keepers, is_stored)) {
+    if (get_time() >= start_time + kFurtherReceiverDelay && !std::exchange(has_asked_all, true))
+      publish_to_all_keepers();
     std::vector<std::string_view> missing_names;
     for (auto& [id, link] : links_) {
       link.retry_due.notify_all();
@@ -89,15 +94,43 @@ Task<> DiskCheck::publish_position(std::string relay_name) {
       log_message(LogLevel::warning, "this node's failovers wait for its keepers {}: start or retire them",
                   fmt::join(missing_names, ", "));
     }
-    co_await answered_.wait_for(kAwaitedRetryInterval);
+    co_await answered_.wait_until(has_asked_all ? get_time() + kAwaitedRetryInterval
+                                                : start_time + kFurtherReceiverDelay);
   }
 }
 
+// Any write quorum refutes an older disk, and each further request costs its keeper a sync.
 void DiskCheck::start_publication() {
-  published_offset_ = synced_offset_;
+  if (std::exchange(published_offset_, synced_offset_) == synced_offset_) return;
+  std::vector<Link*> links;
+  for (auto& [id, link] : links_) {
+    if (is_responsive(link)) links.push_back(&link);
+  }
+  const std::size_t receiver_count = std::max<std::size_t>(kMinReceiverCount, record_.keepers.write_quorum + 1);
+  if (links.size() <= receiver_count || !record_.previous_keepers.keepers.empty()) return publish_to_all_keepers();
+  // A keeper whose request is still running gets one more for all the positions until its answer.
+  std::ranges::sort(links, {},
+                    [](const Link* link) { return std::pair(!link->is_request_running, link->request_time); });
+  for (Link* link : std::span(links).first(receiver_count)) link->schedule_request();
+}
+
+void DiskCheck::publish_to_all_keepers() {
   for (auto& [id, link] : links_) {
     if (!has_offset(link, published_offset_)) link.schedule_request();
   }
+}
+
+bool DiskCheck::is_responsive(const Link& link) const {
+  return has_offset(link, 0) && !link.failure_time && !is_lost(link) &&
+         !(link.is_request_running && get_time() > link.request_time + kAwaitedRetryInterval);
+}
+
+std::vector<Member> DiskCheck::list_responsive_keepers() const {
+  std::vector<Member> keepers;
+  for (const auto& [id, link] : links_) {
+    if (is_responsive(link) && !is_drained(link.keeper.name)) keepers.push_back(link.keeper);
+  }
+  return keepers;
 }
 
 Task<Result<EmptyReply>> DiskCheck::handle_announcement(NodeId keeper) {
@@ -142,7 +175,10 @@ void DiskCheck::update_links() {
 Task<> DiskCheck::run_link(Link& link) {
   while (true) {
     for (Backoff backoff(kMinRetryDelay, kMaxRetryDelay); !co_await send_position(link);) {
-      if (!link.failure_time) link.failure_time = get_time();
+      if (!link.failure_time) {
+        link.failure_time = get_time();
+        publish_to_all_keepers();
+      }
       update_verdict();
       if (needs_replacement(link)) schedule_review();
       co_await sleep_for(kMinRetryDelay);
@@ -157,7 +193,11 @@ Task<> DiskCheck::run_link(Link& link) {
 Task<bool> DiskCheck::send_position(Link& link, std::string relay_name) {
   // The record of this boot, and what the replaced position has shown, must outlast that position.
   if (!has_offset(link, 0)) co_await node_.store.sync();
-  if (relay_name.empty()) link.is_request_due = false;
+  if (relay_name.empty()) {
+    link.is_request_due = false;
+    link.is_request_running = true;
+    link.request_time = get_time();
+  }
   const KeepPositionRequest request{link.keeper.id,
                                     node_.self,
                                     {node_.self.boot, published_offset_, record_.boots.back().number},
@@ -165,6 +205,7 @@ Task<bool> DiskCheck::send_position(Link& link, std::string relay_name) {
                                     relay_name.empty() ? "" : link.keeper.name};
   const Result<KeepPositionReply> reply =
       co_await node_.transport.call(relay_name.empty() ? link.keeper.name : relay_name, request);
+  if (relay_name.empty()) link.is_request_running = false;
   if (!reply || reply->node.name != link.keeper.name) {
     link.is_erased |= needs_replacement(link) &&
                       std::ranges::count(node_.transport.list_nodes(), link.keeper.name, &NodeEntry::name) == 0;

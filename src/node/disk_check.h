@@ -37,7 +37,7 @@ class DiskCheck {
   // Resumes once a disk that lacks an earlier modification can no longer be confirmed. Concurrent calls share their
   // requests. A keeper that stays silent is also asked through the node `relay_name`.
   Task<> publish_position(std::string relay_name);
-  // Sends the position of the last completed sync to the keepers, and does not wait.
+  // Sends the position of the last completed sync to more than a write quorum of keepers, in turn, and does not wait.
   void start_publication();
   // The store's last modification starts no publication. For those that an idle node makes too.
   void exempt_modification() { ++exempt_modification_count_; }
@@ -45,6 +45,8 @@ class DiskCheck {
   // Looks for missing keepers soon, and replaces the unfit ones.
   void schedule_review();
   void record_drain_state(const std::string& node_name, bool is_draining);
+  // The keepers that have answered their last request, and are not drained.
+  std::vector<Member> list_responsive_keepers() const;
   bool is_drained(const std::string& node_name) const;
 
  private:
@@ -55,6 +57,8 @@ class DiskCheck {
     std::optional<Instant> failure_time;  // Of the first request that has failed since then.
     bool is_erased = false;  // Another id answers under its name, or it is silent and has left the inventory.
     bool is_request_due = false;
+    Instant request_time = Instant::min();  // Of the last direct request.
+    bool is_request_running = false;
     Instant relay_time = Instant::min();
     Signal request_due;
     Signal retry_due;
@@ -77,6 +81,8 @@ class DiskCheck {
   bool has_offset(const Link& link, std::uint64_t offset) const;
   // Such a keeper never confirms a disk again, so it counts as storing every position.
   bool is_lost(const Link& link) const;
+  bool is_responsive(const Link& link) const;
+  void publish_to_all_keepers();
   bool needs_replacement(const Link& link) const;
   bool has_write_quorum(const KeeperSet& set, const std::function<bool(const Link&)>& is_counted) const;
   Task<> run_initial_check();

@@ -1,5 +1,7 @@
 #include "node/hint_publisher.h"
 
+#include <ranges>
+
 namespace fhv {
 namespace {
 
@@ -8,6 +10,8 @@ namespace {
 constexpr Duration kMinBatchingDelay = 2s;
 constexpr Duration kBatchingDelayPerNode = 8ms;
 constexpr Duration kMinPublicationInterval = 100ms;
+// The former owner may have failed before it published a later change of members.
+constexpr Duration kMaxFailoverDelay = 5s;
 constexpr int kMaxSendAttemptCount = 4;
 
 LocationHint make_hint(const Configuration& configuration) {
@@ -16,6 +20,20 @@ LocationHint make_hint(const Configuration& configuration) {
   if (!configuration.is_deleted)
     hint.member_names = {configuration.owner.name, configuration.mirror.name, configuration.witness.name};
   return hint;
+}
+
+// Returns the time for which the same three nodes have been the members, in any roles.
+Duration get_membership_age(const Configuration& configuration) {
+  const auto list_names = [](const HistoryEntry& entry) {
+    return std::set<std::string_view>{entry.owner, entry.mirror, entry.witness};
+  };
+  Duration age{};
+  for (const HistoryEntry& entry : configuration.history | std::views::reverse) {
+    const HistoryEntry& latest = configuration.history.back();
+    if (list_names(entry) != list_names(latest)) break;
+    age = static_cast<std::int64_t>(latest.unix_ms - entry.unix_ms) * 1ms;
+  }
+  return age;
 }
 
 }  // namespace
@@ -27,6 +45,9 @@ HintPublisher::HintPublisher(NodeContext& node, const VolumeTable& volumes)
 
 void HintPublisher::handle_install(const Configuration& configuration) {
   if (configuration.owner.id != node_.self.id || configuration.generation == 0) return;
+  // Most failovers only rotate the roles, so the published hint still leads to the volume.
+  const bool is_failover = !configuration.history.empty() && configuration.history.back().cause == Cause::failover;
+  if (is_failover && get_membership_age(configuration) > kMaxFailoverDelay + 2 * draw_batching_delay()) return;
   changed_hints_[configuration.volume] = make_hint(configuration);
   // A new volume is often opened at once.
   if (configuration.generation == 1) {

@@ -282,8 +282,11 @@ Task<> Proposer::run_accept_phase(Vote vote, bool is_ballot_known) {
   start_round(round, Action::accept, vote.ballot, vote.successor);
   while (!has_majority(round) && (round.is_copy_pending || round.is_witness_pending)) co_await retry_.wait();
   if (!has_majority(round)) co_return;
-  if (is_ballot_known) co_await wait_for_copy_or_keepers(round);
-  node_.disk_check.start_publication();  // Two reverted machines could otherwise revive this generation for a second.
+  if (is_ballot_known) {
+    co_await wait_for_copy_or_keepers(round);
+    // Two reverted machines could otherwise revive this generation for a second.
+    node_.disk_check.start_publication();
+  }
   if (is_move) node_.observe_step("commit");
   if (entry.cause == Cause::failover && entry.initiator == node_.self.name) ++node_.failover_count;
 

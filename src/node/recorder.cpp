@@ -10,6 +10,7 @@ namespace {
 
 constexpr Duration kProbeTimeout = 2s;
 constexpr Duration kWitnessDelay = 100ms;  // The witness of a healthy move answers sooner, so no other node is asked.
+constexpr Duration kKeeperDelay = 200ms;   // The same after a failover, for a keeper.
 // A late answer is as good as that of a further recorder, and costs a congested fleet nothing more.
 constexpr Duration kRecordTimeout = 10s;
 constexpr Duration kFirstRetryDelay = 500ms;
@@ -64,6 +65,23 @@ Candidates list_candidates(const NodeContext& node, const Configuration& configu
   return candidates;
 }
 
+// Returns a keeper in none of the members' racks. Its id is known and its connection is open, so it costs one call.
+std::optional<Member> choose_keeper(const NodeContext& node, const Configuration& configuration) {
+  std::vector<Member> keepers = node.disk_check.list_responsive_keepers();
+  std::ranges::sort(keepers, {}, [&](const Member& keeper) { return keeper.id.value ^ configuration.volume.value; });
+  const std::vector<NodeEntry> entries = node.transport.list_nodes();
+  for (const Member& keeper : keepers) {
+    const Topology topology(entries, configuration, {keeper.name});
+    const auto is_apart = [&](const Member* member) {
+      return topology.get_proximity(keeper.name, member->name) == Proximity::different_racks;
+    };
+    if (topology.find_location(keeper.name) && !is_drained(node, keeper.name) &&
+        std::ranges::all_of(std::array{&configuration.owner, &configuration.mirror, &configuration.witness}, is_apart))
+      return keeper;
+  }
+  return std::nullopt;
+}
+
 Task<> request_record(Volume& volume, Member recorder, Future<Done> recorded) {
   VolumeExchange& peers = volume.get_peers();
   if (co_await peers.exchange(recorder, peers.make_exchange(recorder, Action::notify), kRecordTimeout))
@@ -95,6 +113,11 @@ Task<> record_generation(Volume& volume) {
   const Instant start_time = get_time();
   const Future<Done> recorded;
   TaskScope requests;
+  const bool is_witness_suspected = configuration.history.back().cause == Cause::failover;
+  if (const std::optional<Member> keeper = is_witness_suspected ? choose_keeper(node, configuration) : std::nullopt) {
+    requests.spawn(request_record(volume, *keeper, recorded));
+    if (co_await recorded.wait_for(kKeeperDelay)) co_return;
+  }
   std::size_t request_count = 0;
   bool has_warned = false;
   for (Backoff backoff(kFirstRetryDelay, kProbeTimeout); volume.is_active_copy();) {
@@ -104,7 +127,6 @@ Task<> record_generation(Volume& volume) {
     const bool is_optional = !candidates.survives_witness_failure;
     if (is_optional && (candidates.names.empty() || get_time() >= start_time + kOptionalRecordTimeout)) co_return;
     if (candidates.is_witness_eligible) requests.spawn(request_record(volume, configuration.witness, recorded));
-    const bool is_witness_suspected = configuration.history.back().cause == Cause::failover;
     if (request_count == 0 && !is_witness_suspected && co_await recorded.wait_for(kWitnessDelay)) co_return;
 
     const bool needs_relay = get_time() >= start_time + kRelayDelay;
