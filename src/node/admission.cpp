@@ -22,7 +22,8 @@ constexpr double kMinWindow = 1.0 / 32, kMaxWindow = 16;
 constexpr double kFastRequestFactor = 1.1, kSlowRequestFactor = 0.5;
 // Few requests say little, so the window also doubles in this time while operations run.
 constexpr Duration kDoublingTime = 1s;
-constexpr Duration kToleratedDelay = 1ms;
+// With jitter, a tenth of all requests exceed the usual latency by more than this, so half of that is tolerated too.
+constexpr Duration kMinToleratedDelay = 1ms;
 // After this long without a request a node has no tenant to protect, and without an operation no valid window.
 constexpr Duration kIdleTime = 5s;
 constexpr double kEstimateStep = 0.1;
@@ -69,7 +70,8 @@ void Admission::record_tenant_latency(Duration latency) {
   double step = kEstimateStep;
   if (now < last_start_time_ + kIdleTime) {
     step = std::min(step, divide_durations(now - previous_time, kBusyEstimateTime));
-    scale_window(latency > usual_latency_ + kToleratedDelay ? kSlowRequestFactor : kFastRequestFactor);
+    const bool is_slow = latency > usual_latency_ + std::max(kMinToleratedDelay, usual_latency_ / 2);
+    scale_window(is_slow ? kSlowRequestFactor : kFastRequestFactor);
     changed_.notify_all();
   }
   // A step up is nine times a step down, so a tenth of the requests stay above the estimate.

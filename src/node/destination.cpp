@@ -34,6 +34,7 @@ constexpr Duration kLimitTimeout = 300ms;
 constexpr Duration kErrorRetention = 10s;
 // Without such a stall of the disk, those of the stream are the link's, which must not abort the move.
 constexpr std::uint64_t kSlowDiskStallMs = 250;
+constexpr std::uint64_t kMinUnqueuedMoveBytes = 256 * kKiB;
 constexpr Duration kComparisonInterval = 50ms;
 constexpr std::uint64_t kComparisonStepBytes = 16 * kMiB;
 
@@ -311,6 +312,8 @@ Task<> Destination::run_move() {
 Task<bool> Destination::wait_for_admission(HandoffAdmission& admission) {
   // A return was admitted at its start, and the clients of an offline move wait.
   if (const MovePlan& plan = *volume_.get_record().incoming_move; plan.is_repair || plan.is_offline) co_return true;
+  // The pull window has paced such a move of a drain, and its forwarded writes cost more the longer it waits.
+  if (!is_source_in_service_ && job_.total_bytes >= kMinUnqueuedMoveBytes) co_return true;
   if (admission.scope.is_empty()) {
     const WorkClass work_class = is_source_in_service_ ? WorkClass::balance : WorkClass::drain;
     admission.granted = start_task(admission.scope, node_.admission.admit_operation(work_class, admission.scope));
