@@ -4,6 +4,7 @@
 #include "base/try.h"
 #include "node/bans.h"
 #include "node/copy_watch.h"
+#include "node/drain_bids.h"
 #include "node/feature_gate.h"
 #include "node/handlers.h"
 #include "node/identity.h"
@@ -45,6 +46,7 @@ class StorageNode final : public Node {
     add_admin_handlers(dispatcher_, handlers_);
     add_claim_handlers(dispatcher_, handlers_);
     add_verb_handlers(dispatcher_, handlers_);
+    add_drain_bid_handler(dispatcher_);
     add_limit_handler(dispatcher_, handlers_);
     add_identity_handler(dispatcher_, context_);
     for (Record& record : metadata.records) volumes_.start_record(std::move(record));

@@ -44,6 +44,7 @@ void count_backfill(Planner& planner, const VolumeView& volume) {
 }
 
 void plan_relocation(Planner& planner, const VolumeView& volume, Role role, const PlacementLimits& limits) {
+  if (planner.defer_relocation(volume, role)) return;
   if (planner.add_relocation(volume, planner.choose_relocation(volume, role, limits), kDrainInitiator))
     return planner.add_pending(volume);
   const Obstacle obstacle =

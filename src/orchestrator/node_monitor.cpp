@@ -9,6 +9,7 @@ namespace {
 
 constexpr Duration kProbeInterval = 1s;
 constexpr Duration kOutageSpread = 5s;
+constexpr Duration kFailoverPeriod = 7s;
 constexpr Duration kProbeTimeout = 2500ms;
 // A connection to a host that is down or cut off fails later, after a retransmission or an address resolution.
 constexpr Duration kMaxRefusalTime = 500ms;
@@ -35,10 +36,15 @@ Task<> NodeMonitor::run_probes() {
     entries.insert(entries.end(), unlisted_nodes_.begin(), unlisted_nodes_.end());
     const Duration timeout = kProbeTimeout + static_cast<std::int64_t>(entries.size()) * kHandshakeTime;
     std::set<std::string_view> names;
+    std::set<std::string> silent_hosts;
     for (const NodeEntry& entry : entries) {
       names.insert(entry.name);
-      if (!std::exchange(nodes_[entry.name].is_probing, true)) tasks_.spawn(probe_node(entry.name, timeout));
+      NodeHealth& health = nodes_[entry.name];
+      const bool is_silent = health.is_probing || (health.unresponsive_since && !health.has_crashed);
+      if (is_silent && get_time() < health.answer_time + kFailoverPeriod) silent_hosts.insert(get_host_name(entry));
+      if (!std::exchange(health.is_probing, true)) tasks_.spawn(probe_node(entry.name, timeout));
     }
+    has_new_mass_outage_ = silent_hosts.size() > 1;
     std::erase_if(nodes_, [&](const auto& node) { return !names.contains(node.first) && !node.second.is_probing; });
     co_await sleep_for(kProbeInterval);
   }
@@ -80,6 +86,7 @@ Task<> NodeMonitor::probe_node(std::string name, Duration timeout) {
       mark_unresponsive(health);
       co_return;
     }
+    health.answer_time = get_time();
     if (std::exchange(health.unresponsive_since, {})) extend_grace(health.outage_start);
     co_return;
   }

@@ -16,6 +16,7 @@ struct NodeHealth {
   bool has_crashed = false;  // Its last probe was refused at once.
   LinkRateMeter link_meter;
   bool is_probing = false;
+  Instant answer_time = Instant::min();
 };
 
 // Asks each node for its status once a second, independently, so that an unresponsive node delays nothing else.
@@ -26,6 +27,8 @@ class NodeMonitor {
   // `transport` must outlive the monitor.
   explicit NodeMonitor(Transport& transport);
   const std::map<std::string, NodeHealth>& get_nodes() const { return nodes_; }
+  // True for the first seconds in which several hosts are silent, since their busy volumes then fail over.
+  bool has_new_mass_outage() const { return has_new_mass_outage_; }
   // Also monitors the nodes of `table` that the inventory lacks, until the next call.
   void set_unlisted_nodes(const NodeTable& table);
 
@@ -39,6 +42,7 @@ class NodeMonitor {
   std::map<std::string, NodeHealth> nodes_;
   std::vector<NodeId> banned_nodes_;
   std::vector<NodeEntry> unlisted_nodes_;
+  bool has_new_mass_outage_ = false;
   TaskScope tasks_;
 };
 

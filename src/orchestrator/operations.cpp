@@ -42,7 +42,7 @@ class ProgressTracker {
     for (const PendingVolume& pending : plan.pending) {
       const VolumeView& volume = view.volumes.at(pending.volume);
       std::uint64_t& moved_bytes = moved_bytes_[pending.volume];
-      if (volume.move || seeded_volumes.contains(pending.volume)) {
+      if (volume.move || pending.deferred_bytes > 0 || seeded_volumes.contains(pending.volume)) {
         moved_bytes = volume.allocated_bytes;
         progress.remaining_bytes += moved_bytes - std::min(moved_bytes, volume.move ? volume.move->copied_bytes : 0);
       } else if (const std::uint64_t backfill_bytes = get_backfill_bytes(volume); backfill_bytes > 0) {

@@ -238,7 +238,8 @@ std::optional<Relocation> Planner::choose_relocation(const VolumeView& volume, c
   result.get_name(role) = relocation.destination->get_name();
   if (topology.is_same_host(result.witness, result.get_name(role))) result.witness = source_name;
   const bool is_witness_draining = is_draining(std::string(result.witness));
-  if (Candidate* other = keeps_witness ? nullptr : choose_witness({})) {
+  const bool may_replace_witness = !keeps_witness && (is_witness_draining || topology.get_sharing_cost(result) > 0);
+  if (Candidate* other = may_replace_witness ? choose_witness({}) : nullptr) {
     const MemberNames alternative{result.owner, result.mirror, other->get_name()};
     if (is_witness_draining || topology.get_sharing_cost(alternative) < topology.get_sharing_cost(result)) {
       relocation.new_witness = other;
@@ -269,6 +270,7 @@ bool Planner::add_relocation(const VolumeView& volume, const std::optional<Reloc
                              std::string_view initiator) {
   if (!relocation) return false;
   assign_relocation(volume, *relocation);
+  ++relocation_counts_[get_member(volume.configuration, relocation->role).name];
   const std::string& name = relocation->destination->get_name();
   if (relocation->role == Role::witness) {
     const auto may_return = [&](const Member& source) {
@@ -434,6 +436,15 @@ std::string Planner::supervise_move(const VolumeView& volume) {
 
 void Planner::add_pending(const VolumeView& volume, std::string cause, bool is_permanent) {
   plan_.pending.push_back({volume.configuration.volume, std::move(cause), is_permanent});
+}
+
+bool Planner::defer_relocation(const VolumeView& volume, Role role) {
+  const std::string& name = get_member(volume.configuration, role).name;
+  const auto limit = input_.relocation_limits.find(name);
+  if (limit == input_.relocation_limits.end() || relocation_counts_[name] < limit->second) return false;
+  plan_.pending.push_back(
+      {.volume = volume.configuration.volume, .deferred_bytes = is_copy(role) ? volume.allocated_bytes : 0});
+  return true;
 }
 
 void Planner::add_verb(const VolumeView& volume, VerbRequest request, std::string description) {

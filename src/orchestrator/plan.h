@@ -38,6 +38,8 @@ struct PendingVolume {
   VolumeId volume;
   std::string cause;          // Why it makes no progress; empty if it does.
   bool is_permanent = false;  // Only a change of the inventory, of a cordon or of free space removes the cause.
+  // Set if its relocation exceeds PlanInput::relocation_limits: the bytes that it will copy.
+  std::optional<std::uint64_t> deferred_bytes;
 };
 
 struct Plan {
@@ -65,6 +67,8 @@ struct PlanInput {
   std::set<MoveId> cut_off_moves;       // Their destinations and owners run, but do not reach each other.
   Duration grace = 60s;                 // How long an unresponsive node may take to return before it loses its roles.
   std::set<std::string> crashed_nodes;  // The unreachable nodes that refuse connections.
+  // By the name of a draining node, how many of its roles one plan relocates at most.
+  std::map<std::string, std::size_t> relocation_limits;
 };
 
 // A new node for one member of a volume.
@@ -159,6 +163,8 @@ class Planner {
   // Divides `bytes_per_second` among the new moves off each node, so that they end together.
   void limit_move_rates(std::uint64_t bytes_per_second);
   void add_pending(const VolumeView& volume, std::string cause = {}, bool is_permanent = false);
+  // Returns true, and leaves the volume pending, if the member with `role` has reached its relocation limit.
+  bool defer_relocation(const VolumeView& volume, Role role);
 
  private:
   void count_copies();
@@ -178,6 +184,7 @@ class Planner {
   std::map<std::string_view, std::uint64_t> backfill_bytes_;  // By the mirror's name.
   std::uint64_t recopied_bytes_ = 0;                          // To copy again if no crashed node returns.
   double peak_fleet_rate_ = 0;                                // Bytes per second that all transfers have received.
+  std::map<std::string, std::size_t> relocation_counts_;      // By the name of the node that loses the role.
   std::optional<double> typical_rate_;
   bool keeps_racks_apart_ = false;
   bool has_mass_outage_ = false;

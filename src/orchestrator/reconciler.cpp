@@ -38,6 +38,8 @@ constexpr Duration kMaxRoleChangeDelay = 1s;
 constexpr int kImmediateRoleChangeCount = 6;
 // A move is large above this part of the new moves to its destination.
 constexpr std::uint64_t kLargeMoveDivisor = 16;
+constexpr std::size_t kRankedNodesPerPlan = 500'000;  // About 30 ms.
+constexpr std::size_t kMinRelocationLimit = 4;
 // For this long after an owner has failed to reach a node, its volumes go elsewhere.
 constexpr Duration kPeerFailureLifetime = 60s;
 // A volume is blocked once its owner has reached no node that could take the role for this long.
@@ -86,9 +88,9 @@ std::uint64_t get_seed_bytes(const FleetView& view, const PlannedAction& action)
 // A destination runs its moves in the order of their arrival. The large ones must run from the start, since each has
 // only two senders. The others follow in the order of their random ids, so that handoffs come at an even rate: in the
 // order of their sizes, half of them would fall into the last tenth of a drain. The paced actions come last. Each
-// reconciler begins those at its own `id_offset`, so that two seldom send the same one.
+// reconciler orders those by its own odd `id_factor`, so that two seldom send the same one.
 std::vector<const PlannedAction*> order_actions(const FleetView& view, const std::vector<PlannedAction>& actions,
-                                                std::uint64_t id_offset) {
+                                                std::uint64_t id_factor) {
   std::map<std::string_view, std::uint64_t> received_bytes;
   for (const PlannedAction& action : actions) received_bytes[action.node_name] += get_seed_bytes(view, action);
   std::vector<std::tuple<std::uint64_t, std::uint64_t, const PlannedAction*>> ranks;
@@ -96,7 +98,7 @@ std::vector<const PlannedAction*> order_actions(const FleetView& view, const std
     const std::uint64_t byte_count = get_seed_bytes(view, action);
     const bool is_large = byte_count > received_bytes[action.node_name] / kLargeMoveDivisor;
     if (byte_count < RoleChangePacer::kLargeMoveBytes) {
-      ranks.emplace_back(0, action.volume.value + id_offset, &action);
+      ranks.emplace_back(0, action.volume.value * id_factor, &action);
     } else {
       ranks.emplace_back(is_large ? byte_count : 1, action.volume.value, &action);
     }
@@ -151,6 +153,7 @@ Task<bool> Reconciler::update_view() {
   }
   if (options_.is_background) co_await scan_returned_nodes();
   monitor_.set_unlisted_nodes(view_.nodes);
+  update_election();
   co_return is_full_scan;
 }
 
@@ -187,6 +190,15 @@ void Reconciler::update_drained_nodes() {
   drained_ids_ = std::move(ids);
 }
 
+void Reconciler::update_election() {
+  std::set<std::string> names = list_draining_names();
+  std::erase_if(names, [&](const std::string& name) {
+    const NodeView* node = view_.nodes.find_node(name);
+    return node == nullptr || !node->status || count_roles(*node->status) == 0;
+  });
+  election_.set_draining_nodes(names);
+}
+
 const NodeStatus* Reconciler::find_last_status(const std::string& node_name) const {
   if (const NodeView* node = view_.nodes.find_node(node_name); node != nullptr && node->status) return &*node->status;
   const auto health = monitor_.get_nodes().find(node_name);
@@ -199,7 +211,7 @@ bool Reconciler::is_scan_due() const {
   if (age < std::max(kUrgentScanInterval, 2 * scan_duration_)) return false;
   if (age >= kIdleScanInterval || monitor_.get_nodes().size() != view_.nodes.size()) return true;
   // The queued volumes are not refreshed, and another reconciler may have moved them.
-  if (!queued_volumes_.empty() && age >= kActiveScanInterval) return true;
+  if (has_outdated_queue_ && !queued_volumes_.empty() && age >= kActiveScanInterval) return true;
   const bool is_active_scan_due = options_.is_background && age >= kActiveScanInterval;
   if (is_active_scan_due && full_audit_time_ == Instant::min()) return true;
   for (const auto& [name, health] : monitor_.get_nodes()) {
@@ -247,6 +259,7 @@ Task<> Reconciler::scan_returned_nodes() {
 
 Task<> Reconciler::run_scan(std::set<std::string> returned_names) {
   outdated_volumes_.clear();
+  has_outdated_queue_ = false;
   ScanOptions scan_options{.includes_archived = options_.is_background && get_time() >= full_audit_time_,
                            .proves_absence = std::exchange(is_scan_requested_, false) && !options_.is_background,
                            .caches = &scan_caches_};
@@ -318,7 +331,8 @@ Task<> Reconciler::refresh_pending() {
   for (const PendingVolume& pending : plan_.pending) {
     const auto attempts = attempts_.find(pending.volume);
     if ((attempts != attempts_.end() && attempts->second.running_count > 0) || outdated.contains(pending.volume) ||
-        queued_volumes_.contains(pending.volume) || (!pending.cause.empty() && !includes_blocked)) {
+        queued_volumes_.contains(pending.volume) || pending.deferred_bytes ||
+        (!pending.cause.empty() && !includes_blocked)) {
       continue;
     }
     const VolumeView& volume = view_.volumes.at(pending.volume);
@@ -334,6 +348,20 @@ Task<> Reconciler::refresh_pending() {
   std::erase_if(outdated, [&](VolumeId id) { return !view_.volumes.contains(id); });
   co_await refresh_volumes(transport_, view_, {outdated.begin(), outdated.end()},
                            {.timeout = 1500ms, .caches = &scan_caches_});
+}
+
+// A placement ranks every node, and the next plan discards those that have not started. So a plan of a large fleet
+// holds only twice as many as the last one has started.
+std::map<std::string, std::size_t> Reconciler::choose_relocation_limits(const std::set<std::string>& draining_names) {
+  std::map<std::string, std::size_t> limits;
+  for (const std::string& name : draining_names) {
+    const std::size_t min_count =
+        kRankedNodesPerPlan / std::max<std::size_t>(view_.nodes.size(), 1) / draining_names.size();
+    limits[name] =
+        election_.is_outbid(name) ? 0 : std::max({kMinRelocationLimit, min_count, 2 * started_counts_[name]});
+  }
+  started_counts_.clear();
+  return limits;
 }
 
 PlanInput Reconciler::make_input() {
@@ -368,6 +396,7 @@ PlanInput Reconciler::make_input() {
     return volume == view_.volumes.end() || (!volume->second.move && !attempts_.contains(entry.first));
   });
   for (const auto& [id, move] : own_moves_) input.own_moves.insert(move);
+  input.relocation_limits = choose_relocation_limits(input.draining_nodes);
   record_rolled_back_moves();
   update_unreachable_peers(input);
   return input;
@@ -450,7 +479,7 @@ void Reconciler::send_actions() {
   for (const PlannedAction& action : plan_.actions) ++total_counts[get_leaving_node(view_, action)];
   std::vector<RoleChangePacer::RoleChange> changes;
   queued_volumes_.clear();
-  for (const PlannedAction* action : order_actions(view_, plan_.actions, order_offset_)) {
+  for (const PlannedAction* action : order_actions(view_, plan_.actions, order_factor_)) {
     const std::string_view name = get_leaving_node(view_, *action);
     if (!name.empty() && is_deferrable(*action)) {
       const NodeView* node = view_.nodes.find_node(std::string(name));
@@ -473,6 +502,7 @@ Task<> Reconciler::run_queued_action(PlannedAction action) {
   const auto volume = view_.volumes.find(action.volume);
   if (!queued || volume == view_.volumes.end() || volume->second.configuration.generation != queued.mapped()) co_return;
   if (volume->second.move && std::holds_alternative<SeedRequest>(action.request)) co_return;
+  ++started_counts_[std::string(get_leaving_node(view_, action))];
   co_await run_action(std::move(action), 0s);
 }
 
@@ -500,6 +530,8 @@ Task<> Reconciler::run_action(PlannedAction action, Duration delay) {
   attempts.unconfirmed_move.reset();
   const bool is_peer_failure = !reply && reply.error().code == ErrorCode::unreachable && !peers.second.empty();
   if (is_peer_failure) peer_failure_times_[peers] = get_time();
+  if (reply && !peers.second.empty()) election_.record_progress();
+  has_outdated_queue_ |= !reply && !is_connection_failure(reply.error().code);
   attempts.peer_name = peers.second;
   attempts.cut_off_time =
       is_peer_failure && is_last_resort ? std::optional(attempts.cut_off_time.value_or(get_time())) : std::nullopt;
@@ -523,7 +555,7 @@ Task<> Reconciler::wait_for_pass() {
     const VolumeView& volume = view_.volumes.at(pending.volume);
     remaining_bytes += volume.move
                            ? volume.allocated_bytes - std::min(volume.allocated_bytes, volume.move->copied_bytes)
-                           : get_backfill_bytes(volume);
+                           : std::max(get_backfill_bytes(volume), pending.deferred_bytes.value_or(0));
   }
   for (const PlannedAction& action : plan_.actions) {
     if (std::holds_alternative<SeedRequest>(action.request) && queued_volumes_.contains(action.volume))

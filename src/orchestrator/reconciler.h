@@ -4,6 +4,7 @@
 
 #include "fleet/scan.h"
 #include "fleet/shards.h"
+#include "orchestrator/drain_election.h"
 #include "orchestrator/mtu_check.h"
 #include "orchestrator/node_monitor.h"
 #include "orchestrator/pass_schedule.h"
@@ -65,6 +66,7 @@ class Reconciler {
 
   void update_answering_boots();
   void update_drained_nodes();
+  void update_election();
   bool is_scan_due() const;
   std::set<std::string> list_draining_names() const;
   Task<> scan_returned_nodes();
@@ -73,6 +75,7 @@ class Reconciler {
   Task<> maintain_name_index();
   Task<> refresh_pending();
   PlanInput make_input();
+  std::map<std::string, std::size_t> choose_relocation_limits(const std::set<std::string>& draining_names);
   void update_unreachable_peers(PlanInput& input);
   void record_rolled_back_moves();
   void mark_cut_off_volumes();
@@ -94,8 +97,11 @@ class Reconciler {
   // complete a handoff.
   std::map<std::pair<std::string, std::string>, Instant> peer_failure_times_;
   std::set<VolumeId> outdated_volumes_;
-  std::map<VolumeId, Generation> queued_volumes_;  // Those whose actions wait in pacer_, as of the plan.
-  std::uint64_t order_offset_ = draw_random();
+  std::map<VolumeId, Generation> queued_volumes_;      // Those whose actions wait in pacer_, as of the plan.
+  std::map<std::string, std::size_t> started_counts_;  // Of the last plan's role changes, by the leaving node.
+  bool has_outdated_queue_ = false;                    // A node has refused a role change since the last scan.
+  std::uint64_t order_factor_ = draw_random() | 1;
+  DrainElection election_{transport_, /*is_command=*/!options_.is_background};
   PassSchedule pass_schedule_;
   bool is_scan_requested_ = true;
   bool is_scanning_ = false;
@@ -112,7 +118,7 @@ class Reconciler {
   std::set<NodeId> drained_ids_;                        // The draining nodes without a role.
   std::map<std::string, NodeStatus> scanned_statuses_;  // Of the nodes that answered the last full scan.
   TaskScope actions_;
-  RoleChangePacer pacer_{transport_, std::bind_front(&Reconciler::run_queued_action, this)};
+  RoleChangePacer pacer_{transport_, monitor_, std::bind_front(&Reconciler::run_queued_action, this)};
 };
 
 }  // namespace fhv

@@ -61,6 +61,7 @@ enum class Method : std::uint16_t {
   keep_position,
   announce_keeper,
   count_echoes,
+  bid_for_drain,
 };
 
 // Names what a request is meant for. The receiver checks all three fields.

@@ -64,7 +64,7 @@ TEST_F(StalledOperation, ChangeOfADrainThatReachesSomeNodesIsNoRefusal) {
   EXPECT_FALSE(scan().nodes.get_status("n0")->intent.is_draining);
 }
 
-TEST_F(StalledOperation, OrchestratorFinishesTheDrainThatPeersStoreAndForgetsItForANewDisk) {
+TEST_F(StalledOperation, OrchestratorFinishesTheDrainThatPeersStoreAndForgetsItForAnEnabledDisk) {
   start_cluster(6, 6, 0);
   add_pinned_volumes(1);
   cluster->get_host("n0").crash(false);
@@ -76,6 +76,7 @@ TEST_F(StalledOperation, OrchestratorFinishesTheDrainThatPeersStoreAndForgetsItF
   cluster->get_host("n0").replace_disk({});
   cluster->get_host("n0").start();
   cluster->simulator.run_for(5s);
+  ASSERT_TRUE(caller->run_task(enable_new_disks(get_transport(), {"n0"})));
   cluster->get_host("n0").crash(false);
   EXPECT_TRUE(list_draining_peers(scan().nodes).empty());
 }
