@@ -9,7 +9,8 @@
 **Cause:** An idle NFS client has no lease, and its handles outlived the restore.
 
 **Fix:** A restore stores its sequence in the tree. Handles of regular files carry it, and the owner answers `ESTALE`
-for another. Directories stay valid, so mounts recover by lookups.
+for another. Directories stay valid, so mounts recover by lookups. That still discarded an idle mount's writes without a warning, so a restore is
+also refused until the export is ended, [like a deletion](bug-uncounted_nfs_mount.md).
 
 **Cost:** Up to two more key lookups per NFS call. In a restored tree, a file's handle is 8 bytes longer, and gateways
 before 0.4.0 cannot use regular files.

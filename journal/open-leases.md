@@ -40,7 +40,7 @@ on a loaded 32-vCPU VM, and the new binaries were built with `-O1`.
 - A frozen gateway or mount blocks a restore until it is killed, and a dead host for up to 70 s. Both took 6 s.
 - Each gateway thread keeps a connection to every member, as before.
 - A client is missed once it has had no connection to any present or former member for 6 s. That includes a client whose
-  handshakes take longer than that after all three members have restarted. Writers and mounts have stored records too; a reader of a snapshot does not.
+  handshakes take longer than that after all three members have restarted. Writers, mounts and [readers](bug-restarts_forget_frozen_reader.md) have stored records too.
 
 ## Wrong guess
 

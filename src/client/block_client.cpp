@@ -181,13 +181,13 @@ Result<ShardRange> DiskClient::find_range(std::uint64_t offset, std::uint64_t le
   return find_shard_range(properties_, offset, length);
 }
 
-void DiskClient::bind_connection(CallerConnection& connection, const WriterIdentity& identity) {
+void DiskClient::bind_connection(CallerConnection& connection, const WriterIdentity& identity, HoldMode mode) {
   identity_ = identity;
   connection_ = &connection;
   for (const Shard& shard : shards_) {
     if (shard.volume) shard.volume->record_base(connection);
   }
-  open_hold_ = volume_->hold_open(HoldMode::open);
+  open_hold_ = volume_->hold_open(mode);
 }
 
 Writer DiskClient::make_writer_record() const {

@@ -47,7 +47,8 @@ class DiskClient {
   // after `timeout` at the latest, and continues in the background.
   Task<> prepare_shards(Duration timeout);
   // Makes the volume count as open. Modifications then carry `connection`, which must outlive them (see IoCall).
-  void bind_connection(CallerConnection& connection, const WriterIdentity& identity = {});
+  void bind_connection(CallerConnection& connection, const WriterIdentity& identity = {},
+                       HoldMode mode = HoldMode::open);
   // Lets this object outlive the connection. Precondition: no modification is in progress.
   void unbind_connection();
   // The volume no longer counts as open on behalf of this object. The writer stays recorded.

@@ -12,6 +12,7 @@ class SharedPositions;
 
 enum class HoldMode : std::uint8_t {
   open,     // A deletion is refused.
+  reading,  // The same, for a client that stores no record of itself in the volume. It is implied for a snapshot.
   closing,  // A deletion waits until the hold ends, for up to kLeaseDuration.
 };
 

@@ -15,11 +15,13 @@ OpenLease::~OpenLease() { end_registrations(); }
 
 std::shared_ptr<void> OpenLease::acquire_hold(HoldMode mode) {
   ++hold_count_;
-  if (mode == HoldMode::open) ++open_hold_count_;
+  if (mode != HoldMode::closing) ++open_hold_count_;
+  if (mode == HoldMode::reading) ++reader_hold_count_;
   changed_.notify_all();
   if (scope_.is_empty()) scope_.spawn(follow_members());
   return {this, [mode](OpenLease* lease) {
-            if (mode == HoldMode::open) --lease->open_hold_count_;
+            if (mode != HoldMode::closing) --lease->open_hold_count_;
+            if (mode == HoldMode::reading) --lease->reader_hold_count_;
             --lease->hold_count_;
             lease->changed_.notify_all();
           }};
@@ -27,8 +29,12 @@ std::shared_ptr<void> OpenLease::acquire_hold(HoldMode mode) {
 
 Lease OpenLease::describe_lease() const {
   const Configuration& configuration = tracker_.get_configuration();
-  return {id_, configuration.volume, lease_scope_, open_hold_count_ > 0 ? LeaseState::open : LeaseState::closing,
-          configuration.generation};
+  return {id_,
+          configuration.volume,
+          lease_scope_,
+          open_hold_count_ > 0 ? LeaseState::open : LeaseState::closing,
+          configuration.generation,
+          lease_scope_.cut != 0 || reader_hold_count_ > 0};
 }
 
 void OpenLease::handle_outcome(const std::string& node_name, bool is_accepted) {
@@ -40,10 +46,11 @@ void OpenLease::handle_outcome(const std::string& node_name, bool is_accepted) {
 // The sessions repeat a failed registration, so this loop needs no timer.
 Task<> OpenLease::follow_members() {
   const Configuration& configuration = tracker_.get_configuration();
-  LeaseState state = LeaseState::ended;
+  std::pair state(LeaseState::ended, false);
   std::optional<Instant> copies_lost_since;
   while (hold_count_ > 0 && !configuration.is_deleted) {
-    const LeaseState previous_state = std::exchange(state, describe_lease().state);
+    const Lease lease = describe_lease();
+    const auto previous_state = std::exchange(state, {lease.state, lease.is_reader});
     update_registrations(/*has_new_state=*/state != previous_state);
     if (registrations_.at(configuration.owner.name) == Registration::failed &&
         registrations_.at(configuration.mirror.name) == Registration::failed) {

@@ -33,6 +33,7 @@ class OpenLease final : private LeaseSessions::Holder {
   const ClientId id_ = draw_id<ClientId>();
   std::size_t hold_count_ = 0;
   std::size_t open_hold_count_ = 0;
+  std::size_t reader_hold_count_ = 0;
   std::map<std::string, Registration> registrations_;  // By node name.
   Signal changed_;
   TaskScope scope_;

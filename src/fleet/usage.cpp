@@ -9,7 +9,6 @@ namespace {
 struct UsageQuery {
   std::vector<LeaseScope> scopes;
   std::string subject;  // For messages.
-  bool includes_nfs_mounts = false;
   std::set<std::string> former_member_names;
 };
 
@@ -34,8 +33,7 @@ Task<Status> query_leases(Transport& transport, const VolumeView& volume, const 
   std::vector<Task<std::optional<std::string>>> queries;
   for (const std::string& name : node_names) {
     for (const LeaseScope& scope : query.scopes) {
-      const CheckOpenLeasesRequest request{configuration.volume, scope, name == configuration.owner.name,
-                                           query.includes_nfs_mounts};
+      const CheckOpenLeasesRequest request{configuration.volume, scope, name == configuration.owner.name};
       queries.push_back(query_user(transport, name, request, owner_status));
     }
   }
@@ -81,13 +79,6 @@ Task<Status> check_unused(Transport& transport, LocatedVolume located, UsageQuer
   co_return make_refusal(ErrorCode::busy, located.get_volume(), std::move(status.error().message));
 }
 
-Task<Status> check_content_unused(Transport& transport, LocatedVolume located, bool includes_nfs_mounts) {
-  UsageQuery query{{{}, {.is_stateless = true}},
-                   fmt::format("volume '{}'", located.get_configuration().properties.name),
-                   includes_nfs_mounts};
-  return check_unused(transport, std::move(located), std::move(query));
-}
-
 Status suggest_force(Status status) {
   if (!status) status.error().message += ", or pass --force";
   return status;
@@ -96,7 +87,7 @@ Status suggest_force(Status status) {
 }  // namespace
 
 Task<Status> check_volume_unused(Transport& transport, LocatedVolume located) {
-  co_return suggest_force(co_await check_content_unused(transport, std::move(located), /*includes_nfs_mounts=*/true));
+  co_return suggest_force(co_await check_content_replaceable(transport, std::move(located)));
 }
 
 Task<Status> check_snapshot_unused(Transport& transport, LocatedVolume located, std::uint64_t cut, std::string path) {
@@ -105,8 +96,9 @@ Task<Status> check_snapshot_unused(Transport& transport, LocatedVolume located, 
 }
 
 Task<Status> check_content_replaceable(Transport& transport, LocatedVolume located) {
-  // An idle NFS mount survives a restore, which only makes its open files stale.
-  return check_content_unused(transport, std::move(located), /*includes_nfs_mounts=*/false);
+  UsageQuery query{{{}, {.is_stateless = true}},
+                   fmt::format("volume '{}'", located.get_configuration().properties.name)};
+  return check_unused(transport, std::move(located), std::move(query));
 }
 
 }  // namespace fhv

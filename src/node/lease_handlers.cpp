@@ -4,8 +4,10 @@
 #include "node/client_access.h"
 #include "node/open_leases.h"
 #include "node/owner_role.h"
+#include "node/reader_recorder.h"
 #include "store/cached_reads.h"
 #include "volume/block/writers.h"
+#include "volume/bucket/deletion_check.h"
 #include "volume/file/client_records.h"
 
 namespace fhv {
@@ -25,19 +27,20 @@ Task<Result<VolumeStatus>> handle_renewal(HandlerContext& context, OpenLeases& l
 }
 
 // Fails with `busy` for a client that the volume has recorded, and that may be unable to renew a lease.
-Status check_stored_clients(Store& store, const Configuration& configuration, Duration time_without_renewal,
-                            const CheckOpenLeasesRequest& request) {
+Status check_stored_clients(Store& store, const Configuration& configuration, Duration time_without_renewal) {
   const VolumeProperties& properties = configuration.properties;
-  if (properties.kind == VolumeKind::block) return block::check_no_writers(store, request.volume, properties.name);
-  if (properties.kind != VolumeKind::file) return {};
+  if (properties.kind == VolumeKind::block)
+    return block::check_no_writers(store, configuration.volume, properties.name);
   OwnerTransaction transaction(store, configuration, nullptr, 0);
-  Status status = file::check_no_sessions(transaction, time_without_renewal);
-  if (status && request.includes_nfs_mounts) status = file::check_not_exported(transaction);
+  const bool is_tree = properties.kind == VolumeKind::file;
+  Status status = is_tree ? file::check_no_sessions(transaction, time_without_renewal)
+                          : bucket::check_no_accessible_objects(transaction);
+  if (status && is_tree) status = file::check_not_exported(transaction);
   if (transaction.get_error()) return std::unexpected(*transaction.get_error());
   return status;
 }
 
-Task<Result<OpenLeaseReply>> handle_lease_check(HandlerContext& context, OpenLeases& leases,
+Task<Result<OpenLeaseReply>> handle_lease_check(HandlerContext& context, OpenLeases& leases, ReaderRecorder& readers,
                                                 CheckOpenLeasesRequest request) {
   FHV_TRY_VALUE(co_return, volume, find_leased_volume(context, request.volume));
   FHV_TRY_VALUE(co_return, user_name, co_await leases.wait_for_user(request.volume, request.scope));
@@ -47,12 +50,17 @@ Task<Result<OpenLeaseReply>> handle_lease_check(HandlerContext& context, OpenLea
   const LocalState state = volume->get_state();
   if (volume->get_owner() == nullptr || (state != LocalState::attached && state != LocalState::detached))
     co_return volume->refuse_in_state("check the clients of");
+  if (!request.scope.is_stateless) {
+    Status status = co_await readers.check_no_readers(*volume, request.scope.cut);
+    if (!status) co_return volume->attach_status(std::move(status.error()));
+    if (volume->get_owner() == nullptr) co_return volume->refuse_in_state("check the clients of");
+  }
   if (request.scope != LeaseScope{}) co_return reply;
   Store& store = context.node.store;
   const Configuration configuration = volume->get_configuration();
   const Duration time_without_renewal = volume->get_owner()->get_pipeline()->get_time_without_renewal();
-  Status status = co_await run_cached_read(
-      store, [&] { return check_stored_clients(store, configuration, time_without_renewal, request); });
+  Status status =
+      co_await run_cached_read(store, [&] { return check_stored_clients(store, configuration, time_without_renewal); });
   if (!status) co_return volume->attach_status(std::move(status.error()));
   co_return reply;
 }
@@ -93,8 +101,12 @@ void add_lease_handlers(Dispatcher& dispatcher, HandlerContext& context) {
   std::set<VolumeId> stored_volumes;
   for (const auto& [id, volume] : context.volumes.get_volumes()) stored_volumes.insert(id);
   const auto leases = std::make_shared<OpenLeases>(std::move(stored_volumes), context.node.options.host_uptime);
-  context.node.install_observers.emplace_back(
-      [leases](const Configuration& configuration) { leases->get_sessions().record_change(configuration.volume); });
+  const auto readers = std::make_shared<ReaderRecorder>(context.volumes);
+  leases->get_sessions().set_reader_observer(std::bind_front(&ReaderRecorder::update_lease, readers));
+  context.node.install_observers.emplace_back([leases, readers](const Configuration& configuration) {
+    leases->get_sessions().record_change(configuration.volume);
+    readers->handle_install(configuration.volume);
+  });
   dispatcher.add_handler<UpdateLeasesRequest>(
       Identity::Role::tenant, [&context, leases](UpdateLeasesRequest request, const Identity& identity) {
         return handle_lease_update(context, *leases, std::move(request), identity);
@@ -108,8 +120,8 @@ void add_lease_handlers(Dispatcher& dispatcher, HandlerContext& context) {
         return run_pinned(context.volumes.get_pin(), handle_renewal(context, *leases, request, identity));
       });
   dispatcher.add_handler<CheckOpenLeasesRequest>(
-      Identity::Role::administrator, [&context, leases](CheckOpenLeasesRequest request, const Identity&) {
-        return run_pinned(context.volumes.get_pin(), handle_lease_check(context, *leases, request));
+      Identity::Role::administrator, [&context, leases, readers](CheckOpenLeasesRequest request, const Identity&) {
+        return run_pinned(context.volumes.get_pin(), handle_lease_check(context, *leases, *readers, request));
       });
 }
 

@@ -21,7 +21,7 @@ Result<std::vector<ClientId>> LeaseSessionTable::update_session(const UpdateLeas
   }
   Session& session = *entry->second;
   session.update_number = request.number;
-  session.expiry_time.reset();
+  if (session.expiry_time) set_expiry_time(session, std::nullopt);
   session.connection_watch.cancel();
   session.connection_watch.spawn(watch_connection(session, identity.connection_closed));
 
@@ -29,13 +29,17 @@ Result<std::vector<ClientId>> LeaseSessionTable::update_session(const UpdateLeas
   std::vector<ClientId> rejected_ids;
   for (const Lease& lease : request.leases) {
     erase_lease(session, lease.id);
-    if (lease.state >= LeaseState::ended) continue;
+    if (lease.state >= LeaseState::ended) {
+      report_lease(session, lease, get_time());  // The node may have restarted since it had the lease.
+      continue;
+    }
     if (lease_count >= kMaxLeaseCountPerCredential ||
         !sessions_by_lease_.try_emplace({lease.volume, lease.id, identity.name}, &session).second) {
       rejected_ids.push_back(lease.id);
       continue;
     }
     ++lease_count;
+    report_lease(session, lease, Instant::max());
     session.leases[lease.id] = {lease, lease.state == LeaseState::open ? Instant::max() : get_time() + kLeaseDuration};
   }
   if (session.leases.empty()) session.changed.notify_all();
@@ -80,13 +84,25 @@ LeaseSessionTable::Usage LeaseSessionTable::get_usage(VolumeId volume, LeaseScop
 
 Task<> LeaseSessionTable::watch_connection(Session& session, Future<Done> closed) {
   co_await closed;
-  session.expiry_time = get_time() + kLeaseDuration;
+  set_expiry_time(session, get_time() + kLeaseDuration);
   session.changed.notify_all();
+}
+
+void LeaseSessionTable::report_lease(const Session& session, const Lease& lease, Instant end_time) const {
+  if (lease.is_reader && reader_observer_)
+    reader_observer_(lease, session.user_name, lease.state == LeaseState::open ? end_time : get_time());
+}
+
+void LeaseSessionTable::set_expiry_time(Session& session, std::optional<Instant> expiry_time) const {
+  session.expiry_time = expiry_time;
+  for (const auto& [id, stored] : session.leases)
+    report_lease(session, stored.lease, expiry_time.value_or(Instant::max()));
 }
 
 void LeaseSessionTable::erase_lease(Session& session, ClientId id) {
   const auto erased = session.leases.extract(id);
   if (!erased) return;
+  report_lease(session, erased.mapped().lease, get_time());
   sessions_by_lease_.erase({erased.mapped().lease.volume, id, session.user_name});
   --lease_counts_.at(session.user_name);
 }

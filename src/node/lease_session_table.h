@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <set>
 
@@ -18,6 +19,10 @@ class LeaseSessionTable {
     bool has_lease = false;                // Also true for one that is closing, or whose client may reconnect.
   };
 
+  // Receives each change of a lease with Lease::is_reader. `end_time` is the maximum while it is open and connected.
+  using ReaderObserver = std::function<void(const Lease&, const std::string& user_name, Instant end_time)>;
+
+  void set_reader_observer(ReaderObserver observer) { reader_observer_ = std::move(observer); }
   // The caller has checked that `identity` covers the volumes. Returns the leases that exceed the limit.
   Result<std::vector<ClientId>> update_session(const UpdateLeasesRequest& request, const Identity& identity);
   // Yields the volumes that record_change has named since the last call. A later call ends this one.
@@ -41,11 +46,14 @@ class LeaseSessionTable {
     TaskScope connection_watch;
   };
 
-  static Task<> watch_connection(Session& session, Future<Done> closed);
+  Task<> watch_connection(Session& session, Future<Done> closed);
+  void report_lease(const Session& session, const Lease& lease, Instant end_time) const;
+  void set_expiry_time(Session& session, std::optional<Instant> expiry_time) const;
   void erase_lease(Session& session, ClientId id);
   void erase_leases(Session& session);
   void erase_expired_sessions();
 
+  ReaderObserver reader_observer_;
   std::map<std::pair<std::string, ClientId>, std::shared_ptr<Session>> sessions_;
   std::map<std::tuple<VolumeId, ClientId, std::string>, Session*> sessions_by_lease_;
   std::map<std::string, std::size_t> lease_counts_;  // By credential. A session counts as one too.

@@ -34,6 +34,7 @@ struct Lease {
   LeaseScope scope;
   LeaseState state = LeaseState::open;
   Generation generation = 0;  // The latest that the client knows.
+  bool is_reader = false;  // The client stores no record in the volume, so the owner does (volume/snapshot/readers.h).
 };
 
 struct LeaseSessionReply {
@@ -84,10 +85,11 @@ struct CheckOpenLeasesRequest {
   VolumeId volume;
   LeaseScope scope;
   // Without a lease, the request then fails unless the node is the attached or detached owner. For the default scope,
-  // it also fails with `busy` if a block::Writer has not closed the disk, or a mount's session has not expired.
+  // it also fails with `busy` if a block::Writer has not closed the disk, a mount's session has not expired, the tree
+  // is exported over NFS, or a key reaches the bucket's objects. For any scope, it does so if a snapshot::Reader is
+  // recorded.
   bool is_for_owner = false;
-  // With is_for_owner and the default scope, it also fails with `busy` if the tree is exported over NFS.
-  bool includes_nfs_mounts = false;
+  bool includes_nfs_mounts = true;     // Only an owner of release 0.4 reads it.
   bool unused_is_name_reused = false;  // Release 0.4 sends it.
 };
 

@@ -23,7 +23,9 @@ def test_nfs_handle_of_a_file_is_stale_after_each_restore(cluster):
     cluster.run("snapshot", "create", f"{name}@s")
     for _ in range(2):
         assert write_record(4, b"two;") == nfs_client.OK
+        cluster.run("export", "set", name, "--none")
         cluster.run("snapshot", "restore", f"{name}@s")
+        cluster.run("export", "set", name, "127.0.0.1")
         assert write_record(8, b"end;") == nfs_client.STALE
         assert client.call(nfs_client.READ, handle, 0, 0, 64)[0] == nfs_client.STALE
 

@@ -85,7 +85,9 @@ def test_restore_returns_to_each_snapshot_and_keeps_the_export_rules(cluster):
         change(mount.path)
         expected[snapshot_name] = describe_tree(mount.path, includes_times=True)
         cluster.run("snapshot", "create", f"{name}@{snapshot_name}")
-    cluster.run("export", "set", name, "127.0.0.9")
+    cluster.run("export", "set", name, "--none")
+    rules = cluster.run("export", "show", name).stdout
+    assert "127.0.0" not in rules
     assert cluster.run_json("snapshot", "restore", f"{name}@empty", expected_status=REFUSED)["error"] == "busy"
 
     for snapshot_name in ("populated", "empty", "modified"):
@@ -96,7 +98,7 @@ def test_restore_returns_to_each_snapshot_and_keeps_the_export_rules(cluster):
         assert describe_tree(mount.path, includes_times=True) == expected[snapshot_name]
         assert mount.path.stat().st_ctime_ns > change_time
         (mount.path / "after").write_text("the restore")
-    assert "127.0.0.9" in cluster.run("export", "show", name).stdout
+    assert cluster.run("export", "show", name).stdout == rules
     cluster.run("verify", name)
 
 
@@ -140,7 +142,7 @@ def test_frozen_mount_sees_the_restored_tree(cluster):
     assert describe_tree(mount.path) == expected
 
 
-def test_restore_refuses_an_active_nfs_client(cluster):
+def test_restore_refuses_an_active_or_idle_nfs_client_until_the_export_ends(cluster):
     name = create_tree(cluster)
     cluster.run("snapshot", "create", f"{name}@s")
     client = nfs_client.NfsClient(cluster.start_gateway("nfs"))
@@ -158,6 +160,9 @@ def test_restore_refuses_an_active_nfs_client(cluster):
         stop_requested.set()
         requests.result()
     assert refusal["error"] == "busy"
+    assert "is exported over NFS" in cluster.run("snapshot", "restore", f"{name}@s", expected_status=REFUSED).stderr
+    cluster.run("export", "set", name, "--none")
     cluster.run("snapshot", "restore", f"{name}@s")
+    cluster.run("export", "set", name, "127.0.0.1")
     assert client.call(nfs_client.GETATTR, created)[0] == nfs_client.STALE
     assert client.call(nfs_client.GETATTR, root)[0] == nfs_client.OK

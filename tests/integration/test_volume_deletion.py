@@ -110,6 +110,22 @@ def test_bucket_is_kept_while_a_valid_key_sends_requests(cluster, operation):
     run_during_requests(send_denied_request, cluster.run, "volume", "delete", "photos")
 
 
+def test_objects_of_an_idle_client_are_kept(cluster):
+    cluster.create_volume("photos", kind="bucket")
+    key = cluster.run_json("key", "create", "--volume", "photos")
+    endpoint = S3Endpoint(cluster, "--retry-timeout", "60s")
+    endpoint.create_client(key).create_multipart_upload(Bucket="photos", Key="object")
+    tenant_client = endpoint.create_client(cluster.run_json("key", "create", "--tenant", "acme"))
+    tenant_client.create_bucket(Bucket="acme-data")
+    tenant_client.put_object(Bucket="acme-data", Key="object", Body=b"acknowledged")
+    assert "revoke its keys" in expect_refusal(cluster, "photos")
+    assert "tenant 'acme'" in expect_refusal(cluster, "acme-data")
+    cluster.run("key", "revoke", key["access_key"])
+    cluster.run("volume", "delete", "photos")
+    tenant_client.delete_object(Bucket="acme-data", Key="object")
+    cluster.run("volume", "delete", "acme-data")
+
+
 def test_tree_that_was_mounted_over_nfs_is_kept_until_it_is_unexported(cluster):
     name = create_tree(cluster)
     client = nfs_client.NfsClient(cluster.start_gateway("nfs"))

@@ -257,7 +257,8 @@ class Handshake {
       peer.ids.group = writer->get_group_id();
       negotiation_.is_for_deleted_volume = writer->get_bound_export_id() != id;
       if (!negotiation_.is_for_deleted_volume) {
-        (*disk)->bind_connection(*negotiation_.connection, peer.ids);
+        (*disk)->bind_connection(*negotiation_.connection, peer.ids,
+                                 negotiation_.is_read_only ? HoldMode::reading : HoldMode::open);
         Result<bool> is_writable = co_await record_client(**disk, is_reader);
         if (!is_writable) {
           // The record can exist nevertheless. A refused reader must not keep that of its address from ending.

@@ -8,6 +8,7 @@
 #include "volume/block/snapshot_support.h"
 #include "volume/block/writers.h"
 #include "volume/block/zero_runs.h"
+#include "volume/snapshot/readers.h"
 
 namespace fhv::block {
 namespace {
@@ -146,6 +147,7 @@ class Executor {
   Result<Bytes> operator()(const ResetWriters&) {
     FHV_TRY(return, check_attachment_change(/*is_for_root=*/true));
     FHV_TRY(return, reset_writers(transaction_));
+    snapshot::remove_readers(transaction_, /*cut=*/0);
     FHV_TRY_VALUE(return, attachment, load_attachment(transaction_));
     attachment.are_writers_recorded = true;
     attachment.was_reset = true;

@@ -8,6 +8,7 @@
 #include "volume/file/snapshot_support.h"
 #include "volume/snapshot/executor.h"
 #include "volume/snapshot/path.h"
+#include "volume/snapshot/readers.h"
 
 namespace fhv::snapshot {
 namespace {
@@ -96,6 +97,7 @@ Result<EmptyReply> run_command(Transaction& transaction, const Delete& command) 
     return make_restoring_error(transaction, *state.restore);
   transaction.delete_key(make_key(KeyType::name, command.name));
   FHV_TRY(return, drop_cut(transaction, snapshot.cut));
+  if (is_complete(snapshot)) remove_readers(transaction, snapshot.cut);
   if (transaction.get_properties().kind == VolumeKind::block)
     FHV_TRY(return, block::reserve_snapshot_name(transaction, command.name));
   if (!is_complete(snapshot)) issue_number(transaction, state);  // Abandons the cut in progress.

@@ -353,10 +353,29 @@ struct WriteImport {
   std::vector<Operation> operations;
 };
 
+// See readers.h.
+struct Reader {
+  CutNumber cut = 0;  // 0 is the current content.
+  ClientId lease;
+  std::string user_name;
+};
+
+struct ReaderChange {
+  Reader reader;
+  bool is_open = false;
+};
+
+// From the root's owner to the root.
+struct RecordReaders {
+  static constexpr Access kAccess = Access::administrator_write;
+  using Reply = EmptyReply;
+  std::vector<ReaderChange> changes;
+};
+
 using Command = std::variant<List, Create, Delete, Restore, ReadAt, MapChanges, IssueCut, CommitCut, FailCreation,
                              ConfirmSynchronization, ReportRestoreFailure, Synchronize, Cut, CheckCut, DescribeShard,
                              BeginRestore, EndRestore, ReadDifference, WriteDifference, ReportShardFailure, DescribeCut,
-                             BeginImport, AdvanceImport, WriteImport, MeasureRestore>;
+                             BeginImport, AdvanceImport, WriteImport, MeasureRestore, RecordReaders>;
 
 // The codec is instantiated once, here.
 Bytes encode_command(const Command& command);

@@ -51,6 +51,7 @@ Status drop_cut(Transaction& transaction, CutNumber cut);
 // In restore_commands.cpp.
 Result<ShardStatus> run_command(Transaction& transaction, const DescribeShard& command);
 Result<RestoreDemand> run_command(Transaction& transaction, const MeasureRestore& command);
+Result<EmptyReply> run_command(Transaction& transaction, const RecordReaders& command);
 Result<EmptyReply> run_command(Transaction& transaction, const BeginRestore& command);
 Result<EmptyReply> run_command(Transaction& transaction, const EndRestore& command);
 Result<Difference> run_command(Transaction& transaction, const ReadDifference& command);

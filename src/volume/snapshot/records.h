@@ -2,7 +2,7 @@
 
 // The stored form of the catalog and the cuts. The keys start with kReservedKeyPrefix, so no snapshot contains them.
 //
-//   on the root     sn NAME   SnapshotInfo     sc   CatalogState
+//   on the root     sn NAME   SnapshotInfo     sc   CatalogState    so CUT LEASE   Reader
 //   on each shard   sk CUT    CutRecord        ss   ShardState      sr   ShardRestore      sl   LossState
 
 #include "base/codec.h"
@@ -17,6 +17,7 @@ enum class KeyType : char {
   cut = 'k',
   loss_state = 'l',
   name = 'n',
+  reader = 'o',
   restore = 'r',
   shard_state = 's'
 };
