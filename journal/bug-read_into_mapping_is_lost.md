@@ -1,6 +1,6 @@
 # A read into a shared mapping is lost
 
-**Status:** open.
+**Status:** fixed in 0.5.0 for every read whose buffer the mount can find.
 
 **Symptom:** A program reads from a mount into a shared mapping of a tree's file. `read` and `msync` succeed, but the mapping and the
 file keep their old bytes. These are the lost reads of 500, beside one other call every 2 ms, in one run each on Linux 7.3:
@@ -16,14 +16,24 @@ file keep their old bytes. These are the lost reads of 500, beside one other cal
 
 **Cause:** Every `read` on a mount is direct I/O. The kernel pins the buffer's pages before it sends the request, and copies the
 reply into them. An invalidation in between removes such a page from the file despite the pin, so the data goes to a page that
-nothing maps. A write invalidates its own pages, and a recall all of them, so capabilities have widened the trigger. By reading,
-anything else that pins the pages is affected too: an `O_DIRECT` read from another file system, or a registered buffer of `io_uring`.
+nothing maps. A write invalidates its own pages, and a recall all of them, so capabilities widened the trigger.
+`invalidate_inode_pages2_range` ignores a page's references, and the kernel also calls it by itself, before any request, in each
+`mmap` and write of the file. No order of the mount's own steps can therefore keep the page.
 
-**Options, none built:**
+**Fix:** Before it replies, the mount finds the buffer in `/proc/TID/syscall`. If that lies in a shared mapping of a tree, a thread
+stores the data there through `/proc/TID/mem`, reads each page back, and repeats the store until they agree. A store pins its page too,
+but one that a later load shows is in a page of the file. The reply then copies the same bytes again, or into dropped pages.
+
+The mapping can belong to another mount's process. Each mount that has supplied a page of a file that is open for reading and writing
+therefore locks one byte of `/dev/fuse`, and reads are inspected only while such a lock exists.
+
+**Other options:**
 
 - Delay each invalidation until the running reads have ended. A pin precedes its request, so the next read races in the same way.
-- Find the buffer in `/proc/TID/syscall`, and fail the read with `EINTR` after an invalidation. The time of the pin is unknown, so
-  calls without a race would fail too, and many programs do not repeat them.
-- Copy the data again with `process_vm_writev`. That needs ptrace access, and pins the pages itself.
+- Fail the read with `EINTR` after an invalidation. The time of the pin is unknown, so calls without a race would fail too.
+- Read through the page cache, which pins nothing. The same flag of `open` selects cached writes, which the kernel splits at
+  partial pages, so writes would stop being atomic. A page read also cannot return `EAGAIN`.
+- Write the data to the mapped file at its owner. That costs a writeback, a durable write and a page read per call even without a race.
+- `process_vm_writev`. It names a thread, whose id can pass to another program while the store waits for a page.
 
-**Test:** tests/known_bugs/scripts/read_into_mapping_is_lost.py.
+**Test:** `tests/integration/test_file_mapped_buffers.py`. Without the fix, its cases lose 4 to 23 of 200 small reads, and 3 of 3 large ones.

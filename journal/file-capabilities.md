@@ -56,7 +56,7 @@ exists only while a file is open. Every kind of mount passes the same tests, so 
 - `copy_file_range` discards whole pages. If one of those can hold other stores, the mount answers `EOPNOTSUPP`, and the kernel
   copies through a pipe.
 - If a node's reserve is exhausted, no grant can be stored. `open` and `read` then work without one, and a page read fails.
-- A recall drops pages that direct I/O has pinned, which [loses that data](bug-read_into_mapping_is_lost.md).
+- A recall drops pages that direct I/O has pinned, so the mount [stores a read's data itself](bug-read_into_mapping_is_lost.md).
 - Two fallbacks give up the order between a size and the pages: a mount that cannot reach its own mount point, and a recall that
   proceeds without the inode's lock. By reading, a caller that is then delayed in the kernel while it applies a size can still drop a store.
 

@@ -97,6 +97,7 @@ struct CachedInode {
   std::map<std::uint64_t, FileHandle> handles;
   std::size_t writable_handle_count = 0;
   std::size_t dirtying_handle_count = 0;
+  bool may_be_mapped = false;  // The kernel has read a page since that count was 0. It then counts in MappingRegistry.
 
   Grant grant;
   bool has_unknown_change = false;  // Of this mount, so `latest` is unreliable until the next grant.

@@ -30,9 +30,10 @@ bool is_proc_of_own_namespace() {
 long convert_32_bit_number([[maybe_unused]] long number) {
 #ifdef __x86_64__
   constexpr std::pair<long, long> kNumbers[] = {
-      {4, SYS_write},      {93, SYS_ftruncate},        {146, SYS_writev},   {181, SYS_pwrite64},
-      {187, SYS_sendfile}, {194, SYS_ftruncate},       {239, SYS_sendfile}, {313, SYS_splice},
-      {334, SYS_pwritev},  {377, SYS_copy_file_range}, {379, SYS_pwritev2}};
+      {3, SYS_read},      {4, SYS_write},      {93, SYS_ftruncate}, {145, SYS_readv},           {146, SYS_writev},
+      {180, SYS_pread64}, {181, SYS_pwrite64}, {187, SYS_sendfile}, {194, SYS_ftruncate},       {239, SYS_sendfile},
+      {313, SYS_splice},  {333, SYS_preadv},   {334, SYS_pwritev},  {377, SYS_copy_file_range}, {378, SYS_preadv2},
+      {379, SYS_pwritev2}};
   for (const auto& [i386_number, native_number] : kNumbers) {
     if (number == i386_number) return native_number;
   }
@@ -56,7 +57,8 @@ SystemCall parse_system_call(std::string_view text) {
   }
   std::copy_n(values.begin(), call.arguments.size(), call.arguments.begin());
   // /proc does not name the ABI. A 64-bit thread whose stack and code are both so low makes unknown calls.
-  if (std::ranges::max(values) <= UINT32_MAX) call.number = convert_32_bit_number(call.number);
+  call.is_32_bit = std::ranges::max(values) <= UINT32_MAX;
+  if (call.is_32_bit) call.number = convert_32_bit_number(call.number);
   return call;
 }
 

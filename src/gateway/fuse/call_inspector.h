@@ -25,6 +25,7 @@ struct SystemCall {
 
   long number = kUnknown;  // For a 32-bit program, that of the equivalent native call.
   std::array<std::uint64_t, 6> arguments{};
+  bool is_32_bit = false;
 };
 
 // `text` is the content of a /proc/TID/syscall.

@@ -6,6 +6,7 @@
 #include <sys/uio.h>
 #include <unistd.h>
 
+#include "gateway/fuse/direct_read.h"
 #include "gateway/fuse/file_change.h"
 
 namespace fhv::file {
@@ -14,12 +15,6 @@ namespace {
 // A smaller write is copied, so that it does not keep a whole message buffer allocated.
 constexpr std::size_t kMinSharedWriteSize = kMaxFuseWriteSize / 4;
 constexpr std::uint64_t kNoAppendFlag = 0x20;  // RWF_NOAPPEND, of Linux 6.9.
-
-Task<> read_directly(FuseRequest request, InodeNumber inode, std::uint64_t offset, std::uint32_t length) {
-  const auto reply = co_await request.mount.session.execute({}, Read{inode, offset, length, DataAccess::opened});
-  if (!reply) co_return request.reply_status(reply);
-  fuse_reply_buf(request.release(), reply->data.data(), reply->data.size());
-}
 
 Task<> read_file(FuseRequest request, InodeNumber inode, std::uint32_t length, std::uint64_t offset,
                  fuse_file_info file) {

@@ -55,6 +55,8 @@ void remove_handle(MountState& mount, const InodePointer& file, const fuse_file_
   const FileHandle state = file->handles.extract(handle.fh).mapped();
   file->writable_handle_count -= state.is_writable ? 1 : 0;
   file->dirtying_handle_count -= state.may_dirty_pages ? 1 : 0;
+  if (file->dirtying_handle_count == 0 && std::exchange(file->may_be_mapped, false))
+    mount.mapping_registry->remove_file();
   file->changed.notify_all();
   mount.session.remove_open_file(file->inode);
   if (!file->handles.empty()) return;

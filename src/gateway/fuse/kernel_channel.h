@@ -21,6 +21,7 @@ class KernelChannel {
   // Call it before the kernel can lock a page for which a notification would wait.
   void prepare_for_cached_pages() { cleanup_process_.ensure_started(device_->get()); }
   const std::string& get_reserved_name() const { return location_.reserved_name; }
+  dev_t get_file_system() const { return location_.file_system; }
   bool has_unread_request() const;
 
   // Expires the kernel's attributes, and makes it ignore those in the replies to all requests in progress. Returns
@@ -30,6 +31,11 @@ class KernelChannel {
   Future<int> invalidate_pages(InodePointer file, PageRanges pages);
   // The kernel takes `size` at once, and changes no page. The result then waits for the lock of the last page.
   Future<int> raise_size(InodePointer file, std::uint64_t size);
+
+  // Runs any other `function` that can wait for a reply. It must own what it uses.
+  Future<int> start_thread(InodePointer file, std::move_only_function<int()> function) {
+    return start_job({std::move(file)}, std::move(function));
+  }
 
   Future<int> start_probe(InodePointer file, std::shared_ptr<Probe> probe);
   // Its first call looks the reserved directory up, so that no later probe needs the root's lock for that.

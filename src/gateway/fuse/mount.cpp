@@ -134,6 +134,7 @@ class KernelMount final : public FuseMount {
     }
     const int descriptor = fuse_session_fd(session_);
     FHV_TRY(return, state_.channel.connect(descriptor, path));
+    state_.mapping_registry = std::make_shared<MappingRegistry>(state_.channel.get_file_system());
     state_.reply_router.emplace(descriptor, count_available_cpus(), PollPolicy::create());
     const fuse_custom_io custom_io{.writev = write_reply, .read = read_request};
     if (fuse_session_custom_io(session_, &custom_io, descriptor) != 0 ||

@@ -137,6 +137,8 @@ Task<> read_pages(FuseRequest request, InodeNumber inode, std::uint64_t offset, 
     const auto reply = co_await fetch_pages(mount, file, {inode, offset, length, DataAccess::opened});
     if (!reply && reply.error() == kRefused) continue;
     if (!reply) co_return request.reply_status(reply);
+    if (file->dirtying_handle_count > 0 && !std::exchange(file->may_be_mapped, true))
+      mount.mapping_registry->add_file();
     fuse_reply_buf(request.release(), reply->data.data(), reply->data.size());
     co_return;
   }

@@ -36,11 +36,6 @@ struct statx read_cached_status(int directory, const std::string& path = {}) {
 
 dev_t get_file_system(const struct statx& status) { return makedev(status.stx_dev_major, status.stx_dev_minor); }
 
-bool refers_to_inode(int descriptor, const MountLocation& location, InodeNumber inode) {
-  const struct statx status = read_cached_status(descriptor);
-  return get_file_system(status) == location.file_system && status.stx_ino == inode;
-}
-
 // Descriptors are opened and closed by raw system calls, because the sanitizers assume one table per process.
 FileResult<int> convert_descriptor(long descriptor) {
   if (descriptor < 0) return std::unexpected(errno);
@@ -65,7 +60,7 @@ FileResult<int> open_by_handle(const Probe& probe, int root) {
 FileResult<int> open_target(const Probe& probe, const MountLocation& location) {
   const InodeNumber inode = probe.attributes.inode;
   FileResult<int> current = probe.mount_clone >= 0 ? probe.mount_clone : open_path(AT_FDCWD, location.mountpoint);
-  if (!current || !refers_to_inode(*current, location, kRootInode)) return std::unexpected(EXDEV);
+  if (!current || !refers_to_inode(*current, {}, location.file_system, kRootInode)) return std::unexpected(EXDEV);
   if (inode == kRootInode) return current;
   if (probe.action != Probe::Action::resolve_path) {
     const FileResult<int> descriptor = open_by_handle(probe, *current);
@@ -77,7 +72,7 @@ FileResult<int> open_target(const Probe& probe, const MountLocation& location) {
     ::syscall(SYS_close, directory);
     if (!current) return current;
   }
-  return refers_to_inode(*current, location, inode) ? current : std::unexpected(ESTALE);
+  return refers_to_inode(*current, {}, location.file_system, inode) ? current : std::unexpected(ESTALE);
 }
 
 int fetch_until_applied(int descriptor, const Attributes& expected) {
@@ -127,6 +122,11 @@ bool close_other_descriptors(const std::set<int>& kept) {
 }  // namespace
 
 dev_t find_file_system(const std::string& path) { return get_file_system(read_cached_status(AT_FDCWD, path)); }
+
+bool refers_to_inode(int directory, const std::string& path, dev_t file_system, InodeNumber inode) {
+  const struct statx status = read_cached_status(directory, path);
+  return get_file_system(status) == file_system && status.stx_ino == inode;
+}
 
 int Probe::run(const MountLocation& location, int kept_descriptor) {
   thread = ::gettid();

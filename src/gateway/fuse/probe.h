@@ -11,6 +11,8 @@ namespace fhv::file {
 
 // Returns the st_dev of `path`, or 0 after an error. It sends no FUSE request for the last component.
 dev_t find_file_system(const std::string& path);
+// Sends none either. `directory` and `path` are as for statx with AT_EMPTY_PATH.
+bool refers_to_inode(int directory, const std::string& path, dev_t file_system, InodeNumber inode);
 
 // How a probe reaches the mount's root.
 struct MountLocation {

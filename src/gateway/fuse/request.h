@@ -11,6 +11,7 @@
 #include "gateway/fuse/kernel_inodes.h"
 #include "gateway/fuse/kernel_names.h"
 #include "gateway/fuse/lock_table.h"
+#include "gateway/fuse/mapping_registry.h"
 #include "gateway/fuse/mount.h"
 #include "gateway/fuse/reply_router.h"
 
@@ -40,6 +41,7 @@ struct MountState {
   KernelNames kernel_names;
   InodeTable inodes;
   KernelChannel channel;
+  std::shared_ptr<MappingRegistry> mapping_registry;
   bool has_shared_mappings = false;  // The kernel supports them.
   bool has_reported_probe_failure = false;
   std::deque<ReleaseCapabilities::Release> queued_releases;  // Until the owner has answered.

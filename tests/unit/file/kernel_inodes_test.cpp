@@ -3,8 +3,10 @@
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 #include <sys/syscall.h>
+#include <sys/sysmacros.h>
 
 #include "gateway/fuse/call_inspector.h"
+#include "gateway/fuse/read_buffer.h"
 
 namespace fhv::file {
 namespace {
@@ -35,6 +37,15 @@ TEST(CallInspectorTest, OnlyABlockedStatOfAUserThreadCounts) {
   EXPECT_FALSE(is_stat_call(format_call(SYS_statx, "0x0")));
   EXPECT_FALSE(is_stat_call("running\n"));
   EXPECT_FALSE(is_stat_call("-1 0x7ffe 0x7f93\n"));
+}
+
+TEST(ReadBufferTest, ParsesTheAreaOfAnAddress) {
+  constexpr std::string_view kMaps =
+      "1000-3000 rw-p 00000000 00:00 0 \n"
+      "3000-7f0000005000 rw-s 0000a000 01:1a3 77      /mnt/a file\n";
+  EXPECT_EQ(parse_memory_area(kMaps, 0x2fff), (MemoryArea{0x3000, false, 0}));
+  EXPECT_EQ(parse_memory_area(kMaps, 0x3000), (MemoryArea{0x7f0000005000, true, makedev(1, 0x1a3)}));
+  EXPECT_EQ(parse_memory_area(kMaps, 0x7f0000005000), std::nullopt);
 }
 
 #ifdef __x86_64__
