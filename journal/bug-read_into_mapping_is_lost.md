@@ -25,7 +25,8 @@ stores the data there through `/proc/TID/mem`, reads each page back, and repeats
 but one that a later load shows is in a page of the file. The reply then copies the same bytes again, or into dropped pages.
 
 The mapping can belong to another mount's process. Each mount that has supplied a page of a file that is open for reading and writing
-therefore locks one byte of `/dev/fuse`, and reads are inspected only while such a lock exists.
+therefore locks one byte of `/dev/fuse`, and reads are inspected only while such a lock exists. A read of 4 KiB then takes 92, 89 and 81 µs instead of
+43, 40 and 40 µs, in alternating runs of an `-O1` build on loopback. Each inspection starts a thread.
 
 **Other options:**
 
