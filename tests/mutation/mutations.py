@@ -136,7 +136,7 @@ MUTATIONS = [
              "replication_test"),
     force_false("R17-source-with-gaps", "replication/copy.cpp", "gap.through > after"),
     force_false("R17-missed-deletions", "replication/copy.cpp", "after < start.tombstone_horizon"),
-    force_false("R17-older-extent-wins", "store/extent_index.cpp", "existing.stamp > extent.stamp", "store_test"),
+    force_false("R17-older-extent-wins", "store/extent_index.cpp", "!extent.overrides_extent(existing)", "store_test"),
     force_false("R18-committed-loss-discarded", "node/lost_tail.cpp",
                 "range.after < std::max(configuration.committed_sequence, volume.get_committed_sequence())"),
     force_false("R18-possible-loss-discarded", "node/lost_tail.cpp", "node.is_retired(configuration.unreported_copy)",
