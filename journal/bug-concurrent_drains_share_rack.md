@@ -1,6 +1,6 @@
 # Two drains at once left members of a volume in one rack
 
-**Status:** fixed for witnesses.
+**Status:** fixed. A drain also separates the copies that a failover has put in one rack ([repair-start.md](repair-start.md)).
 
 **Found by:** model-run testing.
 

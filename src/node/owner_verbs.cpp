@@ -168,7 +168,8 @@ Task<Status> OwnerVerbs::run_witness_replacement(std::string node_name, bool all
     if (!allows_return) next.displacement.reset();
     if (is_displaced(next, next.witness.id)) next.displacement->is_planned = false;  // The maintenance is overdue.
     next.witness = *witness;
-    topology.review_displacement(next, pipeline_.is_mirror_complete());
+    // The destination of a move can be in the new mirror's rack, so its handoff reviews the displacement.
+    if (moves_.get_move() == nullptr) topology.review_displacement(next, pipeline_.is_mirror_complete());
   });
 }
 

@@ -111,6 +111,21 @@ TEST_F(DisplacedNode, RegainsItsRoleAlthoughAnEarlierOneNeverReturned) {
   EXPECT_EQ(format_members(), expected_members);
 }
 
+TEST_F(DisplacedNode, DisplacementOutlastsTheBackfillAndTheWitnessRoleDuringAMove) {
+  start_slow_move();
+  stop_node("n0");
+  ASSERT_TRUE(has_expected_data());
+  run_for(3s);
+  const VolumeView view = get_view();
+  ASSERT_TRUE(view.move && view.complete_copies.size() == 2);
+  const VerbRequest request{.target = get_owner_target(view.configuration),
+                            .verb = Verb::replace_witness,
+                            .node_name = "n4",
+                            .allows_return = true};
+  ASSERT_TRUE(caller->call_node("n1", request));
+  EXPECT_TRUE(get_configuration().displacement);
+}
+
 // n0 and n5 share a host.
 class DisplacedNodeOnSharedHost : public DisplacedNode {
  protected:
