@@ -1,5 +1,7 @@
 #include "node/reader_leases.h"
 
+#include <utility>
+
 namespace fhv {
 namespace {
 
