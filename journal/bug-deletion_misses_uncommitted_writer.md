@@ -10,8 +10,9 @@
 before it deleted the volume.
 
 **Fix:** It checks again once I/O has stopped. If that fails, a new generation resumes I/O, and the caller's next
-attempt is refused.
+attempt is refused. The owner's check first covered only disks, so a bucket's first put or a tree's new session could
+still arrive after the caller's check. Both checks now call `check_no_stored_clients`, for all three kinds.
 
 **Cost:** One generation change in that race.
 
-**Test:** `UsageTest.OwnerRefusesADeletionForAWriterWhoseRecordIsNotCommittedYet`.
+**Test:** `UsageTest.OwnerRefusesADeletionForAWriterWhoseRecordIsNotCommittedYet`, and `LateClient`.

@@ -14,6 +14,7 @@ message, or 6 s after its connection closed. A record whose lease the owner has 
 behind, and tenants' credentials would need a new right.
 
 **Cost:** One mutation per open and per close, in the background. A reader that dies before it has registered with a restarted or new owner
-needs `--force`, or `fhv attachment reset` for a disk.
+needs `--force`, or `fhv attachment reset` for a disk. An open does not wait for its record, and an owner of 0.4 stores none. Such a reader is missed only if it
+also freezes and all three members restart. Its next read then fails with an error, and returns no other content.
 
 **Test:** `tests/integration/test_reader_records.py`.

@@ -5,10 +5,7 @@
 #include "node/open_leases.h"
 #include "node/owner_role.h"
 #include "node/reader_recorder.h"
-#include "store/cached_reads.h"
-#include "volume/block/writers.h"
-#include "volume/bucket/deletion_check.h"
-#include "volume/file/client_records.h"
+#include "node/stored_clients.h"
 
 namespace fhv {
 namespace {
@@ -24,20 +21,6 @@ Task<Result<VolumeStatus>> handle_renewal(HandlerContext& context, OpenLeases& l
   FHV_TRY(co_return, check_access(identity, *volume));
   leases.renew_lease(request, identity.name);
   co_return volume->get_status();
-}
-
-// Fails with `busy` for a client that the volume has recorded, and that may be unable to renew a lease.
-Status check_stored_clients(Store& store, const Configuration& configuration, Duration time_without_renewal) {
-  const VolumeProperties& properties = configuration.properties;
-  if (properties.kind == VolumeKind::block)
-    return block::check_no_writers(store, configuration.volume, properties.name);
-  OwnerTransaction transaction(store, configuration, nullptr, 0);
-  const bool is_tree = properties.kind == VolumeKind::file;
-  Status status = is_tree ? file::check_no_sessions(transaction, time_without_renewal)
-                          : bucket::check_no_accessible_objects(transaction);
-  if (status && is_tree) status = file::check_not_exported(transaction);
-  if (transaction.get_error()) return std::unexpected(*transaction.get_error());
-  return status;
 }
 
 Task<Result<OpenLeaseReply>> handle_lease_check(HandlerContext& context, OpenLeases& leases, ReaderRecorder& readers,
@@ -56,12 +39,8 @@ Task<Result<OpenLeaseReply>> handle_lease_check(HandlerContext& context, OpenLea
     if (volume->get_owner() == nullptr) co_return volume->refuse_in_state("check the clients of");
   }
   if (request.scope != LeaseScope{}) co_return reply;
-  Store& store = context.node.store;
-  const Configuration configuration = volume->get_configuration();
   const Duration time_without_renewal = volume->get_owner()->get_pipeline()->get_time_without_renewal();
-  Status status =
-      co_await run_cached_read(store, [&] { return check_stored_clients(store, configuration, time_without_renewal); });
-  if (!status) co_return volume->attach_status(std::move(status.error()));
+  FHV_TRY(co_return, co_await check_no_stored_clients(*volume, time_without_renewal));
   co_return reply;
 }
 

@@ -1,6 +1,7 @@
 #include "node/owner_verbs.h"
 
 #include "base/try.h"
+#include "node/stored_clients.h"
 #include "ownership/shards.h"
 #include "placement/topology.h"
 #include "store/cached_reads.h"
@@ -21,17 +22,6 @@ Task<Status> check_no_snapshots(Volume& volume) {
                           volume.get_name(), **name);
 }
 
-// A writer can have opened the disk since the caller's check, and a caller before version 0.4 makes none.
-Task<Status> check_no_writers(Volume& volume) {
-  const VolumeProperties properties = volume.get_configuration().properties;
-  if (properties.kind != VolumeKind::block || has_parent(properties)) co_return Status();
-  Store& store = volume.get_node().store;
-  const VolumeId id = volume.get_configuration().volume;
-  Status status = co_await run_cached_read(store, [&] { return block::check_no_writers(store, id, properties.name); });
-  if (!status) co_return volume.attach_status(std::move(status.error()));
-  co_return Status();
-}
-
 // An NBD client that reconnects over TCP states only the name, and would write to the next volume that has it.
 Task<Status> check_name_reusable(Volume& volume) {
   const VolumeProperties properties = volume.get_configuration().properties;
@@ -49,10 +39,12 @@ Task<Status> check_name_reusable(Volume& volume) {
       properties.name);
 }
 
-Task<Status> check_deletable(Volume& volume, const VerbRequest& request) {
+Task<Status> check_deletable(Volume& volume, const VerbRequest& request, Duration time_without_renewal) {
   if (!request.deletes_snapshots) {
     FHV_TRY(co_return, co_await check_no_snapshots(volume));
-    FHV_TRY(co_return, co_await check_no_writers(volume));
+    // A client can have arrived since the caller's check.
+    if (!has_parent(volume.get_configuration().properties))
+      FHV_TRY(co_return, co_await check_no_stored_clients(volume, time_without_renewal));
   }
   if (request.is_name_reserved) co_return Status();
   co_return co_await check_name_reusable(volume);
@@ -116,19 +108,24 @@ Task<Status> OwnerVerbs::run_verb(VerbRequest request) {
       co_return co_await changer_.change_generation(with_cause(Cause::update),
                                                     [](Configuration& next) { next.displacement.reset(); });
     case Verb::erase:
-      FHV_TRY(co_return, co_await check_deletable(volume_, request));
-      if (pipeline_.is_active()) {
-        if (!co_await changer_.detach_pipeline()) co_return volume_.refuse_in_state("delete");
-        // The first check missed the mutations that were not applied yet. Only a new generation resumes I/O; the
-        // caller then repeats the verb, and gets the refusal.
-        if (!co_await check_deletable(volume_, request))
-          co_return co_await changer_.propose_successor(with_cause(Cause::update), {});
-      }
-      co_return co_await changer_.propose_successor(with_cause(Cause::deletion),
-                                                    [](Configuration& next) { next.is_deleted = true; });
+      co_return co_await run_deletion(std::move(request));
     default:
       co_return volume_.refuse(ErrorCode::unsupported, "unknown verb {}", std::to_underlying(request.verb));
   }
+}
+
+Task<Status> OwnerVerbs::run_deletion(VerbRequest request) {
+  const auto with_cause = [&](Cause cause) { return changer_.make_provenance(cause, request.initiator); };
+  FHV_TRY(co_return, co_await check_deletable(volume_, request, pipeline_.get_time_without_renewal()));
+  if (pipeline_.is_active()) {
+    if (!co_await changer_.detach_pipeline()) co_return volume_.refuse_in_state("delete");
+    // The first check missed the mutations that were not applied yet. Only a new generation resumes I/O; the caller
+    // then repeats the verb, and gets the refusal.
+    if (!co_await check_deletable(volume_, request, pipeline_.get_time_without_renewal()))
+      co_return co_await changer_.propose_successor(with_cause(Cause::update), {});
+  }
+  co_return co_await changer_.propose_successor(with_cause(Cause::deletion),
+                                                [](Configuration& next) { next.is_deleted = true; });
 }
 
 Task<Status> OwnerVerbs::run_swap(MoveId move, Provenance provenance) {

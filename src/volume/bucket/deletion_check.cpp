@@ -12,6 +12,14 @@ bool has_rows(Transaction& transaction, Table table) {
   return !transaction.scan_keys(make_key(table), get_prefix_end(make_key(table)), 1).empty();
 }
 
+// DeleteBucket has found no object, and every later request fails.
+Result<bool> is_bucket_closed(Transaction& transaction) {
+  const std::optional<Bytes> value = transaction.get_value(make_key(Table::state));
+  if (!value) return false;
+  FHV_TRY_VALUE(return, state, decode<StateRecord>(*value));
+  return state.is_closed;
+}
+
 Result<bool> has_unrevoked_key(Transaction& transaction) {
   for (std::string start = make_key(Table::keys);;) {
     const std::vector<KeyValue> rows =
@@ -29,6 +37,8 @@ Result<bool> has_unrevoked_key(Transaction& transaction) {
 
 Status check_no_accessible_objects(Transaction& transaction) {
   const VolumeProperties& properties = transaction.get_properties();
+  FHV_TRY_VALUE(return, is_closed, is_bucket_closed(transaction));
+  if (is_closed) return {};
   // The root does not know whether its range shards are empty.
   if (!has_range_shards(properties) && !has_rows(transaction, Table::objects) && !has_rows(transaction, Table::uploads))
     return {};
