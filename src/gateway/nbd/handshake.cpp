@@ -2,50 +2,20 @@
 
 #include "base/metrics.h"
 #include "client/snapshot_client.h"
-#include "gateway/nbd/export_name.h"
-#include "gateway/nbd/peer_process.h"
-#include "gateway/nbd/proxied_connection.h"
-#include "gateway/nbd/session.h"
+#include "gateway/nbd/export_selection.h"
 #include "gateway/nbd/wire.h"
 
 namespace fhv::nbd {
 namespace {
 
-// A shard that is down must not keep a client from the others.
-constexpr Duration kShardPreparationTimeout = 1s;
 constexpr std::uint32_t kMaxOptionSize = 64 * kKiB;
 constexpr Duration kOptionTimeout = 30s;  // For the client to take the previous reply and send its next option.
-// These give a client a separate record for each kind of export. They keep the lowest bit, which makes an id nonzero.
-constexpr std::uint64_t kReaderIdMask = 2, kExportIdMask = 4;
 constexpr std::uint32_t kMinBlockSize = 1, kPreferredBlockSize = 4 * kKiB;
 
 OptionReply get_error_reply(const Error& error) {
   if (is_retryable(error)) return OptionReply::error_shutdown;  // QEMU retries this one.
   const bool is_denied = error.code == ErrorCode::permission_denied || error.code == ErrorCode::fenced;
   return is_denied ? OptionReply::error_policy : OptionReply::error_unknown;
-}
-
-// For a refusal that concerns only the plain name of `disk`.
-std::unexpected<Error> suggest_export_id(const block::DiskClient& disk, Error error) {
-  if (const Result<ExportName> name = get_export_name(disk); name && error.code != ErrorCode::not_found)
-    error.message += fmt::format("; a new client can open the export '{}'", format_export_name(*name));
-  return std::unexpected(std::move(error));
-}
-
-// Fails if a client that states `name` may expect other content than that of `disk`.
-Status check_export_id(const block::DiskClient& disk, const ExportName& name) {
-  if (name.id) {
-    FHV_TRY_VALUE(return, current_name, get_export_name(disk));
-    if (current_name.id == name.id) return {};
-    return make_error(ErrorCode::not_found, "export '{}' was deleted or restored; that name now has the id {:016x}",
-                      format_export_name(name), *current_name.id);
-  }
-  if (!disk.get_description().may_have_outdated_client) return {};
-  const auto refusal = make_error(ErrorCode::fenced,
-                                  "volume '{0}' was restored, and a client that opened it under a release before 0.4 "
-                                  "could reconnect; once every such client has stopped, run `fhv attachment reset {0}`",
-                                  name.path);
-  return suggest_export_id(disk, refusal.error());
 }
 
 class Handshake {
@@ -203,7 +173,7 @@ class Handshake {
     std::vector<MetaContext> contexts{{std::string(kAllocationContext)}};
     if (!snapshot::is_snapshot_path(export_name)) co_return contexts;
     FHV_TRY_VALUE(co_return, name, parse_export_name(export_name));
-    FHV_TRY_VALUE(co_return, disk, co_await open_disk(name));
+    FHV_TRY_VALUE(co_return, disk, co_await open_exported_disk(context_, name));
     FHV_TRY_VALUE(co_return, catalog, co_await snapshot::fetch_catalog(disk->get_root()));
     for (const snapshot::SnapshotInfo& earlier : catalog.snapshots) {
       if (is_complete(earlier) && earlier.cut < disk->get_snapshot()->cut)
@@ -212,90 +182,21 @@ class Handshake {
     co_return contexts;
   }
 
-  Task<Result<std::unique_ptr<block::DiskClient>>> open_disk(ExportName export_name) {
-    const ExportOptions& options = context_.options;
-    const std::string& name = export_name.path;
-    if (name.empty()) co_return make_error(ErrorCode::not_found, "the export name is empty; it must be a volume name");
-    const std::string volume_name = name.substr(0, name.find('@'));
-    const auto is_listed = [&](const std::string& listed) { return listed == name || listed == volume_name; };
-    if (!options.volume_names.empty() && std::ranges::none_of(options.volume_names, is_listed)) {
-      co_return make_error(ErrorCode::not_found, "volume '{}' is not exported by this gateway", name);
-    }
-    FHV_TRY(co_return, validate_properties({.name = volume_name, .size_bytes = kSectorSize}));
-    FHV_TRY_VALUE(co_return, disk,
-                  co_await block::DiskClient::open_disk(context_.client, name, options.holder, options.attach_timeout,
-                                                        options.waits_if_detached));
-    FHV_TRY(co_return, check_export_id(*disk, export_name));
-    co_return std::move(disk);
-  }
-
   // Yields the export's size and transmission flags in wire format. With `is_selected`, it ends the handshake.
   Task<Result<std::string>> open_export(std::string name, bool is_selected) {
-    const ExportOptions& options = context_.options;
     FHV_TRY_VALUE(co_return, export_name, parse_export_name(name));
-    auto disk = co_await open_disk(export_name);
+    auto disk = co_await open_exported_disk(context_, export_name);
     if (!disk) co_return std::unexpected(std::move(disk.error()));
     const block::DiskDescription description = (*disk)->get_description();
-    // A fenced writer's export stays writable: QEMU would reject a read-only one and reconnect, and never see EPERM.
-    negotiation_.is_read_only = options.is_read_only || (*disk)->get_snapshot().has_value();
+    negotiation_.is_read_only = is_export_read_only(context_.options, **disk);
     if (is_selected) {
       FHV_TRY_VALUE(co_return, peer, identify_peer(stream_));
-      co_await (*disk)->prepare_shards(kShardPreparationTimeout);
-      negotiation_.reply_writer = std::make_unique<ReplyWriter>(stream_, negotiation_.uses_structured_replies);
-      negotiation_.connection = create_connection(*negotiation_.reply_writer);
-      const std::optional<snapshot::SnapshotInfo>& snapshot = (*disk)->get_snapshot();
-      peer.ids.states_export_id = export_name.id && peer.ids.writer;
-      if (peer.ids.states_export_id) peer.ids.writer.value ^= kExportIdMask;
-      // An address has one record for all read-only exports of a disk that it opens by a plain name.
-      const bool is_reader = negotiation_.is_read_only && peer.ids.writer && !peer.process && !export_name.id;
-      if (is_reader)
-        peer.ids = {.writer = {peer.ids.writer.value ^ kReaderIdMask}, .peer = peer.ids.peer, .is_reader = true};
-      const ExportId id{snapshot && !is_reader ? snapshot->id.value : (*disk)->get_volume_id().value};
-      if (peer.process) co_await wait_for_earlier_closes(peer, name, id);
-      auto writer = std::make_unique<WriterConnection>(peer, is_reader ? "" : name, id,
-                                                       /*has_record=*/is_reader || !negotiation_.is_read_only);
-      peer.ids.group = writer->get_group_id();
-      negotiation_.is_for_deleted_volume = writer->get_bound_export_id() != id;
-      if (!negotiation_.is_for_deleted_volume) {
-        (*disk)->bind_connection(*negotiation_.connection, peer.ids,
-                                 negotiation_.is_read_only ? HoldMode::reading : HoldMode::open);
-        Result<bool> is_writable = co_await record_client(**disk, is_reader);
-        if (!is_writable) {
-          // The record can exist nevertheless. A refused reader must not keep that of its address from ending.
-          std::ignore = start_writer_close(context_, {.disk = std::move(*disk), .writer_connection = std::move(writer)},
-                                           /*is_closed=*/is_reader);
-          co_return std::unexpected(std::move(is_writable.error()));
-        }
-        negotiation_.is_read_only = !*is_writable;
-      }
-      negotiation_.writer_connection = std::move(writer);
-      negotiation_.disk = std::move(*disk);
+      FHV_TRY(co_return,
+              co_await select_export(context_, stream_, std::move(peer), name, std::move(*disk), negotiation_));
       if (context_export_name_ == name) negotiation_.meta_contexts = std::move(selected_contexts_);
       is_finished_ = true;
     }
     co_return pack_fields(description.size_bytes, get_transmission_flags());
-  }
-
-  std::unique_ptr<CallerConnection> create_connection(ReplyWriter& reply_writer) const {
-    PeerWatch* const watch = stream_.watch_peer();
-    if (context_.options.is_proxied && watch != nullptr) return std::make_unique<ProxiedConnection>(*watch);
-    auto connection = std::make_unique<SocketConnection>(watch, /*is_pipelined=*/true);
-    connection->require_proof([&reply_writer](ProbeKind kind) { return reply_writer.send_probe(kind); });
-    return connection;
-  }
-
-  // Yields true if the export is writable.
-  Task<Result<bool>> record_client(block::DiskClient& disk, bool is_reader) {
-    const ExportOptions& options = context_.options;
-    if (!negotiation_.is_read_only)
-      co_return co_await disk.record_writer(options.attach_timeout, options.waits_if_detached);
-    if (is_reader && disk.get_snapshot()) {
-      const Status status = co_await disk.store_client_record(options.attach_timeout, options.waits_if_detached);
-      if (!status) co_return suggest_export_id(disk, status.error());
-    } else if (is_reader) {
-      FHV_TRY(co_return, co_await disk.record_reader());
-    }
-    co_return false;
   }
 
   // Every write is durable before its reply and nothing is cached, which is all that multi-conn requires. Behind a
