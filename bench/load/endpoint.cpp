@@ -5,6 +5,9 @@ namespace fhv::load {
 Task<Status> PipelinedEndpoint::open_connection(std::string address) {
   Result<std::unique_ptr<Stream>> stream = co_await connect_stream(std::move(address));
   if (!stream) co_return std::unexpected(stream.error());
+  reader_.reset();
+  writer_.reset();
+  failure_.reset();
   stream_ = std::move(*stream);
   reader_.emplace(*stream_);
   writer_.emplace(*stream_);
@@ -29,7 +32,7 @@ Task<> PipelinedEndpoint::run_receiver() {
       failure_ = make_error(ErrorCode::corrupt, "reply to unknown request {}", reply->request_id).error();
     }
   }
-  for (const auto& [request_id, reply] : pending_) reply.set_value(std::unexpected(*failure_));
+  for (const auto& [request_id, reply] : std::exchange(pending_, {})) reply.set_value(std::unexpected(*failure_));
 }
 
 }  // namespace fhv::load

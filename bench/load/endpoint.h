@@ -51,6 +51,7 @@ class PipelinedEndpoint : public Endpoint {
   };
 
   Task<Status> open_connection(std::string address);
+  bool is_closed() const { return failure_.has_value(); }
   void start_receiver() { scope_.spawn(run_receiver()); }
   std::uint32_t allocate_request_id() { return ++last_request_id_; }
   Task<Result<Bytes>> exchange_request(std::uint32_t request_id, ByteChain request);

@@ -25,8 +25,7 @@ class NfsEndpoint final : public PipelinedEndpoint {
   explicit NfsEndpoint(const VolumeSpecification& volume) : volume_(volume) {}
 
   Task<Status> connect_volume() override {
-    if (Status status = co_await open_connection(volume_.address); !status) co_return status;
-    start_receiver();
+    if (Status status = co_await connect_gateway(); !status) co_return status;
     const Result<Bytes> reply = co_await call_procedure(kMountProgram, kMount, pack_opaque("/" + volume_.name));
     if (!reply) co_return std::unexpected(reply.error());
     root_handle_ = pack_opaque(FieldReader(reply->view()).read_string());
@@ -65,6 +64,12 @@ class NfsEndpoint final : public PipelinedEndpoint {
   }
 
  private:
+  Task<Status> connect_gateway() {
+    const Status status = co_await open_connection(volume_.address);
+    if (status) start_receiver();
+    co_return status;
+  }
+
   // Yields the file's handle in XDR form.
   Task<Result<std::string>> open_file(std::size_t segment, bool creates) {
     if (const auto entry = handles_.find(segment); entry != handles_.end()) co_return entry->second;
@@ -77,15 +82,23 @@ class NfsEndpoint final : public PipelinedEndpoint {
     co_return handles_[segment] = pack_opaque(fields.read_string());
   }
 
-  // Yields the results that follow the status.
+  // Yields the results that follow the status. Like Linux, it reconnects after the gateway has closed an idle
+  // connection.
   Task<Result<Bytes>> call_procedure(std::uint32_t program, std::uint32_t procedure, std::string arguments,
                                      Bytes data = {}) {
+    if (is_closed()) {
+      if (reconnection_.is_ready()) reconnection_ = start_task(scope_, connect_gateway());
+      const Future<Status> reconnection = reconnection_;
+      co_await reconnection.wait_until(Instant::max());
+      if (!reconnection.get_value()) co_return std::unexpected(reconnection.get_value().error());
+    }
     const std::uint32_t request_id = allocate_request_id();
     const std::string credential = pack_opaque(pack_fields(0U, pack_opaque("load"), kUserId, kUserId, 0U));
     const std::string call = pack_fields(request_id, kCall, kRpcVersion, program, kProgramVersion, procedure, kAuthSys,
                                          credential, kAuthNone, 0U, arguments);
     const std::uint32_t record_mark = kLastFragment | static_cast<std::uint32_t>(call.size() + data.size());
-    return exchange_request(request_id, {Bytes::copy_from(pack_fields(record_mark, call)), std::move(data)});
+    ByteChain request{Bytes::copy_from(pack_fields(record_mark, call)), std::move(data)};
+    co_return co_await exchange_request(request_id, std::move(request));
   }
 
   Task<Result<Reply>> receive_reply() override {
@@ -112,6 +125,8 @@ class NfsEndpoint final : public PipelinedEndpoint {
   const VolumeSpecification& volume_;
   std::string root_handle_;
   std::map<std::size_t, std::string> handles_;
+  Future<Status> reconnection_ = Future<Status>::make_ready({});
+  TaskScope scope_;
 };
 
 }  // namespace
