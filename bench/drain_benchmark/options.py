@@ -99,6 +99,12 @@ def parse_factor(text: str) -> float:
     return parse_quantity(text, {"": 1})
 
 
+def parse_directory(text: str) -> Path:
+    if not Path(text).is_dir():
+        raise argparse.ArgumentTypeError(f"{text} is not a directory")
+    return Path(text)
+
+
 def parse_kinds(text: str) -> list[str]:
     kinds = text.split(",")
     if not set(kinds) <= set(KINDS):
@@ -106,15 +112,27 @@ def parse_kinds(text: str) -> list[str]:
     return kinds
 
 
-def create_parser() -> argparse.ArgumentParser:
-    parser = argparse.ArgumentParser(description="Empties rack r0 of a local cluster under tenant load.",
-                                     formatter_class=argparse.ArgumentDefaultsHelpFormatter)
+def add_path_arguments(parser: argparse.ArgumentParser) -> None:
     add = parser.add_argument
     add("--fhv", type=Path, default=REPOSITORY / "build" / "fhv", help="the binary to measure")
     add("--load-generator", type=Path, help="a built fhv-load; without it, this checkout's is built")
-    add("--directory", type=Path, default="/dev/shm",
+    add("--directory", type=parse_directory, default="/dev/shm",
         help="where to create the temporary cluster; tmpfs stands in for one fast disk per node")
-    add("--log-directory", type=Path, help="where to keep the logs and the latency samples")
+    add("--log-directory", type=Path, help="where to keep the logs")
+
+
+def check_cluster_options(parser: argparse.ArgumentParser, options: ClusterOptions, min_rack_count: int) -> None:
+    if not min_rack_count <= options.racks <= options.nodes:
+        parser.error(f"--racks {options.racks} is not between {min_rack_count} and --nodes {options.nodes}")
+    if not os.access(options.fhv, os.X_OK):
+        parser.error(f"--fhv {options.fhv} is not an executable; run 'make build'")
+
+
+def create_parser() -> argparse.ArgumentParser:
+    parser = argparse.ArgumentParser(description="Empties rack r0 of a local cluster under tenant load.",
+                                     formatter_class=argparse.ArgumentDefaultsHelpFormatter)
+    add_path_arguments(parser)
+    add = parser.add_argument
     add("--seed", type=int, default=1, help="selects the sizes, the rates, the data and the probed volumes")
     add("--nodes", type=parse_count, default=16, help="the number of nodes")
     add("--racks", type=parse_count, default=4, help=f"the number of racks, at least {MIN_RACK_COUNT}")
@@ -163,12 +181,9 @@ def choose_data_size(values: argparse.Namespace) -> int:
 def parse_options(arguments: list[str]) -> Options:
     parser = create_parser()
     values = parser.parse_args(arguments)
-    if not values.directory.is_dir():
-        parser.error(f"--directory {values.directory} is not a directory")
     vars(values).setdefault("data_size", choose_data_size(values))
     options = Options(**vars(values))
-    if not MIN_RACK_COUNT <= options.racks <= options.nodes:
-        parser.error(f"--racks {options.racks} is not between {MIN_RACK_COUNT} and --nodes {options.nodes}")
+    check_cluster_options(parser, options, MIN_RACK_COUNT)
     if options.link_rate is None and {"slow-host", "hot-volume"} & set(options.faults):
         parser.error("--fault slow-host and --fault hot-volume need a --link-rate")
     if options.load != "typical" and options.tenant_iops:
@@ -181,8 +196,6 @@ def parse_options(arguments: list[str]) -> Options:
         parser.error("--oversubscription needs a --link-rate, and no --cluster")
     if options.link_rate is not None and not options.cluster_directory and os.geteuid() != 0:
         parser.error("throttled links need root; pass --link-rate none to run without them")
-    if not os.access(options.fhv, os.X_OK):
-        parser.error(f"--fhv {options.fhv} is not an executable; run 'make build'")
     if options.nodes_per_link > 1:
         options.cluster_arguments.extend(["--nodes-per-link", str(options.nodes_per_link)])
     if "kill-node" in options.faults and "--grace" not in options.cluster_arguments:

@@ -3,10 +3,9 @@
 import argparse
 import dataclasses
 import os
-from pathlib import Path
 
-from drain_benchmark.options import (KINDS, REPOSITORY, LoadOptions, parse_count, parse_duration, parse_kinds,
-                                     parse_link_rate, parse_size)
+from drain_benchmark.options import (KINDS, LoadOptions, add_path_arguments, check_cluster_options, parse_count,
+                                     parse_duration, parse_kinds, parse_link_rate, parse_size)
 
 HOST_SCENARIOS = ("host-loss", "drain-host-loss", "reboot")
 SCENARIOS = (*HOST_SCENARIOS, "rack-loss", "restart", "overload", "idle")
@@ -34,12 +33,9 @@ class Options(LoadOptions):
 def create_parser() -> argparse.ArgumentParser:
     parser = argparse.ArgumentParser(description="Runs a fleet-wide fault on a local cluster with every volume open.",
                                      formatter_class=argparse.ArgumentDefaultsHelpFormatter)
+    add_path_arguments(parser)
     add = parser.add_argument
     add("scenario", choices=SCENARIOS)
-    add("--fhv", type=Path, default=REPOSITORY / "build" / "fhv", help="the binary to measure")
-    add("--load-generator", type=Path, help="a built fhv-load; without it, this checkout's is built")
-    add("--directory", type=Path, default="/dev/shm", help="where to create the temporary cluster")
-    add("--log-directory", type=Path, help="where to keep the logs")
     add("--seed", type=int, default=1, help="selects the rates, the sizes and the data")
     add("--nodes", type=parse_count, default=120, help="the number of nodes")
     add("--racks", type=parse_count, default=10, help=f"the number of racks, at least {MIN_RACK_COUNT}")
@@ -65,12 +61,7 @@ def parse_options(arguments: list[str]) -> Options:
     values = vars(parser.parse_args(arguments))
     link_arguments = ["--nodes-per-link", str(values.pop("nodes_per_link"))]
     options = Options(**values, cluster_arguments=link_arguments if values["link_rate"] else [])
-    if not options.directory.is_dir():
-        parser.error(f"--directory {options.directory} is not a directory")
-    if not MIN_RACK_COUNT <= options.racks <= options.nodes:
-        parser.error(f"--racks {options.racks} is not between {MIN_RACK_COUNT} and --nodes {options.nodes}")
+    check_cluster_options(parser, options, MIN_RACK_COUNT)
     if options.link_rate is not None and os.geteuid() != 0:
         parser.error("throttled links need root; pass --link-rate none to run without them")
-    if not os.access(options.fhv, os.X_OK):
-        parser.error(f"--fhv {options.fhv} is not an executable; run 'make build'")
     return options
