@@ -13,4 +13,6 @@ the empty index. `retire` then took a live volume for deleted, until an orchestr
 
 **Cost:** One scan in the first rebuild after a restart of the fleet.
 
+**Frequency:** With the fix reverted, 4,000 later seeds with drains lost no name, so only the directed test shows it.
+
 **Test:** `LostRecord.RebuildRestoresANameThatSuccessiveOldDisksHaveRemovedFromEveryRegistrar`.

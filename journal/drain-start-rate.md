@@ -106,3 +106,36 @@ The orchestrator's log shows three causes:
   in the code: it was not run on those hosts, and with it the simulated longest write was 4.7 s, above the test's limit of 4 s.
 - The network's jitter held the interval at its limit of 100 ms. The pacer cannot tell jitter from queues that the drain causes.
 - The process, whose host was 93% busy, sent nothing for half of each second, probably while it placed all waiting volumes again.
+
+## Telling jitter from load
+
+The simulator shows the first two causes: 48 nodes, 4,000 written disks, and a one-way delay of 1 to 6 ms. The other column is the
+scenario above at 17 Mbit/s, with release builds on 32 CPUs that compilers shared. Each cell is one run.
+
+| design | 1,500 volumes under jitter | 17 Mbit/s: longest write; unrelated p99 in the outage; drain |
+|---|---|---|
+| 20 times the median delay above the minimum | 39.1 s | 4.8 s; 202 ms; 72 s |
+| 20 times the mean above a baseline's mean and deviation; admission also tolerates half of the usual latency | 2.3 s | Not run. On simulated slow links the p99 rose from 165 to 445 ms |
+| Also one reconciler per node, and [fewer calls per failover](failover-calls.md) | 2.1 s | Not run |
+| An interval that each probe scales, by whether it exceeds the baseline's upper quartile; a pause in a new mass outage | 3.5 s | 3.2 s; 140 ms; 71 s |
+| A probe every 20 ms instead of one per start, and a factor that grows with the delay | 3.1 s | 2.9 s; 130 ms; 70 s |
+| Chosen: the first baselines are repeated sooner, and a later one may be higher only near the minimum rate | 3.5 s | 2.9 s; 48 ms; 96 s |
+
+The p99 before the drain was 11 to 14 ms, so twice that is still missed: the drain holds it at 30 to 40 ms, and the two seconds of
+failovers at 100 to 155 ms. With neither, it is about 20 ms during the outage.
+
+The wrong guess was that a baseline is easy to measure. The first one overlaps the drain's scans, and a later one includes the moves
+that still run, so each allowed more load than the last. On the simulator's slow links the chosen design is still the more aggressive
+one: a drain without a fault takes 13 s instead of 21, with a p99 of 269 ms instead of 165, against 85 to 91 before it.
+
+The pause mattered most to the failed rack. The simulated longest writes of three seeds were 3.8, 4.4 and 4.0 s at first, 3.9, 4.8 and 4.6 s
+just before the pause was added, and 3.1, 3.1 and 3.4 s in the end.
+
+| further change | effect |
+|---|---|
+| Reconcilers bid on each draining node, and an outbid orchestrator starts nothing. A bid ends after 5 s without an accepted change | With two reconcilers, 0.4 refusals per volume fell to under 0.1 |
+| A plan ranks about 500,000 nodes, or places twice as many volumes as the last one started | Not measured by itself |
+| After 100 ms, the starts are four times as close | A simulated drain of 1,199 idle volumes takes 0.50 s instead of 0.97 |
+| A drain's move of 256 KiB or more is not queued for its handoff | Not measured by itself |
+
+None of this was run on separate hosts.

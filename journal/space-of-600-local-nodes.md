@@ -31,4 +31,6 @@ segment sooner. The source of that difference was not measured. The keepers' syn
 deferred, and the run with `--capacity` had the same fault without errors. A first attempt formatted the nodes on 6,554 MiB. They chose
 segments of 16 MiB, and used only 4,006 MiB in 0.4.0 and 4,047 MiB in 0.5.0.
 
-**Decision:** No code change. Nodes that share a file system need `--capacity`. The run with 600 nodes has not been repeated with it.
+**Decision:** On a tmpfs, a segment is allocated in advance only if its stream has created another within 5 s. A position also goes to
+[four keepers instead of nine](failover-calls.md). With both, the peak of 120 nodes with 8,000 disks fell from 14,816 to 6,377 MiB;
+the second alone gave 14,786. On a disk, allocation keeps a segment contiguous, so nodes that share one still need `--capacity`.
