@@ -4,7 +4,7 @@
 #include "cli/output.h"
 #include "gateway/s3/key_management.h"
 #include "gateway/s3/s3_error.h"
-#include "gateway/s3/text.h"
+#include "orchestrator/key_json.h"
 #include "rpc/cluster_secret.h"
 
 namespace fhv {
@@ -24,13 +24,6 @@ Result<AccessKey> parse_scope(const Arguments& arguments) {
                    .name = arguments.get_text(is_tenant ? "--tenant" : "--volume")};
 }
 
-const char* get_scope_name(const AccessKey& key) { return key.scope == AccessKey::Scope::tenant ? "tenant" : "volume"; }
-
-const char* get_state_name(bucket::KeyState state) {
-  if (state == bucket::KeyState::suspended) return "suspended";
-  return state == bucket::KeyState::active ? "active" : "revoking";
-}
-
 Result<AccessKey> parse_key_argument(const std::string& access_key) {
   if (std::optional<AccessKey> key = s3::parse_access_key(access_key)) return std::move(*key);
   return make_error(ErrorCode::invalid_argument, "'{}' is not an access key; see fhv key list", access_key);
@@ -44,12 +37,11 @@ Task<Status> create_key(const Arguments& arguments, Transport& transport) {
   if (!cluster_secret) co_return make_failure(cluster_secret.error());
   const std::unique_ptr<Client> client = create_client(transport, kClientOptions);
   FHV_TRY_VALUE(co_return, key, co_await s3::create_access_key(transport, *client, scope));
-  const std::string access_key = s3::format_access_key(key);
-  const std::string secret_key = s3::derive_secret_key(cluster_secret->get_active(), access_key);
+  const Json document = format_new_key(key, *cluster_secret);
   if (arguments.is_json) {
-    print_json({{"access_key", access_key}, {"secret_key", secret_key}});
+    print_json(document);
   } else {
-    print_table({"ACCESS KEY", "SECRET KEY"}, {{access_key, secret_key}});
+    print_table({"ACCESS KEY", "SECRET KEY"}, {TableRow{document.at("access_key"), document.at("secret_key")}});
   }
   co_return Status();
 }
@@ -58,25 +50,17 @@ Task<Status> list_keys(const Arguments& arguments, Transport& transport) {
   FHV_TRY_VALUE(co_return, scope, parse_scope(arguments));
   const std::unique_ptr<Client> client = create_client(transport, kClientOptions);
   FHV_TRY_VALUE(co_return, entries, co_await s3::list_access_keys(transport, *client, scope));
-  Json keys = Json::array();
+  const Json document = format_keys(entries);
   std::vector<TableRow> rows;
-  for (const bucket::KeyEntry& entry : entries) {
-    const AccessKey key = s3::parse_access_key(entry.access_key).value_or(AccessKey());
-    const char* state = get_state_name(entry.state);
-    const std::string created = s3::format_iso_date(entry.created_unix_ms);
-    keys.push_back({{"access_key", entry.access_key},
-                    {"volume", nullptr},
-                    {"tenant", nullptr},
-                    {"read_only", key.is_read_only},
-                    {"state", state},
-                    {"created", created}});
-    keys.back()[get_scope_name(key)] = key.name;
-    rows.push_back({entry.access_key,
-                    fmt::format("{} {}{}", get_scope_name(key), key.name, key.is_read_only ? ", read-only" : ""), state,
-                    created});
+  for (const Json& key : document.at("keys")) {
+    const char* scope_name = key.at("tenant").is_null() ? "volume" : "tenant";
+    rows.push_back({key.at("access_key"),
+                    fmt::format("{} {}{}", scope_name, key.at(scope_name).get<std::string>(),
+                                key.at("read_only") == true ? ", read-only" : ""),
+                    key.at("state"), key.at("created")});
   }
   if (arguments.is_json) {
-    print_json({{"keys", keys}});
+    print_json(document);
   } else {
     print_table({"ACCESS KEY", "SCOPE", "STATE", "CREATED"}, rows);
   }

@@ -8,12 +8,14 @@
 #include "cli/service_manager.h"
 #include "client/file_client.h"
 #include "gateway/nfs/server.h"
+#include "orchestrator/export_requests.h"
 #include "rpc/cluster_secret.h"
 #include "volume/file/export_rules.h"
 
 namespace fhv {
 namespace {
 
+constexpr ClientOptions kExportClientOptions{.retry_timeout = 5s};
 const Parameter kTreeParameter{.name = "NAME", .help = "The file tree", .is_required = true};
 
 Task<Status> run_nfs_gateway(const Arguments& arguments, Transport& transport) {
@@ -45,50 +47,28 @@ Task<Status> run_nfs_gateway(const Arguments& arguments, Transport& transport) {
   co_return Status{};
 }
 
-template <typename Request>
-Task<Result<typename Request::Reply>> send_export_command(const Arguments& arguments, Transport& transport,
-                                                          Request command) {
-  constexpr Duration kRetryTimeout = 5s;
-  const std::string name = arguments.get_text("NAME");
-  const std::unique_ptr<Client> client = create_client(transport, {kRetryTimeout});
-  const Result<file::FileClient> tree = co_await file::open_file_tree(*client, name);
-  if (!tree) co_return std::unexpected(tree.error());
-  auto reply = co_await tree->execute({}, std::move(command));
-  if (!reply) co_return file::describe_failure(name, reply.error());
-  co_return std::move(*reply);
-}
-
-void print_export_rules(const Arguments& arguments, const std::vector<file::ExportRule>& rules) {
-  std::vector<std::string> lines;
-  lines.reserve(rules.size());
-  for (const file::ExportRule& rule : rules) lines.push_back(file::format_export_rule(rule));
-  if (arguments.is_json) return print_json({{"name", arguments.get_text("NAME")}, {"rules", lines}});
-  for (const std::string& line : lines) print_line(line);
-  if (lines.empty()) print_line("No NFS client is admitted");
+void print_export_rules(const Arguments& arguments, const std::vector<std::string>& rules) {
+  if (arguments.is_json) return print_json({{"name", arguments.get_text("NAME")}, {"rules", rules}});
+  for (const std::string& rule : rules) print_line(rule);
+  if (rules.empty()) print_line("No NFS client is admitted");
 }
 
 Task<Status> show_export(const Arguments& arguments, Transport& transport) {
-  const auto rules = co_await send_export_command(arguments, transport, file::GetExportRules{});
-  if (!rules) co_return std::unexpected(rules.error());
-  print_export_rules(arguments, *rules);
+  const std::unique_ptr<Client> client = create_client(transport, kExportClientOptions);
+  FHV_TRY_VALUE(co_return, rules, co_await fetch_export_rules(*client, arguments.get_text("NAME")));
+  print_export_rules(arguments, rules);
   co_return Status{};
 }
 
 Task<Status> set_export(const Arguments& arguments, Transport& transport) {
   const std::vector<std::string>& texts = arguments.get_list("RULE");
-  if (texts.empty() != arguments.has_value("--none") || texts.size() > file::kMaxExportRuleCount) {
+  if (texts.empty() != arguments.has_value("--none")) {
     co_return make_error(ErrorCode::invalid_argument, "expected either 1 to {} rules or --none, but got {} rules",
                          file::kMaxExportRuleCount, texts.size());
   }
-  file::SetExportRules command;
-  for (const std::string& text : texts) {
-    const Result<file::ExportRule> rule = file::parse_export_rule(text);
-    if (!rule) co_return std::unexpected(rule.error());
-    command.rules.push_back(*rule);
-  }
-  const auto reply = co_await send_export_command(arguments, transport, command);
-  if (!reply) co_return std::unexpected(reply.error());
-  print_export_rules(arguments, command.rules);
+  const std::unique_ptr<Client> client = create_client(transport, kExportClientOptions);
+  FHV_TRY_VALUE(co_return, rules, co_await set_export_rules(*client, arguments.get_text("NAME"), texts));
+  print_export_rules(arguments, rules);
   co_return Status{};
 }
 

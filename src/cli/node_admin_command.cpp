@@ -79,12 +79,13 @@ Task<Status> run_cordon(const Arguments& arguments, Transport& transport) {
 
 Task<Status> run_maintenance(const Arguments& arguments, Transport& transport) {
   const std::string host = arguments.get_text("--host");
-  if (host.empty() != arguments.has_value("NODE"))
-    co_return make_error(ErrorCode::invalid_argument, "give either NODE or --host HOST");
-  const std::string name = host.empty() ? arguments.get_text("NODE") : host;
-  const Result<std::vector<NodeEntry>> entries = select_nodes(transport, "", arguments.get_list("NODE"), host);
+  const std::string rack = arguments.get_text("--rack");
+  if (int{!host.empty()} + int{!rack.empty()} + int{arguments.has_value("NODE")} != 1)
+    co_return make_error(ErrorCode::invalid_argument, "give either NODE, --host HOST or --rack RACK");
+  const std::string name = arguments.get_text("NODE") + host + rack;
+  const Result<std::vector<NodeEntry>> entries = select_nodes(transport, rack, arguments.get_list("NODE"), host);
   if (!entries) co_return std::unexpected(entries.error());
-  FHV_TRY(co_return, co_await check_coverage(transport, *entries, "", host));
+  FHV_TRY(co_return, co_await check_coverage(transport, *entries, rack, host));
   ProgressLine progress;
   const Status status = co_await set_maintenance(
       transport, *entries, !arguments.has_value("--end"), [&](const std::vector<std::string>& pending_names) {
@@ -181,9 +182,10 @@ const CommandRegistration kUncordon({
 
 const CommandRegistration kMaintenance({
     .name = "node maintenance",
-    .summary = "Rotate a node or a host out of its copies for a restart, or back in, and wait",
+    .summary = "Rotate a node, a host or a rack out of its copies for a restart, or back in, and wait",
     .parameters = {{.name = "NODE", .help = "The node"},
                    {.name = "--host", .help = "Every node of this host"},
+                   {.name = "--rack", .help = "Every node of this rack"},
                    {.name = "--end",
                     .help = "End the maintenance, and wait until the node has its roles back",
                     .type = ValueType::flag}},

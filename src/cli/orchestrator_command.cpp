@@ -6,6 +6,7 @@
 #include "cli/output.h"
 #include "cli/server_options.h"
 #include "cli/service_manager.h"
+#include "fleet/tenant_scope.h"
 #include "io/socket_address.h"
 #include "orchestrator/api.h"
 #include "orchestrator/operations.h"
@@ -51,7 +52,8 @@ Result<ApiServer> start_api_server(const Arguments& arguments, Transport& transp
   }
   Result<ClusterSecretFile> secret = ClusterSecretFile::load(arguments.cluster_directory);
   if (!secret) return make_failure(secret.error());
-  auto handler = std::make_unique<ApiHandler>(transport, reconciler, std::move(*secret), *is_local);
+  auto handler =
+      std::make_unique<ApiHandler>(transport, reconciler, arguments.cluster_directory, std::move(*secret), *is_local);
   auto server = start_http_server(*options, std::bind_front(&ApiHandler::handle_request, handler.get()));
   if (server) {
     log_message(LogLevel::info, "API, metrics and dashboard on {}", (*server)->get_address());
@@ -83,8 +85,10 @@ Status print_token(const Arguments& arguments) {
   if (std::ranges::count(secret->revoked_token_names, name) > 0) {
     return make_error(ErrorCode::invalid_argument, "token name '{}' is revoked; choose another with --name", name);
   }
-  const std::string token =
-      derive_api_token(secret->get_active(), name, arguments.has_value("--read-only") ? Access::read : Access::write);
+  const std::string tenant = arguments.get_text("--tenant");
+  if (!tenant.empty()) FHV_TRY(return, validate_tenant_name(tenant));
+  const Access access = arguments.has_value("--read-only") ? Access::read : Access::write;
+  const std::string token = derive_api_token(secret->get_active(), {access, name, tenant});
   print_result(arguments.is_json, {{"token", token}}, token);
   return {};
 }
@@ -121,7 +125,8 @@ const CommandRegistration kToken({
     .parameters = {{.name = "--name",
                     .help = "The token's holder, by which it can be revoked",
                     .default_value = std::string(kDefaultTokenName)},
-                   {.name = "--read-only", .help = "The token that can send no verb", .type = ValueType::flag}},
+                   {.name = "--read-only", .help = "A token that can change nothing", .type = ValueType::flag},
+                   {.name = "--tenant", .help = "A token for this tenant's volumes and keys alone"}},
     .run = print_token,
 });
 

@@ -4,6 +4,7 @@
 #include "base/try.h"
 #include "cli/fleet_output.h"
 #include "fleet/scan.h"
+#include "fleet/tenant_scope.h"
 #include "orchestrator/json.h"
 
 namespace fhv {
@@ -23,10 +24,10 @@ Task<Status> run_scan(const Arguments& arguments, Transport& transport) {
     co_return answered;
   }
   if (arguments.is_json) {
-    std::puts(dump_scan(view).c_str());
+    std::puts(dump_scan(view, arguments.get_text("--tenant")).c_str());
     co_return Status();
   }
-  print_volumes(list_shard_sets(view), arguments.has_value("--shards"));
+  print_volumes(list_tenant_volumes(view, arguments.get_text("--tenant")), arguments.has_value("--shards"));
   if (const std::vector<std::string> names = view.nodes.list_unreachable(); !names.empty()) {
     print_line(fmt::format("Unreachable: {}{}", join_names(names, names.size()),
                            view.nodes.can_hide_all_members() ? " (they may hold volumes that are not listed)" : ""));
@@ -40,17 +41,19 @@ const Parameter kTimeoutParameter{.name = "--timeout",
                                   .type = ValueType::duration,
                                   .default_value = "2500ms"};
 
+const Parameter kTenantParameter{.name = "--tenant", .help = "Only the volumes of this tenant"};
+
 const CommandRegistration kScan({
     .name = "scan",
     .summary = "Ask every node for its records, and show each volume's owner and state",
-    .parameters = {kTimeoutParameter, kShardsParameter},
+    .parameters = {kTimeoutParameter, kShardsParameter, kTenantParameter},
     .run = run_with_transport<run_scan>,
 });
 
 const CommandRegistration kList({
     .name = "volume list",
     .summary = "List the volumes; the same as scan",
-    .parameters = {kTimeoutParameter, kShardsParameter},
+    .parameters = {kTimeoutParameter, kShardsParameter, kTenantParameter},
     .run = run_with_transport<run_scan>,
 });
 

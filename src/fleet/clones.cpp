@@ -83,6 +83,7 @@ class SnapshotContent final : public InitialContent {
   Task<Status> open_source(const snapshot::SnapshotPath& path) {
     path_ = format_snapshot_path(path);
     FHV_TRY_VALUE(co_return, root, co_await client_->open_volume(path.volume_name));
+    FHV_TRY(co_return, check_volume_id(path, root->get_configuration().volume));
     FHV_TRY_VALUE(co_return, found, co_await snapshot::find_snapshot(*root, path.snapshot_name));
     snapshot_ = found;
     properties_ = root->get_configuration().properties;

@@ -113,7 +113,7 @@ NodesByRack group_answering_nodes(const NodeTable& nodes) {
 
 // See may_predate_client_records.
 VolumeId draw_volume_id(const VolumeSpec& spec) {
-  const auto id = draw_id<VolumeId>();
+  const VolumeId id = apply_creation_tag(draw_id<VolumeId>(), spec.creation_tag);
   return spec.properties.kind == VolumeKind::block && id.value != 1 ? VolumeId{id.value - 1} : id;
 }
 
@@ -453,7 +453,7 @@ class BatchCreator {
     ShardsByRoot shards_by_root;
     const auto place_item = [&](Item& item) -> Status {
       const VolumeSpec spec = make_root_spec(*item.spec);
-      FHV_TRY_VALUE(return, claim, place_volume(spec, draw_volume_id(spec), nodes, placement, content_));
+      FHV_TRY_VALUE(return, claim, place_volume(spec, draw_volume_id(*item.spec), nodes, placement, content_));
       item.claim = std::move(claim);
       own_claims_.insert(item.claim.volume);
       if (!is_sharded(spec.properties)) return {};
@@ -485,7 +485,8 @@ class BatchCreator {
   Task<> displace_buckets(Items items, const FleetView& view) {
     std::unordered_map<std::string_view, Item*> items_by_name;
     for (Item* item : items) {
-      if (item->spec->properties.kind != VolumeKind::bucket) items_by_name.emplace(item->spec->properties.name, item);
+      if (item->spec->properties.kind != VolumeKind::bucket && item->spec->displaces_bucket)
+        items_by_name.emplace(item->spec->properties.name, item);
     }
     for (const auto& [id, volume] : view.volumes) {
       const auto found = items_by_name.find(volume.configuration.properties.name);

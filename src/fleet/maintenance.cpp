@@ -43,7 +43,7 @@ Status check_other_members(const FleetView& view, const Member& node, const std:
       if (member.id == node.id) continue;
       const bool is_stopped = std::ranges::count(stopped_nodes, member.name, &NodeEntry::name) > 0;
       const std::string_view condition =
-          is_stopped ? "on the same host" : describe_unavailability(view, *volume, role, has_begun);
+          is_stopped ? "among the selected nodes" : describe_unavailability(view, *volume, role, has_begun);
       if (condition.empty()) continue;
       return make_refusal(
           ErrorCode::busy, *volume,

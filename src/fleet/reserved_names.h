@@ -1,5 +1,6 @@
 #pragma once
 
+#include <string>
 #include <string_view>
 
 #include "base/error.h"
@@ -9,6 +10,8 @@ namespace fhv {
 // A tenant's keys are listed in its key volume, an ordinary bucket volume whose name S3 cannot create or open. A bucket
 // of the tenant learns a key from there on the key's first use.
 inline constexpr std::string_view kKeyVolumePrefix = "tenant_keys.";
+
+inline std::string get_key_volume_name(std::string_view tenant) { return std::string(kKeyVolumePrefix).append(tenant); }
 
 // Fails for a name with that prefix.
 inline Status check_unreserved_name(std::string_view name) {

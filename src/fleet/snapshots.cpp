@@ -26,9 +26,10 @@ struct OpenRoot {
   std::shared_ptr<VolumeClient> volume;
 };
 
-Task<Result<OpenRoot>> open_root(Transport& transport, std::string name) {
+Task<Result<OpenRoot>> open_root(Transport& transport, SnapshotPath path) {
   OpenRoot root{create_client(transport, {kRetryTimeout})};
-  FHV_TRY_VALUE(co_return, volume, co_await root.client->open_volume(std::move(name)));
+  FHV_TRY_VALUE(co_return, volume, co_await root.client->open_volume(path.volume_name));
+  FHV_TRY(co_return, check_volume_id(path, volume->get_configuration().volume));
   root.volume = std::move(volume);
   co_return root;
 }
@@ -222,15 +223,15 @@ Task<Result<CutNumber>> send_restore(Transport& transport, VolumeClient& root, c
 
 }  // namespace
 
-Task<Result<Catalog>> list_snapshots(Transport& transport, std::string volume_name) {
-  FHV_TRY_VALUE(co_return, root, co_await open_root(transport, std::move(volume_name)));
+Task<Result<Catalog>> list_snapshots(Transport& transport, std::string volume_name, VolumeId volume_id) {
+  FHV_TRY_VALUE(co_return, root, co_await open_root(transport, {std::move(volume_name), {}, volume_id}));
   co_return co_await fetch_catalog(*root.volume);
 }
 
 Task<Result<SnapshotInfo>> create_snapshot(Transport& transport, SnapshotPath path, SnapshotId id) {
   FHV_TRY(co_return, validate_snapshot_name(path.snapshot_name));
   if (!id) id = draw_id<SnapshotId>();
-  FHV_TRY_VALUE(co_return, root, co_await open_root(transport, path.volume_name));
+  FHV_TRY_VALUE(co_return, root, co_await open_root(transport, path));
   FHV_TRY_VALUE(co_return, initial_catalog, co_await fetch_catalog(*root.volume));
   FHV_TRY(co_return, check_no_open_import(initial_catalog, path));
   FHV_TRY(co_return, co_await execute_command(*root.volume, Create{path.snapshot_name, id}));
@@ -252,7 +253,7 @@ Task<Result<SnapshotInfo>> create_snapshot(Transport& transport, SnapshotPath pa
 }
 
 Task<Status> delete_snapshot(Transport& transport, SnapshotPath path, bool is_forced) {
-  FHV_TRY_VALUE(co_return, root, co_await open_root(transport, path.volume_name));
+  FHV_TRY_VALUE(co_return, root, co_await open_root(transport, path));
   FHV_TRY_VALUE(co_return, catalog, co_await fetch_catalog(*root.volume));
   FHV_TRY_VALUE(co_return, snapshot, select_snapshot(catalog, path));
   if (catalog.state.restore && catalog.state.restore->source.id == snapshot.id) {
@@ -277,13 +278,13 @@ Task<Status> check_restorable(Transport& transport, VolumeClient& root, Snapshot
 }
 
 Task<Result<CutNumber>> begin_restore(Transport& transport, SnapshotPath path) {
-  FHV_TRY_VALUE(co_return, root, co_await open_root(transport, path.volume_name));
+  FHV_TRY_VALUE(co_return, root, co_await open_root(transport, path));
   co_return co_await send_restore(transport, *root.volume, path);
 }
 
 Task<Status> restore_snapshot(Transport& transport, SnapshotPath path,
                               std::function<void(std::string_view)> step_observer) {
-  FHV_TRY_VALUE(co_return, root, co_await open_root(transport, path.volume_name));
+  FHV_TRY_VALUE(co_return, root, co_await open_root(transport, path));
   FHV_TRY_VALUE(co_return, number, co_await send_restore(transport, *root.volume, path, std::move(step_observer)));
   const std::string subject = fmt::format("the restore of '{}'", format_snapshot_path(path));
   Instant last_progress_time = get_time();

@@ -9,7 +9,8 @@
 
 namespace fhv::snapshot {
 
-Task<Result<Catalog>> list_snapshots(Transport& transport, std::string volume_name);
+// `volume_id` is as in SnapshotPath.
+Task<Result<Catalog>> list_snapshots(Transport& transport, std::string volume_name, VolumeId volume_id = {});
 
 // Yields once the snapshot is complete. Without `id`, it draws one. Fails with `unsupported` until every node is
 // upgraded.

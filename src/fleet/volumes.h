@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "fleet/creation_tag.h"
 #include "fleet/view.h"
 #include "protocol/admin_messages.h"
 
@@ -23,6 +24,8 @@ struct VolumeSpec {
   std::vector<RequestedNodes> shard_nodes;
   std::uint64_t min_root_size = 0;    // The root of a disk holds at least this range, as after growth from that size.
   std::uint64_t min_shard_count = 1;  // Lets a disk have shards at a size at which it would otherwise be whole.
+  CreationTag creation_tag = 0;
+  bool displaces_bucket = true;  // Otherwise a tenant's bucket with the name fails the creation (R25).
 };
 
 Status validate_spec(const VolumeSpec& spec);

@@ -7,6 +7,7 @@
 #include "base/metrics.h"
 #include "base/try.h"
 #include "fleet/scan.h"
+#include "fleet/tenant_scope.h"
 #include "http/percent_encoding.h"
 #include "orchestrator/dashboard/assets.h"
 #include "orchestrator/dashboard_data.h"
@@ -16,10 +17,21 @@ namespace fhv {
 namespace {
 
 constexpr std::size_t kMaxBodySize = 4 * kKiB;
+constexpr std::size_t kMaxListBodySize = 128 * kKiB;  // For export rules, and the volumes of a credential.
+constexpr Duration kRetryTimeout = 10s;
 constexpr std::size_t kMaxScanCount = 4;  // Each holds the records of the whole fleet in memory.
+
+// What a token that is limited to one tenant may do on a route.
+enum class Tenancy : std::uint8_t {
+  none,
+  volume,    // The first parameter must name one of its volumes.
+  tenant,    // The first parameter must be its name.
+  filtered,  // The handler confines the request.
+};
 
 int get_http_status(const Error& error) {
   if (is_outcome_unknown(error.code)) return 504;
+  if (is_tenant_refusal(error)) return 403;
   switch (error.code) {
     case ErrorCode::invalid_argument:
       return 400;
@@ -70,30 +82,56 @@ struct ApiHandler::Route {
   std::string_view pattern;
   Access access;
   Response (ApiHandler::*handle)(ApiRequest&);
+  Tenancy tenancy = Tenancy::none;
   bool scans_fleet = false;
+  std::size_t max_body_size = kMaxBodySize;
 };
 
 // A change needs a token in a header. A page of another site can neither know it nor make a browser add it, and no
 // response grants that page access through CORS.
 std::span<const ApiHandler::Route> ApiHandler::list_routes() {
   static constexpr Route kRoutes[] = {
-      {"GET", "/api/v1/openapi.yaml", Access::anonymous, &ApiHandler::get_asset},
-      {"GET", "/api/v1/scan", Access::read, &ApiHandler::get_scan, true},
-      {"GET", "/api/v1/status", Access::read, &ApiHandler::get_scan, true},
-      {"GET", "/api/v1/moves", Access::read, &ApiHandler::get_scan, true},
+      {"GET", "/api/v1/openapi.yaml", Access::anonymous, &ApiHandler::get_asset, Tenancy::filtered},
+      {"GET", "/api/v1/scan", Access::read, &ApiHandler::get_scan, Tenancy::none, true},
+      {"GET", "/api/v1/status", Access::read, &ApiHandler::get_scan, Tenancy::none, true},
+      {"GET", "/api/v1/moves", Access::read, &ApiHandler::get_scan, Tenancy::none, true},
       {"GET", "/api/v1/nodes", Access::read, &ApiHandler::get_nodes},
-      {"POST", "/api/v1/volumes", Access::write, &ApiHandler::post_volume},
-      {"GET", "/api/v1/volumes/*", Access::read, &ApiHandler::get_volume},
-      {"PATCH", "/api/v1/volumes/*", Access::write, &ApiHandler::patch_volume},
-      {"DELETE", "/api/v1/volumes/*", Access::write, &ApiHandler::delete_volume},
+      {"GET", "/api/v1/volumes", Access::read, &ApiHandler::get_volumes, Tenancy::filtered},
+      {"POST", "/api/v1/volumes", Access::write, &ApiHandler::post_volume, Tenancy::filtered},
+      {"GET", "/api/v1/volumes/*", Access::read, &ApiHandler::get_volume, Tenancy::volume},
+      {"PATCH", "/api/v1/volumes/*", Access::write, &ApiHandler::patch_volume, Tenancy::volume},
+      {"DELETE", "/api/v1/volumes/*", Access::write, &ApiHandler::delete_volume, Tenancy::volume},
       {"GET", "/api/v1/volumes/*/history", Access::read, &ApiHandler::get_history},
       {"POST", "/api/v1/volumes/*/verbs/*", Access::write, &ApiHandler::post_verb},
-      {"POST", "/api/v1/volumes/*/attachment/reset", Access::write, &ApiHandler::post_attachment_reset},
-      {"GET", "/api/v1/volumes/*/snapshots", Access::read, &ApiHandler::get_snapshots},
-      {"POST", "/api/v1/volumes/*/snapshots", Access::write, &ApiHandler::post_snapshot},
-      {"DELETE", "/api/v1/volumes/*/snapshots/*", Access::write, &ApiHandler::delete_snapshot},
-      {"POST", "/api/v1/volumes/*/snapshots/*/restore", Access::write, &ApiHandler::post_restore},
-      {"GET", "/api/v1/drains/*/*", Access::read, &ApiHandler::get_drain, true},
+      {"POST", "/api/v1/volumes/*/attachment/reset", Access::write, &ApiHandler::post_attachment_reset,
+       Tenancy::volume},
+      {"GET", "/api/v1/volumes/*/snapshots", Access::read, &ApiHandler::get_snapshots, Tenancy::volume},
+      {"POST", "/api/v1/volumes/*/snapshots", Access::write, &ApiHandler::post_snapshot, Tenancy::volume},
+      {"DELETE", "/api/v1/volumes/*/snapshots/*", Access::write, &ApiHandler::delete_snapshot, Tenancy::volume},
+      {"POST", "/api/v1/volumes/*/snapshots/*/restore", Access::write, &ApiHandler::post_restore, Tenancy::volume},
+      {"GET", "/api/v1/volumes/*/attachment", Access::read, &ApiHandler::get_attachment, Tenancy::volume},
+      {"POST", "/api/v1/volumes/*/attachment/take", Access::write, &ApiHandler::post_attachment_change,
+       Tenancy::volume},
+      {"POST", "/api/v1/volumes/*/attachment/share", Access::write, &ApiHandler::post_attachment_change,
+       Tenancy::volume},
+      {"POST", "/api/v1/volumes/*/attachment/release", Access::write, &ApiHandler::post_attachment_change,
+       Tenancy::volume},
+      {"GET", "/api/v1/volumes/*/export", Access::read, &ApiHandler::get_export, Tenancy::volume},
+      {"PUT", "/api/v1/volumes/*/export", Access::write, &ApiHandler::put_export, Tenancy::volume, false,
+       kMaxListBodySize},
+      {"GET", "/api/v1/volumes/*/keys", Access::read, &ApiHandler::get_keys, Tenancy::volume},
+      {"POST", "/api/v1/volumes/*/keys", Access::write, &ApiHandler::post_key, Tenancy::volume},
+      {"DELETE", "/api/v1/volumes/*/keys/*", Access::write, &ApiHandler::delete_key, Tenancy::volume},
+      {"GET", "/api/v1/tenants/*/keys", Access::read, &ApiHandler::get_keys, Tenancy::tenant},
+      {"POST", "/api/v1/tenants/*/keys", Access::write, &ApiHandler::post_key, Tenancy::tenant},
+      {"DELETE", "/api/v1/tenants/*/keys/*", Access::write, &ApiHandler::delete_key, Tenancy::tenant},
+      {"GET", "/api/v1/tenants/*/quota", Access::read, &ApiHandler::get_quota, Tenancy::tenant},
+      {"PUT", "/api/v1/tenants/*/quota", Access::write, &ApiHandler::put_quota},
+      {"POST", "/api/v1/credentials", Access::write, &ApiHandler::post_credential, Tenancy::none, false,
+       kMaxListBodySize},
+      {"PUT", "/api/v1/maintenance/*/*", Access::write, &ApiHandler::put_maintenance, Tenancy::none, true},
+      {"DELETE", "/api/v1/maintenance/*/*", Access::write, &ApiHandler::delete_maintenance, Tenancy::none, true},
+      {"GET", "/api/v1/drains/*/*", Access::read, &ApiHandler::get_drain, Tenancy::none, true},
       {"PUT", "/api/v1/drains/*/*", Access::write, &ApiHandler::put_drain},
       {"PATCH", "/api/v1/drains/*/*", Access::write, &ApiHandler::patch_drain},
       {"DELETE", "/api/v1/drains/*/*", Access::write, &ApiHandler::delete_drain},
@@ -121,7 +159,14 @@ Task<> ApiHandler::handle_request(HttpExchange& exchange) {
     parameters = std::move(*values);
   }
   cluster_secret_.refresh_if_due();
-  const Access access = authenticate_request(request, cluster_secret_.get_secret(), is_local_listener_);
+  ApiRequest call{.path = request.get_path(),
+                  .parameters = std::move(parameters),
+                  .query = FieldReader::from_query(request.get_query()),
+                  .initiator = "api@" + request.peer_host,
+                  .caller = authenticate_request(request, cluster_secret_.get_secret(), is_local_listener_),
+                  .idempotency_key = std::string(request.find_header("idempotency-key").value_or(""))};
+  const Access access = call.caller.access;
+  const std::string& tenant = call.caller.tenant;
   if (allowed_methods.empty()) {
     co_await send_error(exchange, {404},
                         {ErrorCode::not_found, fmt::format("no resource has the path {:?}", request.get_path())});
@@ -136,25 +181,26 @@ Task<> ApiHandler::handle_request(HttpExchange& exchange) {
             ? "the bearer token is mistyped, revoked or of another cluster; 'fhv orchestrator token' prints a valid one"
             : "a bearer token from 'fhv orchestrator token' is required";
     co_await send_error(exchange, {401, {{"WWW-Authenticate", "Bearer"}}}, {ErrorCode::permission_denied, message});
-  } else if (Result<ApiReply> reply = co_await run_route(*route, exchange, std::move(parameters))) {
+  } else if (!tenant.empty() &&
+             (route->tenancy == Tenancy::none || (route->tenancy == Tenancy::tenant && call.parameters[0] != tenant))) {
+    co_await send_error(exchange, {403}, make_tenant_refusal(call.caller, "this resource").error());
+  } else if (Result<ApiReply> reply = co_await run_route(*route, exchange, call)) {
     co_await send_reply(exchange, {reply->status}, reply->content_type, std::move(reply->body));
   } else {
     co_await send_error(exchange, {get_http_status(reply.error())}, reply.error());
   }
 }
 
-ApiHandler::Response ApiHandler::run_route(const Route& route, HttpExchange& exchange,
-                                           std::vector<std::string> parameters) {
-  const HttpRequest& http = exchange.get_request();
-  ApiRequest request{.path = http.get_path(),
-                     .parameters = std::move(parameters),
-                     .query = FieldReader::from_query(http.get_query()),
-                     .initiator = "api@" + http.peer_host};
+std::unique_ptr<Client> ApiHandler::create_caller_client(const ApiRequest& request) {
+  return create_tenant_client(transport_, request.caller.tenant, {.retry_timeout = kRetryTimeout});
+}
+
+ApiHandler::Response ApiHandler::run_route(const Route& route, HttpExchange& exchange, ApiRequest& request) {
   if (route.access == Access::write) {
-    const Result<Bytes> body = co_await exchange.read_whole_body(kMaxBodySize);
+    const Result<Bytes> body = co_await exchange.read_whole_body(route.max_body_size);
     if (!body) {
       co_return make_error(ErrorCode::invalid_argument, "cannot read a request body of at most {} bytes: {}",
-                           kMaxBodySize, body.error().message);
+                           route.max_body_size, body.error().message);
     }
     request.body = body->view();
     // An ignored option, such as dry_run, would let a change do what its caller did not ask for.
@@ -163,6 +209,11 @@ ApiHandler::Response ApiHandler::run_route(const Route& route, HttpExchange& exc
     } else {
       FHV_TRY(co_return, request.query.finish());
     }
+  }
+  if (route.tenancy == Tenancy::volume && !request.caller.tenant.empty()) {
+    FHV_TRY_VALUE(co_return, located,
+                  co_await find_tenant_volume(transport_, request.caller.tenant, request.parameters[0]));
+    request.volume_id = located.id;
   }
   if (!route.scans_fleet) co_return co_await (this->*route.handle)(request);
   if (scan_count_ == kMaxScanCount)

@@ -1,9 +1,11 @@
 #pragma once
 
+#include "client/client.h"
 #include "orchestrator/api_access.h"
 #include "orchestrator/api_request.h"
 #include "orchestrator/drain_confirmations.h"
 #include "orchestrator/reconciler.h"
+#include "orchestrator/shared_scan.h"
 
 namespace fhv {
 
@@ -11,10 +13,11 @@ namespace fhv {
 // metrics and the dashboard show the reconciler's view. `transport` and `reconciler` must outlive it.
 class ApiHandler {
  public:
-  ApiHandler(Transport& transport, const Reconciler& reconciler, ClusterSecretFile cluster_secret,
-             bool is_local_listener)
+  ApiHandler(Transport& transport, const Reconciler& reconciler, std::filesystem::path cluster_directory,
+             ClusterSecretFile cluster_secret, bool is_local_listener)
       : transport_(transport),
         reconciler_(reconciler),
+        cluster_directory_(std::move(cluster_directory)),
         cluster_secret_(std::move(cluster_secret)),
         is_local_listener_(is_local_listener) {}
 
@@ -25,7 +28,9 @@ class ApiHandler {
   using Response = Task<Result<ApiReply>>;
 
   static std::span<const Route> list_routes();
-  Response run_route(const Route& route, HttpExchange& exchange, std::vector<std::string> parameters);
+  Response run_route(const Route& route, HttpExchange& exchange, ApiRequest& request);
+  // The only client that a handler may use: it hides the volumes of other tenants than the caller's.
+  std::unique_ptr<Client> create_caller_client(const ApiRequest& request);
 
   Response get_asset(ApiRequest& request);
   Response get_metrics(ApiRequest& request);
@@ -34,11 +39,11 @@ class ApiHandler {
   Response get_nodes(ApiRequest& request);
 
   // In api_volumes.cpp.
+  Response get_volumes(ApiRequest& request);
   Response post_volume(ApiRequest& request);
   Response get_volume(ApiRequest& request);
   Response patch_volume(ApiRequest& request);
   Response delete_volume(ApiRequest& request);
-  Response post_attachment_reset(ApiRequest& request);
   Response get_history(ApiRequest& request);
   Response post_verb(ApiRequest& request);
 
@@ -48,7 +53,26 @@ class ApiHandler {
   Response delete_snapshot(ApiRequest& request);
   Response post_restore(ApiRequest& request);
 
+  // In api_volume_access.cpp.
+  Response get_attachment(ApiRequest& request);
+  Response post_attachment_change(ApiRequest& request);
+  Response post_attachment_reset(ApiRequest& request);
+  Response get_export(ApiRequest& request);
+  Response put_export(ApiRequest& request);
+  Response post_credential(ApiRequest& request);
+
+  // In api_keys.cpp. Each serves both a bucket and a tenant.
+  Response get_keys(ApiRequest& request);
+  Response post_key(ApiRequest& request);
+  Response delete_key(ApiRequest& request);
+
+  // In api_tenants.cpp.
+  Response get_quota(ApiRequest& request);
+  Response put_quota(ApiRequest& request);
+
   // In api_drains.cpp.
+  Response put_maintenance(ApiRequest& request);
+  Response delete_maintenance(ApiRequest& request);
   Response put_drain(ApiRequest& request);
   Response get_drain(ApiRequest& request);
   Response patch_drain(ApiRequest& request);
@@ -60,9 +84,11 @@ class ApiHandler {
 
   Transport& transport_;
   const Reconciler& reconciler_;
+  const std::filesystem::path cluster_directory_;
   ClusterSecretFile cluster_secret_;
   bool is_local_listener_;
   std::size_t scan_count_ = 0;
+  SharedScan shared_scan_{transport_};
   // By label, the drains that were requested here. Each runs as it would in `fhv drain`, so that it also covers the
   // nodes that are unreachable and cannot store an intent.
   struct RequestedDrain {

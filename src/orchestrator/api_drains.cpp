@@ -1,9 +1,10 @@
-// The routes under /api/v1/drains.
+// The routes that take nodes out of service: /api/v1/drains and /api/v1/maintenance.
 
 #include "base/log.h"
 #include "base/try.h"
 #include "fleet/erasure.h"
 #include "fleet/intent.h"
+#include "fleet/maintenance.h"
 #include "fleet/peer_drains.h"
 #include "fleet/scan.h"
 #include "orchestrator/api.h"
@@ -69,7 +70,24 @@ Task<> run_drain(Transport& transport, DrainTarget target, std::optional<std::ui
   is_complete = false;
 }
 
+Task<Result<ApiReply>> change_maintenance(Transport& transport, const ApiRequest& request, bool is_enabled) {
+  FHV_TRY_VALUE(co_return, target, find_target(transport, request));
+  FHV_TRY(co_return, co_await check_coverage(transport, target.nodes, target.rack, target.host));
+  FHV_TRY(co_return, co_await set_maintenance(transport, target.nodes, is_enabled));
+  co_return ApiReply{dump_json(format_nodes(co_await query_nodes(transport, target.nodes)))};
+}
+
 }  // namespace
+
+ApiHandler::Response ApiHandler::put_maintenance(ApiRequest& request) {
+  FHV_TRY(co_return, FieldReader::from_body(request.body).finish());
+  co_return co_await change_maintenance(transport_, request, true);
+}
+
+ApiHandler::Response ApiHandler::delete_maintenance(ApiRequest& request) {
+  FHV_TRY(co_return, request.query.finish());
+  co_return co_await change_maintenance(transport_, request, false);
+}
 
 ApiHandler::Response ApiHandler::put_drain(ApiRequest& request) {
   FHV_TRY_VALUE(co_return, target, find_target(transport_, request));

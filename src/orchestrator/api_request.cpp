@@ -2,8 +2,13 @@
 
 #include <fmt/ranges.h>
 
+#include <algorithm>
+#include <cstring>
+
+#include "base/codec.h"
 #include "base/quantity.h"
 #include "http/percent_encoding.h"
+#include "rpc/crypto.h"
 
 namespace fhv {
 
@@ -73,6 +78,13 @@ std::optional<bool> FieldReader::read_flag(const std::string& key) {
   return value.is_null() ? std::nullopt : std::optional(value.get<bool>());
 }
 
+std::optional<std::vector<std::string>> FieldReader::read_texts(const std::string& key) {
+  const Json value = take_value(key, "an array of strings", [](const Json& json) {
+    return json.is_array() && std::ranges::all_of(json, &Json::is_string);
+  });
+  return value.is_null() ? std::nullopt : std::optional(value.get<std::vector<std::string>>());
+}
+
 Status FieldReader::finish() const {
   for (const auto& [key, value] : object_.items()) {
     if (std::ranges::count(known_keys_, key) > 0) continue;
@@ -81,6 +93,17 @@ Status FieldReader::finish() const {
                       known_keys_.empty() ? "none" : fmt::format("one of {}", fmt::join(known_keys_, ", ")));
   }
   return status_;
+}
+
+std::uint64_t ApiRequest::compute_repetition_hash(std::string_view context) const {
+  if (idempotency_key.empty()) return 0;
+  // This type sorts the keys of an object.
+  const std::string sorted_body = nlohmann::json::parse(body.empty() ? "{}" : body, nullptr, false).dump();
+  const std::vector<std::string> parts{idempotency_key, caller.tenant, std::string(path), sorted_body,
+                                       std::string(context)};
+  std::uint64_t hash = 0;
+  std::memcpy(&hash, compute_digest(encode(parts).view()).data(), sizeof hash);
+  return hash | 1;
 }
 
 }  // namespace fhv

@@ -4,7 +4,9 @@
 
 #include <nlohmann/json.hpp>
 
+#include "fleet/creation_tag.h"
 #include "http/server.h"
+#include "orchestrator/api_access.h"
 #include "orchestrator/json.h"
 
 namespace fhv {
@@ -30,6 +32,7 @@ class FieldReader {
   // Bytes, or a text such as "10G".
   std::optional<std::uint64_t> read_size(const std::string& key);
   std::optional<bool> read_flag(const std::string& key);
+  std::optional<std::vector<std::string>> read_texts(const std::string& key);
   // Fails with `invalid_argument` for invalid input, and for a key that was not read.
   Status finish() const;
 
@@ -49,6 +52,14 @@ struct ApiRequest {
   FieldReader query;
   std::string body;
   std::string initiator;
+  ApiCaller caller;
+  std::string idempotency_key;
+  // For a tenant's token on a route of one volume, the volume that was authorized. A handler must act on no other.
+  VolumeId volume_id;
+
+  // Equal for the repetitions of a request with an idempotency key, and 0 without one. `context` is hashed too.
+  std::uint64_t compute_repetition_hash(std::string_view context = {}) const;
+  CreationTag compute_creation_tag() const { return static_cast<CreationTag>(compute_repetition_hash()); }
 };
 
 }  // namespace fhv

@@ -8,29 +8,42 @@
 namespace fhv {
 
 ApiHandler::Response ApiHandler::get_snapshots(ApiRequest& request) {
-  FHV_TRY_VALUE(co_return, catalog, co_await snapshot::list_snapshots(transport_, request.parameters[0]));
+  FHV_TRY_VALUE(co_return, catalog,
+                co_await snapshot::list_snapshots(transport_, request.parameters[0], request.volume_id));
   co_return ApiReply{dump_json(format_catalog(request.parameters[0], catalog))};
 }
 
 ApiHandler::Response ApiHandler::post_snapshot(ApiRequest& request) {
   FieldReader body = FieldReader::from_body(request.body);
-  const snapshot::SnapshotPath path{request.parameters[0], body.read_text("name")};
+  const snapshot::SnapshotPath path{request.parameters[0], body.read_text("name"), request.volume_id};
   FHV_TRY(co_return, body.finish());
-  FHV_TRY_VALUE(co_return, created, co_await snapshot::create_snapshot(transport_, path));
-  co_return ApiReply{dump_json(format_snapshot(created)), 201};
+  const CreationTag tag = request.compute_creation_tag();
+  const Result<snapshot::SnapshotInfo> created =
+      co_await snapshot::create_snapshot(transport_, path, apply_creation_tag(draw_id<snapshot::SnapshotId>(), tag));
+  if (created) co_return ApiReply{dump_json(format_snapshot(*created)), 201};
+  if (tag == 0 || is_outcome_unknown(created.error().code)) co_return std::unexpected(created.error());
+  FHV_TRY_VALUE(co_return, catalog, co_await snapshot::list_snapshots(transport_, path.volume_name, path.volume_id));
+  const auto earlier = std::ranges::find(catalog.snapshots, path.snapshot_name, &snapshot::SnapshotInfo::name);
+  if (earlier == catalog.snapshots.end() || !has_creation_tag(earlier->id, tag))
+    co_return std::unexpected(created.error());
+  if (!is_complete(*earlier)) {
+    co_return make_error(ErrorCode::busy, "an earlier attempt is creating snapshot '{}': repeat the request",
+                         format_snapshot_path(path));
+  }
+  co_return ApiReply{dump_json(format_snapshot(*earlier)), 201};
 }
 
 ApiHandler::Response ApiHandler::delete_snapshot(ApiRequest& request) {
   const bool is_forced = request.query.read_flag("force").value_or(false);
   FHV_TRY(co_return, request.query.finish());
-  const snapshot::SnapshotPath path{request.parameters[0], request.parameters[1]};
+  const snapshot::SnapshotPath path{request.parameters[0], request.parameters[1], request.volume_id};
   FHV_TRY(co_return, co_await snapshot::delete_snapshot(transport_, path, is_forced));
   co_return ApiReply{dump_json({{"deleted", Json::array({format_snapshot_path(path)})}})};
 }
 
 ApiHandler::Response ApiHandler::post_restore(ApiRequest& request) {
   FHV_TRY(co_return, FieldReader::from_body(request.body).finish());
-  const snapshot::SnapshotPath path{request.parameters[0], request.parameters[1]};
+  const snapshot::SnapshotPath path{request.parameters[0], request.parameters[1], request.volume_id};
   FHV_TRY(co_return, co_await snapshot::begin_restore(transport_, path));
   co_return ApiReply{dump_json({{"restoring", format_snapshot_path(path)}}), 202};
 }

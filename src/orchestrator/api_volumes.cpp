@@ -2,18 +2,66 @@
 
 #include "base/try.h"
 #include "fleet/move.h"
+#include "fleet/tenant_scope.h"
 #include "orchestrator/api.h"
 #include "orchestrator/volume_requests.h"
 
 namespace fhv {
+namespace {
+
+// A tenant chooses neither its nodes nor its number of shards, and takes no name from another tenant's bucket.
+Task<Status> confine_creation(Transport& transport, const ApiCaller& caller, CreateRequest& creation) {
+  VolumeSpec& spec = creation.spec.volume;
+  VolumeProperties& properties = spec.properties;
+  if (!properties.tenant.empty() && properties.tenant != caller.tenant)
+    co_return make_tenant_refusal(caller, "a volume of another tenant");
+  if (!spec.owner_name.empty() || !spec.mirror_name.empty() || !spec.shard_nodes.empty() ||
+      properties.shard_size != 0 || properties.is_kept_whole)
+    co_return make_tenant_refusal(caller, "the choice of nodes or of a shard size");
+  properties.tenant = caller.tenant;
+  spec.displaces_bucket = false;
+  if (!creation.source) co_return Status();
+  FHV_TRY_VALUE(co_return, source, co_await find_tenant_volume(transport, caller.tenant, creation.source->volume_name));
+  creation.source->volume_id = source.id;
+  co_return Status();
+}
+
+// True if `volume` is the result of a request with the idempotency key and the body of `request`.
+bool is_created_by(const Result<LocatedVolume>& volume, const ApiRequest& request) {
+  if (!volume || !has_creation_tag(volume->id, request.compute_creation_tag())) return false;
+  return request.caller.tenant.empty() || volume->get_configuration().properties.tenant == request.caller.tenant;
+}
+
+}  // namespace
+
+ApiHandler::Response ApiHandler::get_volumes(ApiRequest& request) {
+  std::string tenant = request.query.read_text("tenant");
+  FHV_TRY(co_return, request.query.finish());
+  if (tenant.empty()) tenant = request.caller.tenant;
+  if (!request.caller.tenant.empty() && tenant != request.caller.tenant)
+    co_return make_tenant_refusal(request.caller, "the list of another tenant");
+  FHV_TRY_VALUE(co_return, view, co_await shared_scan_.fetch_view());
+  co_return ApiReply{dump_scan(*view, tenant)};
+}
 
 ApiHandler::Response ApiHandler::post_volume(ApiRequest& request) {
   FHV_TRY_VALUE(co_return, creation, parse_create_request(request.body));
-  const VolumeSpec& spec = creation.spec.volume;
-  const std::vector<Status> results =
-      co_await create_user_volumes(transport_, std::vector{creation}, request.initiator);
-  FHV_TRY(co_return, results.front());
-  const Result<LocatedVolume> created = co_await inspect_volume(transport_, spec.properties.name);
+  VolumeSpec& spec = creation.spec.volume;
+  spec.creation_tag = request.compute_creation_tag();
+  Status status =
+      request.caller.tenant.empty() ? Status() : co_await confine_creation(transport_, request.caller, creation);
+  if (status) status = (co_await create_user_volumes(transport_, std::vector{creation}, request.initiator)).front();
+  if (!status && spec.creation_tag == 0) co_return std::unexpected(std::move(status.error()));
+  // A repetition can fail for other causes than the name, such as a deleted source.
+  Result<LocatedVolume> created = co_await inspect_volume(transport_, spec.properties.name);
+  if (!status && !is_created_by(created, request)) {
+    if (created || status.error().code != ErrorCode::exists) co_return std::unexpected(std::move(status.error()));
+    co_return make_error(ErrorCode::busy, "{}, and may be that of an earlier attempt: repeat the request",
+                         status.error().message);
+  }
+  if (created && !request.caller.tenant.empty() &&
+      created->get_configuration().properties.tenant != request.caller.tenant)
+    created = make_error(ErrorCode::not_found, "it was deleted");
   // Any other code would tell the caller that nothing was created.
   if (!created) {
     co_return make_error(ErrorCode::unknown, "volume '{}' was created, but the query for it failed: {}",
@@ -24,6 +72,8 @@ ApiHandler::Response ApiHandler::post_volume(ApiRequest& request) {
 
 ApiHandler::Response ApiHandler::get_volume(ApiRequest& request) {
   FHV_TRY_VALUE(co_return, volume, co_await inspect_volume(transport_, request.parameters[0]));
+  if (request.volume_id && volume.id != request.volume_id)
+    co_return make_error(ErrorCode::not_found, "volume '{}' was deleted", request.parameters[0]);
   co_return ApiReply{dump_json(format_volume(volume.view, volume.get_volume()))};
 }
 
@@ -32,8 +82,11 @@ ApiHandler::Response ApiHandler::patch_volume(ApiRequest& request) {
   const PropertyChange change{.size_bytes = body.read_size("size"),
                               .iops_limit = body.read_integer("iops_limit"),
                               .bandwidth_limit = body.read_size("bandwidth_limit"),
-                              .shard_size = body.read_size("shard_size")};
+                              .shard_size = body.read_size("shard_size"),
+                              .expected_id = request.volume_id};
   FHV_TRY(co_return, body.finish());
+  if (!request.caller.tenant.empty() && (change.iops_limit || change.bandwidth_limit || change.shard_size))
+    co_return make_tenant_refusal(request.caller, "a change of the limits or of the shard size");
   if (!change.size_bytes && !change.iops_limit && !change.bandwidth_limit) {
     co_return make_error(ErrorCode::invalid_argument,
                          "one of the keys size, iops_limit and bandwidth_limit is required");
@@ -46,14 +99,9 @@ ApiHandler::Response ApiHandler::patch_volume(ApiRequest& request) {
 ApiHandler::Response ApiHandler::delete_volume(ApiRequest& request) {
   const bool is_forced = request.query.read_flag("force").value_or(false);
   FHV_TRY(co_return, request.query.finish());
-  FHV_TRY(co_return, co_await delete_user_volume(transport_, request.parameters[0], is_forced, request.initiator));
+  FHV_TRY(co_return, co_await delete_user_volume(transport_, request.parameters[0], is_forced, request.initiator,
+                                                 request.volume_id));
   co_return ApiReply{dump_json({{"deleted", request.parameters}})};
-}
-
-ApiHandler::Response ApiHandler::post_attachment_reset(ApiRequest& request) {
-  FHV_TRY(co_return, FieldReader::from_body(request.body).finish());
-  FHV_TRY(co_return, co_await reset_disk_clients(transport_, request.parameters[0]));
-  co_return ApiReply{dump_json({{"reset", request.parameters[0]}})};
 }
 
 ApiHandler::Response ApiHandler::get_history(ApiRequest& request) {

@@ -6,6 +6,7 @@
 
 #include "fleet/move.h"
 #include "fleet/shards.h"
+#include "fleet/tenant_scope.h"
 #include "io/threads.h"
 #include "orchestrator/drain_control.h"
 #include "orchestrator/summary.h"
@@ -194,8 +195,8 @@ Json format_volume(const FleetView& view, const VolumeView& root) {
   return Json::parse(dump_volume(ShardSet(view, root)));
 }
 
-std::string dump_scan(const FleetView& view) {
-  const std::vector<ShardSet> sets = list_shard_sets(view);
+std::string dump_scan(const FleetView& view, const std::string& tenant) {
+  const std::vector<ShardSet> sets = list_tenant_volumes(view, tenant);
   std::vector<std::string> texts(sets.size());
   {
     // Formatting is a third of a large scan's CPU time, and cannot overlap the wait for unresponsive nodes.
@@ -204,7 +205,7 @@ std::string dump_scan(const FleetView& view) {
       for (std::size_t index = 0; (index = next_index++) < sets.size();) texts[index] = dump_volume(sets[index]);
     };
     const std::size_t thread_count =
-        std::min({view.volumes.size() / kMinVolumesPerThread, count_available_cpus(), kMaxThreadCount});
+        std::min({sets.size() / kMinVolumesPerThread, count_available_cpus(), kMaxThreadCount});
     std::vector<std::jthread> threads;
     while (threads.size() + 1 < thread_count) threads.emplace_back(dump_volumes);
     dump_volumes();

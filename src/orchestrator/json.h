@@ -20,7 +20,8 @@ Json format_move(const MoveStatus& move);
 // The figures of all shards together, and "shards" with those of each.
 Json format_volume(const FleetView& view, const VolumeView& root);
 // Returns the text of {"volumes", "unreachable"}. A tree of 100,000 volumes would cost as much time as the scan itself.
-std::string dump_scan(const FleetView& view);
+// Unless `tenant` is empty, it has only the volumes of that tenant.
+std::string dump_scan(const FleetView& view, const std::string& tenant = {});
 // Returns one line. Invalid UTF-8 is replaced with U+FFFD.
 std::string dump_json(const Json& document);
 // {"moves"}, each with the name of its volume. The move with most bytes left is first.

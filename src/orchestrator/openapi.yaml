@@ -3,14 +3,17 @@ info:
   title: fhv
   version: "1"
   description: >-
-    Volumes, snapshots, drains and raw verbs of an fhv cluster. Any orchestrator serves it. Documents may gain keys.
-    A request body has at most 4 KiB. An unknown key in it, or an unknown query parameter of a change, is refused.
+    Volumes, tenants, nodes and raw verbs of an fhv cluster. Any orchestrator serves it. Documents may gain keys.
+    A request body has at most 4 KiB, or 128 KiB for export rules and credentials. An unknown key in it, or an unknown
+    query parameter of a change, is refused. A tenant's token may call the operations with the tag `tenant`, for the
+    resources of that tenant.
 servers: [{url: /api/v1}]
 security: [{token: []}]
 paths:
   /openapi.yaml:
     get:
       operationId: getDescription
+      tags: [tenant]
       security: []
       responses:
         "200": {description: This document., content: {application/yaml: {}}}
@@ -19,17 +22,7 @@ paths:
       operationId: scanVolumes
       summary: Asks every node for its volumes.
       responses:
-        "200":
-          description: Unless `complete`, the unreachable nodes may hold other volumes.
-          content:
-            application/json:
-              schema:
-                type: object
-                required: [volumes, unreachable, complete]
-                properties:
-                  volumes: {type: array, items: {$ref: "#/components/schemas/Volume"}}
-                  unreachable: {$ref: "#/components/schemas/Names"}
-                  complete: {type: boolean}
+        "200": {$ref: "#/components/responses/Volumes"}
         default: {$ref: "#/components/responses/Error"}
   /status:
     get:
@@ -60,8 +53,18 @@ paths:
         "200": {$ref: "#/components/responses/Nodes"}
         default: {$ref: "#/components/responses/Error"}
   /volumes:
+    get:
+      operationId: listVolumes
+      tags: [tenant]
+      summary: Scans the fleet for all volumes, or for those of one tenant.
+      parameters: [{name: tenant, in: query, schema: {type: string}}]
+      responses:
+        "200": {$ref: "#/components/responses/Volumes"}
+        default: {$ref: "#/components/responses/Error"}
     post:
       operationId: createVolume
+      tags: [tenant]
+      parameters: [{$ref: "#/components/parameters/idempotency_key"}]
       summary: Creates a volume, and answers once it serves. A name in use gets 409 `exists`.
       description: A clone is answered once it has two complete copies. It continues if the caller disconnects.
       requestBody:
@@ -95,11 +98,13 @@ paths:
     parameters: [{$ref: "#/components/parameters/name"}]
     get:
       operationId: getVolume
+      tags: [tenant]
       responses:
         "200": {$ref: "#/components/responses/Volume"}
         default: {$ref: "#/components/responses/Error"}
     patch:
       operationId: updateVolume
+      tags: [tenant]
       summary: Resizes a volume or changes its limits. A disk cannot shrink, and a limit of 0 is unlimited.
       requestBody:
         required: true
@@ -118,6 +123,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     delete:
       operationId: deleteVolume
+      tags: [tenant]
       summary: Deletes a volume and its data. Without `force`, an open client or a snapshot gets 409 `busy`.
       parameters: [{name: force, in: query, schema: {type: boolean}}]
       responses:
@@ -145,6 +151,7 @@ paths:
     parameters: [{$ref: "#/components/parameters/name"}]
     get:
       operationId: listSnapshots
+      tags: [tenant]
       responses:
         "200":
           description: The snapshots, oldest first.
@@ -166,6 +173,8 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     post:
       operationId: createSnapshot
+      tags: [tenant]
+      parameters: [{$ref: "#/components/parameters/idempotency_key"}]
       summary: Takes a snapshot of a disk or a file tree, and answers once it is ready. A name in use gets 409 `exists`.
       requestBody:
         required: true
@@ -181,6 +190,7 @@ paths:
     parameters: [{$ref: "#/components/parameters/name"}, {$ref: "#/components/parameters/snapshot"}]
     delete:
       operationId: deleteSnapshot
+      tags: [tenant]
       summary: Deletes a snapshot. While a client has it open, this gets 409 `busy` without `force`.
       parameters: [{name: force, in: query, schema: {type: boolean}}]
       responses:
@@ -190,6 +200,7 @@ paths:
     parameters: [{$ref: "#/components/parameters/name"}, {$ref: "#/components/parameters/snapshot"}]
     post:
       operationId: restoreSnapshot
+      tags: [tenant]
       summary: Starts to replace the volume's content. While a client has the volume open, this gets 409 `busy`.
       responses:
         "202":
@@ -202,6 +213,7 @@ paths:
     parameters: [{$ref: "#/components/parameters/name"}]
     post:
       operationId: resetAttachment
+      tags: [tenant]
       summary: Declares that every NBD client of the disk has stopped. Its open connections can no longer write.
       responses:
         "200":
@@ -235,10 +247,155 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Record"}
         default: {$ref: "#/components/responses/Error"}
+  /volumes/{name}/attachment:
+    parameters: [{$ref: "#/components/parameters/name"}]
+    get:
+      operationId: getAttachment
+      tags: [tenant]
+      summary: Shows which holders may write a disk.
+      responses:
+        "200": {$ref: "#/components/responses/Attachment"}
+        default: {$ref: "#/components/responses/Error"}
+  /volumes/{name}/attachment/take:
+    parameters: [{$ref: "#/components/parameters/name"}]
+    post:
+      operationId: takeAttachment
+      tags: [tenant]
+      summary: Gives the disk to a holder, and fences every other writer.
+      requestBody: {$ref: "#/components/requestBodies/Holder"}
+      responses:
+        "200": {$ref: "#/components/responses/Attachment"}
+        default: {$ref: "#/components/responses/Error"}
+  /volumes/{name}/attachment/share:
+    parameters: [{$ref: "#/components/parameters/name"}]
+    post:
+      operationId: shareAttachment
+      tags: [tenant]
+      summary: Admits a second holder, for a live migration.
+      requestBody: {$ref: "#/components/requestBodies/Holder"}
+      responses:
+        "200": {$ref: "#/components/responses/Attachment"}
+        default: {$ref: "#/components/responses/Error"}
+  /volumes/{name}/attachment/release:
+    parameters: [{$ref: "#/components/parameters/name"}]
+    post:
+      operationId: releaseAttachment
+      tags: [tenant]
+      summary: Fences the holders, and makes the disk shared.
+      responses:
+        "200": {$ref: "#/components/responses/Attachment"}
+        default: {$ref: "#/components/responses/Error"}
+  /volumes/{name}/export:
+    parameters: [{$ref: "#/components/parameters/name"}]
+    get:
+      operationId: getExport
+      tags: [tenant]
+      summary: Shows which NFS clients may use a file tree.
+      responses:
+        "200": {$ref: "#/components/responses/Export"}
+        default: {$ref: "#/components/responses/Error"}
+    put:
+      operationId: setExport
+      tags: [tenant]
+      summary: Replaces the rules. An empty list admits no client.
+      requestBody: {$ref: "#/components/requestBodies/Export"}
+      responses:
+        "200": {$ref: "#/components/responses/Export"}
+        default: {$ref: "#/components/responses/Error"}
+  /volumes/{name}/keys:
+    parameters: [{$ref: "#/components/parameters/name"}]
+    get:
+      operationId: listBucketKeys
+      tags: [tenant]
+      summary: Lists the S3 keys, without their secrets.
+      responses:
+        "200": {$ref: "#/components/responses/Keys"}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: createBucketKey
+      tags: [tenant]
+      summary: Creates an S3 key for this bucket alone.
+      parameters: [{$ref: "#/components/parameters/idempotency_key"}]
+      requestBody: {$ref: "#/components/requestBodies/Key"}
+      responses:
+        "201": {$ref: "#/components/responses/NewKey"}
+        default: {$ref: "#/components/responses/Error"}
+  /volumes/{name}/keys/{access_key}:
+    parameters: [{$ref: "#/components/parameters/name"}, {$ref: "#/components/parameters/access_key"}]
+    delete:
+      operationId: revokeBucketKey
+      tags: [tenant]
+      summary: Revokes the key on all gateways. Repeat it after a failure.
+      responses:
+        "200": {$ref: "#/components/responses/RevokedKey"}
+        default: {$ref: "#/components/responses/Error"}
+  /tenants/{tenant}/keys:
+    parameters: [{$ref: "#/components/parameters/tenant"}]
+    get:
+      operationId: listTenantKeys
+      tags: [tenant]
+      summary: Lists the S3 keys, without their secrets.
+      responses:
+        "200": {$ref: "#/components/responses/Keys"}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: createTenantKey
+      tags: [tenant]
+      summary: Creates an S3 key for the tenant's buckets, which can also create them.
+      parameters: [{$ref: "#/components/parameters/idempotency_key"}]
+      requestBody: {$ref: "#/components/requestBodies/Key"}
+      responses:
+        "201": {$ref: "#/components/responses/NewKey"}
+        default: {$ref: "#/components/responses/Error"}
+  /tenants/{tenant}/keys/{access_key}:
+    parameters: [{$ref: "#/components/parameters/tenant"}, {$ref: "#/components/parameters/access_key"}]
+    delete:
+      operationId: revokeTenantKey
+      tags: [tenant]
+      summary: Revokes the key on all gateways. Repeat it after a failure.
+      responses:
+        "200": {$ref: "#/components/responses/RevokedKey"}
+        default: {$ref: "#/components/responses/Error"}
+  /tenants/{tenant}/quota:
+    parameters: [{$ref: "#/components/parameters/tenant"}]
+    get:
+      operationId: getQuota
+      tags: [tenant]
+      summary: Shows the tenant's quota and what counts towards it.
+      responses:
+        "200": {$ref: "#/components/responses/Quota"}
+        default: {$ref: "#/components/responses/Error"}
+    put:
+      operationId: setQuota
+      summary: Sets the tenant's quota.
+      requestBody: {$ref: "#/components/requestBodies/Quota"}
+      responses:
+        "200": {$ref: "#/components/responses/Quota"}
+        default: {$ref: "#/components/responses/Error"}
+  /credentials:
+    post:
+      operationId: createCredential
+      summary: Issues a hypervisor's or a file client's credential for existing volumes.
+      requestBody: {$ref: "#/components/requestBodies/Credential"}
+      responses:
+        "201": {$ref: "#/components/responses/Credential"}
+        default: {$ref: "#/components/responses/Error"}
+  /maintenance/{scope}/{name}:
+    parameters: [{$ref: "#/components/parameters/scope"}, {$ref: "#/components/parameters/name"}]
+    put:
+      operationId: startMaintenance
+      summary: Rotates the nodes out of their copies, and answers once they can be stopped.
+      responses:
+        "200": {$ref: "#/components/responses/Nodes"}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: endMaintenance
+      summary: Ends the maintenance, and answers once the nodes have their roles back.
+      responses:
+        "200": {$ref: "#/components/responses/Nodes"}
+        default: {$ref: "#/components/responses/Error"}
   /drains/{scope}/{name}:
-    parameters:
-      - {name: scope, in: path, required: true, schema: {enum: [rack, host, node]}}
-      - {$ref: "#/components/parameters/name"}
+    parameters: [{$ref: "#/components/parameters/scope"}, {$ref: "#/components/parameters/name"}]
     get:
       operationId: getDrain
       summary: Scans the fleet for the progress of the drain, or for what a new one would move.
@@ -298,7 +455,151 @@ components:
   parameters:
     name: {name: name, in: path, required: true, schema: {type: string}}
     snapshot: {name: snapshot, in: path, required: true, schema: {type: string}}
+    tenant: {name: tenant, in: path, required: true, schema: {type: string}}
+    access_key: {name: access_key, in: path, required: true, schema: {type: string}}
+    scope: {name: scope, in: path, required: true, schema: {enum: [rack, host, node]}}
+    idempotency_key:
+      name: Idempotency-Key
+      in: header
+      description: A repetition with the same value and body gets 201 and what the first attempt created.
+      schema: {type: string}
+  requestBodies:
+    Holder:
+      required: true
+      content:
+        application/json:
+          schema: {type: object, required: [holder], additionalProperties: false, properties: {holder: {type: string}}}
+    Export:
+      required: true
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [rules]
+            additionalProperties: false
+            properties:
+              rules: {$ref: "#/components/schemas/Names", description: "Each is ADDRESS[/PREFIX][,ro][,no_root_squash]."}
+    Key:
+      content:
+        application/json:
+          schema: {type: object, additionalProperties: false, properties: {read_only: {type: boolean}}}
+    Quota:
+      required: true
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [size]
+            additionalProperties: false
+            properties:
+              size: {$ref: "#/components/schemas/Size", description: 0 is unlimited.}
+    Credential:
+      required: true
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [name, volumes]
+            additionalProperties: false
+            properties:
+              name: {type: string}
+              volumes: {$ref: "#/components/schemas/Names"}
   responses:
+    Volumes:
+      description: Unless `complete`, the unreachable nodes may hold other volumes.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [volumes, unreachable, complete]
+            properties:
+              volumes: {type: array, items: {$ref: "#/components/schemas/Volume"}}
+              unreachable: {$ref: "#/components/schemas/Names"}
+              complete: {type: boolean}
+    Attachment:
+      description: The disk's attachment.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [name, holder, second_holder, fenced_holders, epoch, export]
+            properties:
+              name: {type: string}
+              holder: {type: [string, "null"]}
+              second_holder: {type: [string, "null"]}
+              fenced_holders: {$ref: "#/components/schemas/Names"}
+              epoch: {type: integer}
+              export: {type: [string, "null"], description: The NBD export name that never opens other content.}
+    Export:
+      description: The tree's export rules. The first one that matches a client applies.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [name, rules]
+            properties: {name: {type: string}, rules: {$ref: "#/components/schemas/Names"}}
+    Keys:
+      description: The keys that are not revoked, oldest first.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [keys]
+            properties:
+              keys:
+                type: array
+                items:
+                  type: object
+                  required: [access_key, volume, tenant, read_only, state, created]
+                  properties:
+                    access_key: {type: string}
+                    volume: {type: [string, "null"]}
+                    tenant: {type: [string, "null"]}
+                    read_only: {type: boolean}
+                    state: {enum: [active, suspended, revoking]}
+                    created: {type: string, format: date-time}
+    NewKey:
+      description: The key with its secret.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [access_key, secret_key]
+            properties: {access_key: {type: string}, secret_key: {type: string}}
+    RevokedKey:
+      description: No request with the key succeeds any more.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [access_key, state]
+            properties: {access_key: {type: string}, state: {const: revoked}}
+    Quota:
+      description: The quota.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [tenant, quota, used_bytes]
+            properties:
+              tenant: {type: string}
+              quota: {type: integer, description: 0 is unlimited.}
+              used_bytes: {type: integer}
+    Credential:
+      description: Store `files` in one directory, credential.toml with mode 0600, and pass that as --cluster.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [name, role, volumes, files]
+            properties:
+              name: {type: string}
+              role: {const: tenant}
+              volumes: {$ref: "#/components/schemas/Names"}
+              files:
+                type: object
+                required: [cluster.toml, credential.toml]
+                properties: {cluster.toml: {type: string}, credential.toml: {type: string}}
     Deleted:
       description: What was deleted.
       content:

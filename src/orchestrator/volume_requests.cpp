@@ -9,6 +9,7 @@
 #include "fleet/names.h"
 #include "fleet/reserved_names.h"
 #include "fleet/scan.h"
+#include "fleet/tenant_scope.h"
 #include "fleet/usage.h"
 #include "orchestrator/draining_peers.h"
 #include "orchestrator/json.h"
@@ -150,16 +151,18 @@ Task<Status> delete_user_volume(Transport& transport, std::string name, bool is_
                                    /*deletes_snapshots=*/is_forced);
 }
 
-Task<Result<std::optional<block::Attachment>>> reset_disk_clients(Transport& transport, std::string name) {
+Task<Result<std::optional<block::Attachment>>> reset_disk_clients(Transport& transport, std::string name,
+                                                                  std::string tenant) {
   constexpr Duration kRetryTimeout = 5s;
-  const std::unique_ptr<Client> client = create_client(transport, {.retry_timeout = kRetryTimeout});
+  const std::unique_ptr<Client> client = create_tenant_client(transport, tenant, {.retry_timeout = kRetryTimeout});
   const auto disk = co_await block::DiskClient::open_disk(*client, name, {}, kRetryTimeout);
   if (disk) {
     FHV_TRY(co_return, co_await (*disk)->reset_writers());
     co_return (*disk)->get_description().attachment;
   }
   // `invalid_argument`: a volume of another kind can have a reserved name.
-  if (disk.error().code == ErrorCode::not_found || disk.error().code == ErrorCode::invalid_argument) {
+  if (tenant.empty() &&
+      (disk.error().code == ErrorCode::not_found || disk.error().code == ErrorCode::invalid_argument)) {
     FHV_TRY_VALUE(co_return, is_released, co_await release_reserved_name(transport, name));
     if (is_released) co_return std::nullopt;
   }

@@ -30,7 +30,8 @@ Task<Status> delete_user_volume(Transport& transport, std::string name, bool is_
                                 VolumeId id = {});
 
 // Declares that every NBD client of the disk `name` has stopped, and yields its new attachment. If the disk was deleted
-// under a client, it frees the name instead, and yields nullopt.
-Task<Result<std::optional<block::Attachment>>> reset_disk_clients(Transport& transport, std::string name);
+// under a client, it frees the name instead, and yields nullopt. With `tenant`, it acts only on a disk of that tenant.
+Task<Result<std::optional<block::Attachment>>> reset_disk_clients(Transport& transport, std::string name,
+                                                                  std::string tenant = {});
 
 }  // namespace fhv

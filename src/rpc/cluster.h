@@ -8,6 +8,7 @@
 namespace fhv {
 
 inline constexpr std::string_view kInventoryFileName = "cluster.toml";
+inline constexpr unsigned kInventoryMode = 0644;
 inline constexpr std::string_view kCredentialFileName = "credential.toml";
 inline constexpr std::string_view kClusterSecretFileName = "cluster.secret";
 
@@ -21,6 +22,8 @@ struct Inventory {
 
 // A cluster directory holds cluster.toml and credentials.
 Result<Inventory> load_inventory(const std::filesystem::path& cluster_directory);
+// Validates `inventory`, and returns the text of its file.
+Result<std::string> format_inventory(const Inventory& inventory);
 Status save_inventory(const std::filesystem::path& cluster_directory, const Inventory& inventory);
 // Creates the administrator credential and the cluster secret, unless they exist.
 Status create_credentials(const std::filesystem::path& cluster_directory);

@@ -51,8 +51,7 @@ Credential read_issued_credential(TomlFile& file, Identity::Role role) {
   return {grant, {file.get_secret("root_key_id"), compute_digest(encode(grant).view())}, file.get_secret("key")};
 }
 
-Status save_credential(const std::filesystem::path& directory, const Credential& credential,
-                       ExistingFile existing_file = ExistingFile::replace) {
+std::string format_credential(const Credential& credential) {
   const Grant& grant = credential.grant;
   std::string text = fmt::format("# Secret. Written by fhv; do not edit.\nversion = {}\nroot_key_id = \"{}\"\n",
                                  kFormatVersion, format_secret(credential.reference.root_key_id));
@@ -66,7 +65,13 @@ Status save_credential(const std::filesystem::path& directory, const Credential&
                         get_role_name(credential), format_toml_string(grant.name), format_toml_strings(grant.volumes),
                         grant.salt, format_secret(credential.key));
   }
-  return write_file_atomically(directory / kCredentialFileName, text, kSecretMode, existing_file);
+  return text;
+}
+
+Status save_credential(const std::filesystem::path& directory, const Credential& credential,
+                       ExistingFile existing_file = ExistingFile::replace) {
+  return write_file_atomically(directory / kCredentialFileName, format_credential(credential), kSecretMode,
+                               existing_file);
 }
 
 // Other text would not survive the TOML file unchanged.
@@ -173,8 +178,7 @@ Status create_credentials(const std::filesystem::path& cluster_directory) {
   return create_cluster_secret(cluster_directory);
 }
 
-Status issue_credential(const std::filesystem::path& cluster_directory, Grant grant,
-                        const std::filesystem::path& output_directory) {
+Result<IssuedFiles> create_issued_files(const std::filesystem::path& cluster_directory, Grant grant) {
   FHV_TRY(return, validate_visible_text("credential name", grant.name));
   for (const std::string& volume : grant.volumes) FHV_TRY(return, validate_visible_text("volume name", volume));
   const Result<Credential> issuer = load_administrator_credential(cluster_directory);
@@ -186,14 +190,25 @@ Status issue_credential(const std::filesystem::path& cluster_directory, Grant gr
   if (!inventory) return std::unexpected(inventory.error());
   grant.salt = format_secret(draw_secret());
   Credential credential{.grant = std::move(grant)};
-  if (Status status = validate_grant(credential.grant); !status) return status;
+  FHV_TRY(return, validate_grant(credential.grant));
   bind_to_root_key(credential, *find_root_key(*issuer, issuer->reference.root_key_id));
-  if (Status status = prepare_output_directory(output_directory); !status) return status;
-  const std::filesystem::path record_path = get_issue_record_path(cluster_directory, credential.grant.name);
+  FHV_TRY_VALUE(return, inventory_text, format_inventory(*inventory));
+  return IssuedFiles{std::move(inventory_text), format_credential(credential)};
+}
+
+Status record_issued_name(const std::filesystem::path& cluster_directory, const std::string& name) {
+  const std::filesystem::path record_path = get_issue_record_path(cluster_directory, name);
   FHV_TRY(return, create_directory_tree(record_path.parent_path()));
-  FHV_TRY(return, write_file_atomically(record_path, credential.grant.name + '\n', kSecretMode));
-  if (Status status = save_inventory(output_directory, *inventory); !status) return status;
-  return save_credential(output_directory, credential);
+  return write_file_atomically(record_path, name + '\n', kSecretMode);
+}
+
+Status issue_credential(const std::filesystem::path& cluster_directory, const Grant& grant,
+                        const std::filesystem::path& output_directory) {
+  FHV_TRY_VALUE(return, files, create_issued_files(cluster_directory, grant));
+  FHV_TRY(return, prepare_output_directory(output_directory));
+  FHV_TRY(return, record_issued_name(cluster_directory, grant.name));
+  FHV_TRY(return, write_file_atomically(output_directory / kInventoryFileName, files.inventory, kInventoryMode));
+  return write_file_atomically(output_directory / kCredentialFileName, files.credential, kSecretMode);
 }
 
 bool is_issued_name(const std::filesystem::path& cluster_directory, const std::string& name) {

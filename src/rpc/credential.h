@@ -54,12 +54,21 @@ Result<Credential> load_credential(const std::filesystem::path& cluster_director
 // The same, but fails with `permission_denied` for an issued one.
 Result<Credential> load_administrator_credential(const std::filesystem::path& cluster_directory);
 
-// Makes `output_directory` a cluster directory for `grant`, under the active root key and with a new salt. A grant of
-// the administrator role makes an operator, who may send every request but holds no root key. It replaces an earlier
-// issued credential there, but never the administrator's.
-Status issue_credential(const std::filesystem::path& cluster_directory, Grant grant,
+// The contents of a cluster directory.
+struct IssuedFiles {
+  std::string inventory;
+  std::string credential;
+};
+
+// Issues `grant` under the active root key and with a new salt. A grant of the administrator role makes an operator,
+// who may send every request but holds no root key.
+Result<IssuedFiles> create_issued_files(const std::filesystem::path& cluster_directory, Grant grant);
+Status record_issued_name(const std::filesystem::path& cluster_directory, const std::string& name);
+// Does both, and writes the files to `output_directory`. It replaces an earlier issued credential there, but never the
+// administrator's.
+Status issue_credential(const std::filesystem::path& cluster_directory, const Grant& grant,
                         const std::filesystem::path& output_directory);
-// True if issue_credential has recorded `name` in this directory, which it does since version 0.4.0.
+// True if `name` is recorded in this directory, as every issued one is since version 0.4.0.
 bool is_issued_name(const std::filesystem::path& cluster_directory, const std::string& name);
 // Makes nodes that read this directory refuse every issued credential with `name`.
 Status revoke_credential(const std::filesystem::path& cluster_directory, const std::string& name);

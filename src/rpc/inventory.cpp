@@ -139,8 +139,8 @@ Result<Inventory> load_inventory(const std::filesystem::path& cluster_directory)
   return file.make_result(std::move(inventory));
 }
 
-Status save_inventory(const std::filesystem::path& cluster_directory, const Inventory& inventory) {
-  if (Status status = validate_orchestrator_address(inventory.orchestrator_address); !status) return status;
+Result<std::string> format_inventory(const Inventory& inventory) {
+  FHV_TRY(return, validate_orchestrator_address(inventory.orchestrator_address));
   std::string text = fmt::format("version = {}\nencrypt = {}\n", kFormatVersion, inventory.encrypt);
   if (inventory.encrypt_loopback) text += "encrypt_loopback = true\n";
   if (!inventory.orchestrator_address.empty()) {
@@ -148,12 +148,17 @@ Status save_inventory(const std::filesystem::path& cluster_directory, const Inve
   }
   NodeValidator validator;
   for (const NodeEntry& node : inventory.nodes) {
-    if (Status status = validator.validate_node(node); !status) return status;
+    FHV_TRY(return, validator.validate_node(node));
     text += fmt::format("\n[[node]]\nname = {}\naddress = {}\nrack = {}\n", format_toml_string(node.name),
                         format_toml_string(node.address), format_toml_string(node.rack));
     if (!node.host.empty()) text += fmt::format("host = {}\n", format_toml_string(node.host));
   }
-  return write_file_atomically(cluster_directory / kInventoryFileName, text, 0644);
+  return text;
+}
+
+Status save_inventory(const std::filesystem::path& cluster_directory, const Inventory& inventory) {
+  FHV_TRY_VALUE(return, text, format_inventory(inventory));
+  return write_file_atomically(cluster_directory / kInventoryFileName, text, kInventoryMode);
 }
 
 }  // namespace fhv

@@ -1,78 +1,16 @@
 """A provisioning system's use of the HTTP API. Every exchange is checked against the served OpenAPI description."""
 
-import http.client
-import json
 import os
 import re
 
-import jsonschema
+import nbd
 import pytest
-import yaml
 
 from harness import REPOSITORY, wait_until
+from harness.api import DRAIN, MAINTENANCE, METHODS, SNAPSHOT, SNAPSHOTS, TENANT, VOLUME, DescribedApi
 from harness.block_writer import BlockWriter, connect_nbd
-
-METHODS = ("get", "post", "put", "patch", "delete")
-VOLUME = "/volumes/{name}"
-SNAPSHOTS = VOLUME + "/snapshots"
-SNAPSHOT = SNAPSHOTS + "/{snapshot}"
-DRAIN = "/drains/{scope}/{name}"
-
-
-def forbid_unknown_keys(element):
-    """Clients must accept new keys, but the description must not lack one that the server sends."""
-    if isinstance(element, dict):
-        if element.get("type") == "object":
-            element.setdefault("additionalProperties", False)
-        for value in element.values():
-            forbid_unknown_keys(value)
-    elif isinstance(element, list):
-        for value in element:
-            forbid_unknown_keys(value)
-
-
-class DescribedApi:
-    def __init__(self, cluster):
-        self.cluster = cluster
-        self.token = cluster.run("orchestrator", "token").stdout.strip()
-        self.description = yaml.safe_load(self.send_request("get", "/openapi.yaml")[1])
-        forbid_unknown_keys(self.description)
-        self.successful_operations = {("get", "/openapi.yaml")}
-
-    def send_request(self, method, path, body=None, headers=None):
-        address = self.cluster.get_process("orchestrator")["url"].removeprefix("http://")
-        connection = http.client.HTTPConnection(address)
-        connection.request(method.upper(), "/api/v1" + path, body and json.dumps(body), headers or {})
-        response = connection.getresponse()
-        return response, response.read()
-
-    def list_operations(self):
-        return {(method, path) for path, item in self.description["paths"].items() for method in METHODS
-                if method in item}
-
-    def check_document(self, document, element):
-        if "$ref" in element:
-            element = self.description["components"]["responses"][element["$ref"].split("/")[-1]]
-        schema = {**element["content"]["application/json"]["schema"], "components": self.description["components"]}
-        jsonschema.validate(document, schema, jsonschema.Draft202012Validator)
-
-    def call(self, method, template, body=None, *, query="", expected_status=200, **parameters):
-        operation = self.description["paths"][template][method]
-        response, text = self.send_request(method, template.format(**parameters) + query, body,
-                                           {"Authorization": f"Bearer {self.token}"})
-        assert response.status == expected_status, text
-        document = json.loads(text)
-        self.check_document(document, operation["responses"][str(response.status) if response.status < 400
-                                                             else "default"])
-        if response.status < 400:
-            self.successful_operations.add((method, template))
-            assert set(re.findall(r"(\w+)=", query)) <= {entry["name"] for entry in operation.get("parameters", [])}
-            if body:
-                self.check_document(body, operation["requestBody"])
-        return document
-
-    def wait_for_drain(self, state, **target):
-        wait_until(lambda: self.call("get", DRAIN, **target)["state"] == state, f"the drain to be {state}")
+from harness.nfs_client import OK, NfsClient
+from harness.s3 import S3Endpoint, expect_s3_error
 
 
 @pytest.fixture(scope="module")
@@ -108,6 +46,85 @@ def reset_attachment_through_api(api, gateway, name):
     api.call("delete", VOLUME, name=name)
 
 
+def hand_over_disk_through_api(api):
+    """Two hypervisors get credentials for a disk, and the second takes it from the first."""
+    cluster = api.cluster
+    api.call("post", "/volumes", {"name": "vm", "kind": "block", "size": "1M"}, expected_status=201)
+    gateways = {}
+    for holder in ("hv1", "hv2"):
+        directory = cluster.root / holder
+        directory.mkdir()
+        credential = api.call("post", "/credentials", {"name": holder, "volumes": ["vm"]}, expected_status=201)
+        for name, text in credential["files"].items():
+            (directory / name).write_text(text)
+        gateways[holder] = cluster.start_gateway("nbd", "--cluster", directory, "--exclusive", holder)
+    with pytest.raises(nbd.Error):
+        connect_nbd(gateways["hv1"], "disk")
+    export = api.call("post", VOLUME + "/attachment/take", {"holder": "hv1"}, name="vm")["export"]
+    first = connect_nbd(gateways["hv1"], export)
+    first.pwrite(b"first", 0)
+    assert api.call("post", VOLUME + "/attachment/share", {"holder": "hv2"}, name="vm")["second_holder"] == "hv2"
+    second = connect_nbd(gateways["hv2"], export)
+    assert second.pread(5, 0) == b"first"
+    api.call("post", VOLUME + "/attachment/take", {"holder": "hv2"}, name="vm")
+    with pytest.raises(nbd.Error):
+        first.pwrite(b"stale", 0)
+    assert api.call("get", VOLUME + "/attachment", name="vm") == cluster.run_json("attachment", "show", "vm")
+    assert api.call("post", VOLUME + "/attachment/release", name="vm")["holder"] is None
+    for gateway in gateways.values():
+        gateway.stop()
+    api.call("delete", VOLUME, query="?force=true", name="vm")
+
+
+def export_tree_through_api(api):
+    api.call("post", "/volumes", {"name": "tree", "kind": "file"}, expected_status=201)
+    gateway = api.cluster.start_gateway("nfs")
+    assert api.call("put", VOLUME + "/export", {"rules": []}, name="tree")["rules"] == []
+    assert NfsClient(gateway).try_mount("/tree")[0] != OK
+    rules = [f"10.0.{index}.0/24,no_root_squash" for index in range(200)] + ["127.0.0.1"]
+    stored = api.call("put", VOLUME + "/export", {"rules": rules}, name="tree")
+    assert api.call("get", VOLUME + "/export", name="tree") == stored == api.cluster.run_json("export", "show", "tree")
+    assert NfsClient(gateway).try_mount("/tree")[0] == OK
+    gateway.stop()
+    api.call("delete", VOLUME, query="?force=true", name="tree")
+
+
+def manage_keys_through_api(api):
+    endpoint = S3Endpoint(api.cluster)
+    api.call("post", "/volumes", {"name": "photos", "kind": "bucket", "tenant": "acme"}, expected_status=201)
+    assert [volume["name"] for volume in api.call("get", "/volumes", query="?tenant=acme")["volumes"]] == ["photos"]
+    assert api.call("get", TENANT + "/keys", tenant="acme") == {"keys": []}
+    writer_key = api.call("post", TENANT + "/keys", expected_status=201, tenant="acme")
+    reader_key = api.call("post", VOLUME + "/keys", {"read_only": True}, expected_status=201, name="photos")
+    writer, reader = endpoint.create_client(writer_key), endpoint.create_client(reader_key)
+    api.call("put", TENANT + "/quota", {"size": "1K"}, tenant="acme")
+    writer.put_object(Bucket="photos", Key="a", Body=b"content")
+    with expect_s3_error("QuotaExceeded"):
+        writer.put_object(Bucket="photos", Key="b", Body=bytes(2048))
+    assert api.call("get", TENANT + "/quota", tenant="acme") == api.cluster.run_json("tenant", "quota", "acme")
+    assert reader.get_object(Bucket="photos", Key="a")["Body"].read() == b"content"
+    with expect_s3_error("AccessDenied"):
+        reader.delete_object(Bucket="photos", Key="a")
+    assert api.call("get", VOLUME + "/keys", name="photos") == api.cluster.run_json("key", "list", "--volume", "photos")
+    api.call("delete", VOLUME + "/keys/{access_key}", name="photos", access_key=reader_key["access_key"])
+    api.call("delete", TENANT + "/keys/{access_key}", tenant="acme", access_key=writer_key["access_key"])
+    for client in (writer, reader):
+        with expect_s3_error("InvalidAccessKeyId"):
+            client.get_object(Bucket="photos", Key="a")
+    endpoint.gateway.stop()
+    api.call("delete", VOLUME, query="?force=true", name="photos")
+
+
+def restart_rack_through_api(api, writer):
+    rack = {"scope": "rack", "name": "r1"}
+    assert [node["state"] for node in api.call("put", MAINTENANCE, **rack)["nodes"]] == ["maintenance"] * 2
+    for name in ("n1", "n5"):
+        api.cluster.restart(name)
+    writer.wait_for_progress()
+    assert [node["state"] for node in api.call("delete", MAINTENANCE, **rack)["nodes"]] == ["active"] * 2
+    assert api.call("get", VOLUME, name="disk")["mirror"] == "n1"
+
+
 def test_provisioning_uses_every_described_operation(create_cluster):
     cluster = create_cluster(8, racks=4, orchestrator=True)
     api = DescribedApi(cluster)
@@ -131,7 +148,10 @@ def test_provisioning_uses_every_described_operation(create_cluster):
     restore_snapshot_through_api(api, gateway, "large")
     api.call("post", "/volumes", {"name": "unclosed", "kind": "block", "size": "1M"}, expected_status=201)
     reset_attachment_through_api(api, gateway, "unclosed")
+    hand_over_disk_through_api(api)
+    export_tree_through_api(api)
     with BlockWriter(gateway, "disk", 16 << 20) as writer:
+        restart_rack_through_api(api, writer)
         preview = api.call("get", DRAIN, **rack)
         assert (preview["state"], preview["remaining_bytes"] >> 20, preview["obstacle"]) == ("none", 16, None)
         assert api.call("put", DRAIN, {"rate_limit": "128K"}, expected_status=202, **rack)["nodes"] == ["n0", "n4"]
@@ -155,6 +175,7 @@ def test_provisioning_uses_every_described_operation(create_cluster):
     api.call("delete", VOLUME, query="?force=true", name="disk")
     api.call("delete", VOLUME, name="large")
     assert api.call("get", "/scan")["volumes"] == []
+    manage_keys_through_api(api)
     assert api.successful_operations == api.list_operations()
 
 
@@ -186,7 +207,8 @@ def test_changes_need_the_write_token_even_on_loopback(idle_api):
     read_token = idle_api.cluster.run("orchestrator", "token", "--read-only").stdout.strip()
     form_headers = {"Origin": "http://other.example", "Content-Type": "text/plain", "Cookie": f"token={idle_api.token}"}
     for method, template in idle_api.list_operations():
-        path = template.format(name="n0" if template == DRAIN else "idle", scope="node", verb="detach", snapshot="s")
+        path = template.format(name="n0" if "{scope}" in template else "idle", scope="node", verb="detach",
+                               snapshot="s", tenant="acme", access_key="key")
         for headers, expected_status in [(form_headers, 401), ({"Authorization": f"Bearer {read_token}"}, 403)]:
             if method != "get":
                 response, _ = idle_api.send_request(method, path, {"name": "new", "kind": "file"}, headers)
@@ -216,6 +238,20 @@ def test_changes_need_the_write_token_even_on_loopback(idle_api):
     ("post", SNAPSHOT + "/restore", None, {"snapshot": "absent"}, 404, "absent"),
     ("post", SNAPSHOT + "/restore", {"dry_run": True}, {"snapshot": "absent"}, 400, "dry_run"),
     ("post", VOLUME + "/attachment/reset", None, {"name": "absent"}, 404, "absent"),
+    ("post", VOLUME + "/attachment/take", None, {}, 400, "holder"),
+    ("post", VOLUME + "/attachment/release", {"holder": "a"}, {}, 400, "holder"),
+    ("put", VOLUME + "/export", {"rules": "10.0.0.1"}, {}, 400, "array of strings"),
+    ("put", VOLUME + "/export", {"rules": ["10.0.0.256"]}, {}, 400, "10.0.0.256"),
+    ("put", VOLUME + "/export", {"rules": []}, {}, 400, "block"),
+    ("put", VOLUME + "/export", None, {}, 400, "required"),
+    ("post", VOLUME + "/keys", None, {}, 400, "buckets"),
+    ("post", TENANT + "/keys", None, {"tenant": "a%20b"}, 400, "a b"),
+    ("delete", TENANT + "/keys/{access_key}", None, {"tenant": "a", "access_key": "nonsense"}, 404, "nonsense"),
+    ("put", TENANT + "/quota", None, {"tenant": "a"}, 400, "required"),
+    ("post", "/credentials", {"name": "hv", "volumes": ["absent"]}, {}, 404, "absent"),
+    ("post", "/credentials", {"name": "hv", "volumes": []}, {}, 400, "required"),
+    ("put", MAINTENANCE, {"dry_run": True}, {"name": "n0"}, 400, "dry_run"),
+    ("put", MAINTENANCE, None, {"name": "n9"}, 404, "n9"),
     ("put", DRAIN, {"dry_run": True}, {"name": "n0"}, 400, "dry_run"),
     ("put", DRAIN, None, {"name": "n0", "query": "?dry_run=true"}, 400, "dry_run"),
     ("put", DRAIN, None, {"name": "n0"}, 503, "host"),

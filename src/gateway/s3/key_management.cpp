@@ -222,7 +222,7 @@ Task<Result<AccessKey>> create_access_key(Transport& transport, Client& client, 
   FHV_TRY(co_return, validate_properties({.name = key.name, .kind = VolumeKind::bucket}));
   FHV_TRY(co_return, check_unreserved_name(key.name));
   const BucketAddress home_address{home.properties.name};
-  key.id = draw_id<bucket::KeyId>();
+  if (!key.id) key.id = draw_id<bucket::KeyId>();
   if (key.scope == AccessKey::Scope::bucket) {
     FHV_TRY_VALUE(co_return, volume, co_await open_bucket(client, home_address));
     FHV_TRY(co_return, co_await publish_unused_bucket(transport, *volume));

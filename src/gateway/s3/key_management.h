@@ -7,7 +7,7 @@
 
 namespace fhv::s3 {
 
-// `key` gives the scope and the name; the result also has a new id. A tenant's first key creates its key volume.
+// `key` gives the scope and the name; a new id is drawn unless it has one. A tenant's first key creates its key volume.
 Task<Result<AccessKey>> create_access_key(Transport& transport, Client& client, AccessKey key);
 
 // Lists the keys of the bucket or tenant of `scope`, or with an empty name those of all, each once. Revoked keys are

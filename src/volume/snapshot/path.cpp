@@ -14,6 +14,11 @@ bool is_alphanumeric(unsigned char character) { return std::isalnum(character) !
 
 }  // namespace
 
+Status check_volume_id(const SnapshotPath& path, VolumeId id) {
+  if (!path.volume_id || path.volume_id == id) return {};
+  return make_error(ErrorCode::not_found, "volume '{}' was deleted", path.volume_name);
+}
+
 Result<SnapshotPath> parse_snapshot_path(std::string_view text) {
   const std::size_t separator = text.find('@');
   if (separator == std::string_view::npos || separator == 0) {

@@ -3,6 +3,7 @@
 #include <string>
 
 #include "base/error.h"
+#include "base/ids.h"
 
 namespace fhv::snapshot {
 
@@ -10,7 +11,11 @@ namespace fhv::snapshot {
 struct SnapshotPath {
   std::string volume_name;
   std::string snapshot_name;
+  VolumeId volume_id;  // Unless 0, another volume with the name counts as absent.
 };
+
+// Fails with `not_found` if `path` excludes the volume `id`.
+Status check_volume_id(const SnapshotPath& path, VolumeId id);
 
 // No volume name contains '@'.
 inline bool is_snapshot_path(std::string_view text) { return text.contains('@'); }
