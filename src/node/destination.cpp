@@ -218,6 +218,7 @@ Result<bool> Destination::handle_forward(ForwardRequest request) {
   if (request.boot != node_.self.boot || (stream_state_ == StreamState::absent && !request.start)) {
     return volume_.refuse_in_state("forward to");
   }
+  if (request.has_stalled) changed_.notify_all();
   const VolumeId volume = request.target.volume;
   if (request.start) {
     const bool is_rebuilt = quarantine_copy_for_rebuild(volume_);

@@ -188,6 +188,7 @@ struct ForwardRequest {
   // The prepare step: succeeds once the destination holds everything up to this sequence on stable storage.
   std::optional<Sequence> final_sequence;
   std::optional<std::uint64_t> checksum;  // Of `mutations`.
+  bool has_stalled = false;               // The owner has ended the stream, so the destination must subscribe again.
 };
 
 struct SplitChangesReply {

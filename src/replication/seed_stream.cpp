@@ -103,16 +103,30 @@ Task<> SeedStream::run_flush() {
   send_queued();
 }
 
+// Everything that is written until the next subscription must be pulled, and a periodic one can be 2 s away.
+Task<> SeedStream::report_stall() {
+  co_await last_reply_.wait_until(Instant::max());
+  ForwardRequest request = make_request();
+  request.has_stalled = true;
+  std::ignore = transport_.start_request(destination_.name, request, kForwardOptions);
+}
+
 Task<> SeedStream::track_request(Future<Result<Bytes>> reply, std::size_t byte_count) {
   const Instant send_time = get_time();
   // One large mutation takes long on a slow link even while the destination is healthy.
   const Duration transmission_allowance = 1s * (byte_count / kMiB);
-  while (!is_broken() && !co_await reply.wait_for(kStallCheckInterval)) {
+  last_reply_ = reply;
+  while (!is_broken()) {
+    const Instant check_time = get_time() + kStallCheckInterval;
+    if (co_await reply.wait_until(check_time) || is_broken()) break;
+    // A pause of this process is no stall of the destination.
+    if (get_time() > check_time + kStallCheckInterval) last_progress_ = get_time();
     const Duration stall_limit = (is_congested() ? congested_stall_limit_ : kStallLimit) + transmission_allowance;
     if (get_time() - last_progress_ <= stall_limit) continue;
     error_ = Error{ErrorCode::timeout};
     has_stalled_early_ = get_time() - start_time_ < kEarlyStallWindow;
     backlog_limit_ = kMinBacklogLimit;
+    scope_.spawn(report_stall());
   }
   if (!is_broken() && !reply.get_value()) error_ = reply.get_value().error();
   if (is_broken()) queued_.clear();

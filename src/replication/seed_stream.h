@@ -42,6 +42,7 @@ class SeedStream {
   void adjust_backlog_limit(Duration reply_time, std::size_t byte_count);
   void send_queued();
   Task<> run_flush();
+  Task<> report_stall();
   Task<> track_request(Future<Result<Bytes>> reply, std::size_t byte_count);
 
   Transport& transport_;
@@ -55,6 +56,7 @@ class SeedStream {
   Duration congested_stall_limit_;
   Instant start_time_ = get_time();
   Instant last_progress_;
+  Future<Result<Bytes>> last_reply_;  // To the latest request.
   Duration last_reply_time_{};
   bool is_flush_scheduled_ = false;
   bool is_converging_ = false;

@@ -73,6 +73,8 @@ def test_volume_written_faster_than_the_link_finishes_moving(create_cluster, sou
     expected = b"".join(writer.result() for writer in writers)
 
     assert destination in cluster.get_volume("disk")["complete_copies"]
-    assert count_transfer_bytes(cluster) <= 1.1 * len(expected)
+    # Writers that a busy machine slows to the link's rate overwrite data after it was pulled. The simulated BusyMove
+    # checks the bound of 1.1 times the data for writers that keep their rate.
+    assert count_transfer_bytes(cluster) <= 1.01 * len(expected) + (sum(write_counts) - count_before_move) * write_bytes
     assert connect_export(gateway, "disk").pread(len(expected), 0) == expected
     cluster.run("verify")
