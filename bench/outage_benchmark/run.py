@@ -8,16 +8,19 @@ from outage_benchmark.options import Options
 from outage_benchmark.overload import run_overload
 from outage_benchmark.rack_loss import run_rack_loss
 from outage_benchmark.restart import run_restart
+from outage_benchmark.slow_faults import prepare_slow_disks
+from outage_benchmark.slow_host import run_slow_destination, run_slow_host
 
 SCENARIO_FUNCTIONS = {"host-loss": run_host_loss, "drain-host-loss": run_drain_host_loss, "reboot": run_reboot,
-                      "rack-loss": run_rack_loss, "restart": run_restart, "overload": run_overload, "idle": run_idle}
+                      "rack-loss": run_rack_loss, "restart": run_restart, "overload": run_overload, "idle": run_idle,
+                      "slow-host": run_slow_host, "slow-destination": run_slow_destination}
 MAX_VIOLATION_COUNT = 5
 
 
 def run_benchmark(options: Options) -> Document:
     raise_descriptor_limit()
     # The rate at creation fixes the links' segmentation offload size, so it must be the one that is measured.
-    with open_cluster(options, options.link_rate) as cluster:
+    with prepare_slow_disks(options), open_cluster(options, options.link_rate) as cluster:
         fleet = LoadedFleet(cluster)
         report = SCENARIO_FUNCTIONS[options.scenario](fleet)
         fleet.read_back()

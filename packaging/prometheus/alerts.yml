@@ -39,6 +39,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Node {{ $labels.node }} in rack {{ $labels.rack }} answers no orchestrator."
+      - alert: FhvNodeSlow
+        expr: max by (node, rack) (fhv_fleet_node_slow) == 1
+        labels: {severity: warning}
+        annotations:
+          summary: "Node {{ $labels.node }} in rack {{ $labels.rack }} is slow. fhv status gives the cause."
       - alert: FhvMembersShareHost
         expr: max(fhv_fleet_volumes_sharing_host) > 0
         for: 30m

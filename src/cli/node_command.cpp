@@ -10,6 +10,7 @@
 #include "cli/units.h"
 #include "io/disk_probe.h"
 #include "io/socket_address.h"
+#include "io/thread_load.h"
 #include "node/node.h"
 #include "rpc/credential.h"
 #include "store/disk_store.h"
@@ -133,6 +134,7 @@ Task<Status> run_node(const Arguments& arguments, Transport& transport) {
   const DiskProbe disk_probe(store_options.directory);
   NodeOptions options = get_node_options(arguments);
   options.get_probe_stall = [&disk_probe] { return disk_probe.get_stall(); };
+  options.get_cpu_time = get_thread_cpu_time;
   auto node = co_await start_node(std::move(options), **store, transport);
   if (!node) co_return make_failure(node.error());
   auto server = co_await open_with_retry(ErrorCode::io_error, [&] {

@@ -67,7 +67,9 @@ Result<ApiServer> start_api_server(const Arguments& arguments, Transport& transp
 
 Task<Status> run_process(const Arguments& arguments, Transport& transport) {
   FHV_TRY(co_return, check_cluster_directory(arguments.cluster_directory, Identity::Role::administrator));
-  Reconciler reconciler(transport, {.grace = arguments.get_duration("--grace"), .is_background = true});
+  Reconciler reconciler(transport, {.grace = arguments.get_duration("--grace"),
+                                    .is_background = true,
+                                    .marks_slow_hosts = !arguments.has_value("--ignore-slow-hosts")});
   const Result<ApiServer> server = start_api_server(arguments, transport, reconciler);
   if (!server) co_return std::unexpected(server.error());
   TaskScope scope;
@@ -114,6 +116,9 @@ const CommandRegistration kRun({
                     .help = "How long an unresponsive node may take to return before it loses its witness roles",
                     .type = ValueType::duration,
                     .default_value = "60s"},
+                   {.name = "--ignore-slow-hosts",
+                    .help = "Mark no host as slow, for a fleet in which a few hosts are meant to be much slower",
+                    .type = ValueType::flag},
                    kTlsCertificateParameter,
                    kTlsKeyParameter},
     .run = run_server<run_process>,

@@ -44,9 +44,17 @@ void print_summary(const FleetView& view) {
   std::vector<TableRow> rows = {
       {"Nodes", fmt::format("{} in {}", view.nodes.size(), format_count(summary.racks.size(), "rack"))}};
   for (const auto& [state, names] : summary.nodes_by_state) {
-    if (state != "active")
+    if (state != "active" && state != "slow")
       rows.push_back({"", fmt::format("{} {}: {}", names.size(), state, join_names(names, kMaxNameCount))});
   }
+  std::vector<std::string> slow_names;
+  slow_names.reserve(summary.slow_nodes.size());
+  for (const NodeView* node : summary.slow_nodes) {
+    slow_names.push_back(fmt::format("{} ({} on host {})", node->entry.name,
+                                     get_cause_name(node->status->intent.slowness.cause), get_host_name(node->entry)));
+  }
+  if (!slow_names.empty())
+    rows.push_back({"", fmt::format("{} slow: {}", slow_names.size(), join_names(slow_names, kMaxRowCount))});
   if (!summary.unlisted_nodes.empty()) {
     rows.push_back({"", fmt::format("{} not in this cluster.toml: {}", summary.unlisted_nodes.size(),
                                     join_names(summary.unlisted_nodes, kMaxNameCount))});

@@ -130,7 +130,9 @@ std::vector<std::string> choose_record_holders(const Configuration& claim, const
 }
 
 Result<Candidate*> find_requested_node(const NodeTable& nodes, Placement& placement, const std::string& name) {
-  if (const Result<NodeStatus> status = nodes.get_status(name); !status) return std::unexpected(status.error());
+  FHV_TRY_VALUE(return, status, nodes.get_status(name));
+  if (is_slow(status.intent))
+    return make_error(ErrorCode::wrong_state, "node '{0}' is slow; 'fhv node uncordon {0}' clears that mark", name);
   if (Candidate* candidate = placement.find_candidate(name)) return candidate;
   return make_error(ErrorCode::wrong_state, "node '{}' is cordoned or in maintenance, and accepts no new volume", name);
 }

@@ -43,7 +43,8 @@ SetIntentRequest make_drain_cancellation() {
           .is_draining = false,
           .is_drain_paused = false,
           .drain_rate_limit = 0,
-          .keeps_racks_apart = false};
+          .keeps_racks_apart = false,
+          .slow_cause = SlowCause::none};
 }
 
 Status check_drain_intents(const NodeTable& nodes, const std::set<std::string>& node_names) {

@@ -41,12 +41,16 @@ std::optional<std::size_t> ThreadLoads::move_task(std::size_t thread_index, doub
   return target - entries_.begin();
 }
 
-Duration get_thread_runnable_time() {
+Duration get_thread_cpu_time() {
   timespec run_time{};
   ::clock_gettime(CLOCK_THREAD_CPUTIME_ID, &run_time);
+  return 1s * run_time.tv_sec + 1ns * run_time.tv_nsec;
+}
+
+Duration get_thread_runnable_time() {
   std::int64_t wait_ns = 0;  // Stays 0 on a kernel without scheduler statistics.
   std::sscanf(read_small_file("/proc/thread-self/schedstat", kKiB).value_or("").c_str(), "%*s %" SCNd64, &wait_ns);
-  return 1s * run_time.tv_sec + 1ns * (run_time.tv_nsec + wait_ns);
+  return get_thread_cpu_time() + 1ns * wait_ns;
 }
 
 }  // namespace fhv

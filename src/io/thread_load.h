@@ -32,6 +32,7 @@ class ThreadLoads {
   std::vector<Entry> entries_;
 };
 
+Duration get_thread_cpu_time();
 // How long the calling thread has run or has waited for a CPU.
 Duration get_thread_runnable_time();
 

@@ -24,10 +24,23 @@ namespace {
 constexpr Duration kAuthorityTimeout = 1s;
 constexpr Duration kClaimResolutionTimeout = 20s;
 constexpr Duration kRelayedIntentTimeout = 3s;
+constexpr std::uint64_t kRelapseWindowMs = 24h / 1ms;
 
 // Each volume that needs a new member sends this request, so thousands can arrive together.
 Task<Result<NodeStatus>> handle_get_node(HandlerContext& context, GetNodeRequest) {
   co_return co_await context.volumes.fetch_node_status();
+}
+
+void update_slowness(Slowness& slowness, SlowCause cause) {
+  const bool was_slow = std::exchange(slowness.cause, cause) != SlowCause::none;
+  if (was_slow == (cause != SlowCause::none)) return;
+  if (was_slow) {
+    slowness.end_time_ms = get_unix_milliseconds();
+  } else {
+    const bool is_relapse =
+        slowness.end_time_ms != 0 && get_unix_milliseconds() < slowness.end_time_ms + kRelapseWindowMs;
+    slowness.relapse_count = is_relapse ? slowness.relapse_count + 1 : 0;
+  }
 }
 
 Task<Result<NodeStatus>> handle_set_intent(HandlerContext& context, SetIntentRequest request) {
@@ -37,8 +50,9 @@ Task<Result<NodeStatus>> handle_set_intent(HandlerContext& context, SetIntentReq
   if (!request.receiver_names.empty() && std::ranges::count(request.receiver_names, node.self.name) == 0)
     co_return make_error(ErrorCode::wrong_node, "its address belongs to node {:?}", node.self.name);
   NodeIntent& intent = node.intent;
-  const bool was_cordoned = node.is_cordoned();
-  const bool was_in_maintenance = intent.is_in_maintenance;
+  const bool was_refusing_copies = node.refuses_copies();
+  const bool was_evacuating = node.must_evacuate_copies();
+  if (request.slow_cause) update_slowness(intent.slowness, *request.slow_cause);
   intent.is_cordoned = request.is_cordoned.value_or(intent.is_cordoned);
   intent.is_draining = request.is_draining.value_or(intent.is_draining);
   intent.drain_scope = intent.is_draining ? std::max(intent.drain_scope, request.drain_scope) : DrainScope::node;
@@ -70,9 +84,11 @@ Task<Result<NodeStatus>> handle_set_intent(HandlerContext& context, SetIntentReq
   for (const auto& [id, volume] : context.volumes.get_volumes()) {
     if (volume->get_configuration().is_deleted) continue;
     if (is_copy(volume->get_role())) {
-      if (!was_in_maintenance) volume->spawn(run_maintenance(*volume));
-    } else if (was_cordoned && !node.is_cordoned() && !volume->get_record().incoming_move) {
+      if (!was_evacuating) volume->spawn(run_maintenance(*volume));
+    } else if (was_refusing_copies && !node.refuses_copies() && !volume->get_record().incoming_move) {
       volume->get_destination().start();
+    } else if (request.slow_cause) {
+      volume->get_destination().notify_intent_change();
     }
     volume->get_change_signal().notify_all();
   }

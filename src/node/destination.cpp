@@ -40,6 +40,12 @@ constexpr std::uint64_t kComparisonStepBytes = 16 * kMiB;
 
 // Forwarded mutations are synced at this interval, which bounds both their memory and the work of the prepare step.
 constexpr std::size_t kForwardSyncBytes = 256 * kKiB;
+// Forwarded mutations are acknowledged without waiting for the disk, until it is this far behind.
+constexpr std::size_t kMaxSyncingBytes = 8 * kMiB;
+constexpr std::uint64_t kMaxSyncStallMs = 1000;
+// A disk that falls behind more often cannot catch up unless the writers wait for it.
+constexpr int kMaxDiskSuspensionCount = 3;
+constexpr Duration kVerdictPollInterval = 200ms;
 // The stream is suspended once it has cost this share of the volume's size.
 constexpr double kMaxForwardedShare = 1.0 / 64;
 
@@ -67,7 +73,8 @@ void Destination::start() {
   if (is_displaced(volume_.get_configuration(), node_.self.id)) {
     scope_.spawn(run_displacement_watch());
   } else {
-    has_return_failed_ = false;
+    has_return_failed_ = has_started_return_ = false;
+    stalled_return_count_ = 0;
   }
   scope_.spawn(run_tasks());
 }
@@ -105,6 +112,7 @@ void Destination::begin_move(const MovePlan& plan, std::uint64_t total_bytes) {
   if (!retained_sequence_) retained_sequence_ = find_retained_sequence(volume_);
   has_restarted_seed_ = false;
   has_disk_stalled_ = false;
+  disk_suspension_count_ = 0;
   volume_.update_record([&](Record& record) { record.incoming_move = plan; });
 }
 
@@ -170,7 +178,7 @@ bool Destination::is_ready() const {
 bool Destination::must_abort_move() const {
   const MovePlan& plan = *volume_.get_record().incoming_move;
   const NodeIntent& intent = node_.intent;
-  if (has_return_failed_ && plan.is_repair) return true;
+  if (is_slow(intent) || (has_return_failed_ && plan.is_repair)) return true;
   return intent.is_cordoned || intent.is_draining || (intent.is_in_maintenance && (plan.is_offline || plan.is_repair));
 }
 
@@ -184,8 +192,32 @@ void Destination::count_forwarded_bytes(std::size_t byte_count) {
   forwarded_bytes_ += byte_count;
   if (stream_state_ != StreamState::live || job_.is_catching_up || volume_.get_copy().gaps.empty()) return;
   if (static_cast<double>(forwarded_bytes_) <= kMaxForwardedShare * static_cast<double>(job_.total_bytes)) return;
+  suspend_stream();
+}
+
+void Destination::suspend_stream() {
   stream_state_ = StreamState::suspended;
   changed_.notify_all();
+  if (transfer_scope_.is_empty()) transfer_scope_.spawn(run_transfer());
+}
+
+Task<> Destination::sync_forwarded_bytes() {
+  const std::size_t byte_count = std::exchange(unsynced_bytes_, 0);
+  syncing_bytes_ += byte_count;
+  co_await node_.health.run_timed_sync();
+  syncing_bytes_ -= byte_count;
+}
+
+// A delayed reply slows the writers down. That is right if they outpace a healthy disk, but a slow one suspends the
+// stream instead.
+bool Destination::must_delay_stream() {
+  const std::uint64_t stall_ms = node_.get_disk_stall_ms();
+  if (syncing_bytes_ <= kMaxSyncingBytes && stall_ms < kMaxSyncStallMs) return false;
+  if (stream_state_ != StreamState::live) return syncing_bytes_ > 2 * kMaxSyncingBytes;
+  if (stall_ms < kSlowDiskStallMs || disk_suspension_count_ == kMaxDiskSuspensionCount) return true;
+  ++disk_suspension_count_;
+  suspend_stream();
+  return false;
 }
 
 std::optional<MoveStatus> Destination::get_move_status() const {
@@ -252,9 +284,10 @@ Result<bool> Destination::handle_forward(ForwardRequest request) {
     return volume_.refuse(ErrorCode::wrong_state, "destination {} lacks data up to final sequence {}", node_.self.name,
                           *request.final_sequence);
   }
-  const bool needs_sync = request.final_sequence || unsynced_bytes_ >= kForwardSyncBytes;
-  if (needs_sync) unsynced_bytes_ = 0;
-  return needs_sync;
+  if (request.final_sequence) unsynced_bytes_ = 0;
+  if (unsynced_bytes_ < kForwardSyncBytes) return request.final_sequence.has_value();
+  sync_scope_.spawn(sync_forwarded_bytes());
+  return must_delay_stream();
 }
 
 // A destination ends a move only on a serving owner's refusal, never on a timeout (R4).
@@ -263,7 +296,8 @@ Task<> Destination::run_move() {
   if (!is_move_obsolete(*get_move_status(), volume_.get_configuration())) disconnection_time_.reset();
   if (job_.last_progress == Instant()) job_.last_progress = get_time();
   // Each rollback logs a record, so a hung disk causes at most one.
-  co_await node_.store.sync();
+  sync_latency_ = co_await node_.health.run_timed_sync();
+  has_disk_stalled_ |= sync_latency_ >= kSlowDiskStallMs * 1ms;
   Instant next_search_time = get_time();
   HandoffAdmission admission;
   for (Backoff backoff(5ms, kSubscribeInterval);;) {
@@ -298,6 +332,13 @@ Task<> Destination::run_move() {
       co_await send_verb(Verb::abort);
       co_await sleep_for(backoff.draw_delay());
     } else if (request.move.phase == MovePhase::ready && request.move.plan.hands_off_when_ready) {
+      // A planner can choose another destination.
+      const bool is_replaceable = request.move.plan.keeps_seed && !request.move.plan.is_repair;
+      if (is_replaceable && co_await node_.health.should_await_verdict(sync_latency_, reply->commit_latency_us * 1us)) {
+        co_await changed_.wait_for(draw_jitter(kVerdictPollInterval));
+        continue;
+      }
+      sync_latency_ = {};
       if (!co_await wait_for_admission(admission)) continue;
       co_await request_handoff();
       admission.scope.cancel();
@@ -371,6 +412,7 @@ Task<> Destination::run_transfer() {
   last_error_.clear();
   job_.is_catching_up = true;
   if (stream_state_ == StreamState::live) co_await compare_with_sources();
+  if (stream_state_ == StreamState::suspended && syncing_bytes_ > 0) co_await node_.store.sync();
   if (stream_state_ != StreamState::live) {
     compared_end_ = {};  // It does not cover the changes that follow.
     stream_state_ = StreamState::restarting;
@@ -378,7 +420,7 @@ Task<> Destination::run_transfer() {
     co_return;
   }
   // A stream that restarts during the sync can add a gap.
-  co_await node_.store.sync();
+  sync_latency_ = co_await node_.health.run_timed_sync();
   if (!is_ready()) co_return co_await run_transfer();
   retained_sequence_.reset();
   node_.observe_step("seed");

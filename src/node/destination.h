@@ -13,6 +13,7 @@ class Destination {
   // Restarts the tasks for the record as it is now. Neither is callable from those tasks.
   void start();
   void stop();
+  void notify_intent_change() { changed_.notify_all(); }
 
   // Precondition: the node is not a copy and has no move. Yields the owner's answer to the first subscription.
   Task<Status> admit_move(MovePlan plan, std::uint64_t total_bytes);
@@ -35,7 +36,8 @@ class Destination {
     TaskScope scope;  // Empty unless the handoff waits or counts as running.
   };
   // A busy volume's stream is suspended once per move, until the old data has arrived. Its overwrites are then sent
-  // once, and paced with the other bulk data, which costs less than forwarding each of them.
+  // once, and paced with the other bulk data, which costs less than forwarding each of them. It is also suspended while
+  // the disk is far behind.
   enum class StreamState : std::uint8_t { absent, live, suspended, restarting };
 
   void begin_move(const MovePlan& plan, std::uint64_t total_bytes);
@@ -43,11 +45,14 @@ class Destination {
   StreamAction get_stream_action() const;
   SubscribeRequest make_subscription() const;
   bool is_ready() const;
-  bool can_hand_off() const { return is_ready() && !node_.is_cordoned(); }
+  bool can_hand_off() const { return is_ready() && !node_.refuses_copies(); }
   bool must_abort_move() const;
   void apply_limits(const ProbeReply& source);
   void follow_stream();
   void count_forwarded_bytes(std::size_t byte_count);
+  void suspend_stream();
+  bool must_delay_stream();
+  Task<> sync_forwarded_bytes();
 
   Task<> run_tasks();
   Task<> run_move();
@@ -87,14 +92,20 @@ class Destination {
   bool has_restarted_seed_ = false;  // After a difference. It happens at most once per move.
   bool has_disk_stalled_ = false;    // At any subscription of the current move.
   bool has_return_failed_ = false;   // For lack of space, during the current displacement.
+  bool has_started_return_ = false;
+  int stalled_return_count_ = 0;  // The returns of the current displacement that ended while the disk stalled.
   std::optional<MovePlan> last_plan_;
   std::optional<Instant> retention_end_;  // Of the seed that last_plan_ left.
   bool has_limits_from_owner_ = false;    // The last subscription brought them. An owner of version 0.1 never does.
   bool is_source_in_service_ = false;     // It has answered, and is not cordoned.
   StreamState stream_state_ = StreamState::absent;
   std::uint64_t forwarded_bytes_ = 0;
-  std::size_t unsynced_bytes_ = 0;
+  std::size_t unsynced_bytes_ = 0;  // Forwarded since the last sync started.
+  std::size_t syncing_bytes_ = 0;
+  int disk_suspension_count_ = 0;  // Of the current move's stream, because the disk fell behind.
+  Duration sync_latency_{};        // At the move's start, or at the seed's end.
   Signal changed_;
+  TaskScope sync_scope_;
   TaskScope transfer_scope_;
   TaskScope scope_;
 };

@@ -8,7 +8,7 @@ namespace fhv {
 // evacuation keeps the data for the node's return. An unplanned one is for a copy that cannot be repaired (R14).
 Task<> evacuate_copy(Volume& volume, bool is_planned);
 
-// For a spawned task: evacuates the copy while the node is in maintenance, retrying until that succeeds.
+// For a spawned task: evacuates the copy while the node is in maintenance or slow, retrying until that succeeds.
 Task<> run_maintenance(Volume& volume);
 
 }  // namespace fhv

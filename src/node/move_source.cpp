@@ -117,7 +117,8 @@ Result<SubscribeReply> MoveSource::handle_subscribe(const SubscribeRequest& requ
   const SubscriptionEffects effects =
       machine_.handle_subscription(request, make_subscription_context(separated.has_value()));
   SubscribeReply reply{.allocated_bytes = volume_.get_copy().allocated_bytes,
-                       .has_new_stream = effects.stream_action == StreamAction::restart};
+                       .has_new_stream = effects.stream_action == StreamAction::restart,
+                       .commit_latency_us = static_cast<std::uint64_t>(pipeline_.get_commit_latency() / 1us)};
   apply_effects(effects, request);
   using Verdict = SubscriptionEffects::Verdict;
   if (effects.verdict == Verdict::shared_host)

@@ -43,6 +43,7 @@ class StorageNode final : public Node {
                                     [this] { return context_.is_self_banned(); });
     add_peer_handlers(dispatcher_, handlers_);
     context_.transfers.add_handlers(dispatcher_);
+    context_.health.add_handler(dispatcher_);
     add_admin_handlers(dispatcher_, handlers_);
     add_claim_handlers(dispatcher_, handlers_);
     add_verb_handlers(dispatcher_, handlers_);

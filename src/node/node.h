@@ -35,6 +35,7 @@ struct NodeOptions {
   std::function<Result<std::shared_ptr<PositionFile>>(NodeId)> open_position_file;
   // Called at the start, and when the credential's root keys change.
   std::function<std::vector<Block256>()> load_root_keys = [] { return std::vector<Block256>(); };
+  std::function<Duration()> get_cpu_time;  // Of the calling thread. Without it, the node's work takes no time.
 };
 
 // A storage node on the current scheduler. It does all its I/O through `store` and `transport`, which must outlive it.

@@ -6,6 +6,7 @@
 #include "node/admission.h"
 #include "node/ban_fetcher.h"
 #include "node/disk_check.h"
+#include "node/health_meter.h"
 #include "node/keeper.h"
 #include "node/metadata.h"
 #include "node/node.h"
@@ -48,6 +49,7 @@ struct NodeContext {
   PositionSigner signer;
   Keeper keeper{*this};
   DiskCheck disk_check{*this};
+  HealthMeter health{*this};
 
   // Logs `intent` and the rest of NodeMetadata. It is durable after the next sync of the store.
   void save_intent() {
@@ -73,6 +75,8 @@ struct NodeContext {
   bool is_cordoned() const {
     return intent.is_cordoned || intent.is_draining || intent.is_in_maintenance || is_self_banned();
   }
+  bool refuses_copies() const { return is_cordoned() || is_slow(intent); }
+  bool must_evacuate_copies() const { return intent.is_in_maintenance || is_slow(intent); }
   std::uint64_t get_disk_stall_ms() const {
     const Duration probe_stall = options.get_probe_stall ? options.get_probe_stall() : Duration();
     return std::max(store.get_usage().sync_stall, probe_stall) / 1ms;
@@ -82,7 +86,7 @@ struct NodeContext {
     const StoreUsage usage = store.get_usage();
     return usage.free_bytes > std::min(usage.capacity_bytes / 50, kGiB);
   }
-  bool can_host_copy() const { return !is_cordoned() && !has_hung_disk() && has_space_for_copy(); }
+  bool can_host_copy() const { return !refuses_copies() && !has_hung_disk() && has_space_for_copy(); }
   void observe_step(std::string_view step) const {
     if (options.step_observer) options.step_observer(step);
   }

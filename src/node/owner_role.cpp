@@ -38,7 +38,11 @@ OwnerPipelineEvents OwnerRole::make_pipeline_events() {
       .on_charge = [this](std::size_t byte_count) { limit_reporter_.record_request(byte_count); },
       .on_snapshot_work = [this] { snapshot_work_.notify_change(); },
       .is_node_banned = [this](NodeId id) { return node_.is_banned(id); },
-      .on_latency = [this](Duration latency) { node_.admission.record_tenant_latency(latency); }};
+      .on_latency =
+          [this](Duration latency) {
+            node_.admission.record_tenant_latency(latency);
+            node_.health.record_latency(latency, volume_.get_configuration().mirror.name);
+          }};
 }
 
 void OwnerRole::start() {

@@ -154,7 +154,9 @@ Task<Result<ReplicateReply>> handle_replicate(HandlerContext& context, Replicate
   if (!reply) co_return reply;
   // The owner commits only after this reply, so the apply that follows finds its index entries in memory.
   const Future<Done> synced = node.store.sync(), prefetched = node.store.prefetch_tail(write.volume);
+  const Instant start_time = get_time();
   co_await synced;
+  node.health.record_latency(get_time() - start_time);
   co_await prefetched;
   co_return reply;
 }

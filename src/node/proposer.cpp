@@ -39,8 +39,8 @@ void Proposer::handle_unresponsive_copy() {
   start_recovery();
 }
 
-void Proposer::force_failover(std::string initiator, bool is_planned) {
-  forced_failover_ = {.initiator = std::move(initiator), .is_planned = is_planned, .allows_return = is_planned};
+void Proposer::force_failover(std::string initiator, bool is_planned, bool allows_return) {
+  forced_failover_ = {.initiator = std::move(initiator), .is_planned = is_planned, .allows_return = allows_return};
   start_recovery();
 }
 

@@ -27,7 +27,7 @@ class Proposer {
   // As start_recovery, but does not wait for the other copy to answer.
   void handle_unresponsive_copy();
   // As start_recovery, but rotates the other copy out even if it answers.
-  void force_failover(std::string initiator, bool is_planned);
+  void force_failover(std::string initiator, bool is_planned, bool allows_return);
   // As force_failover, for a copy that answers but keeps the volume from serving. It can take its role back.
   void displace_other_copy(std::string_view reason);
   // Called after another member sealed this one. Starts recovery unless that member finishes soon.

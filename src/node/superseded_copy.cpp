@@ -10,6 +10,8 @@ namespace {
 // A returning node stays in contact for this long, doubled for each recent failover, before it takes its role back.
 constexpr Duration kInitialHoldDown = 500ms;
 constexpr int kMaxHoldDownDoublings = 9;
+// Each attempt to hand off to a slow disk stalls the tenant. This is doubled for each return that has failed so.
+constexpr Duration kStalledReturnHoldDown = 15s;
 constexpr std::uint64_t kFailoverMemoryMs = 3600 * 1000;
 constexpr Duration kSeedRetention = 10min;
 
@@ -32,11 +34,14 @@ Task<> Destination::run_displacement_watch() {
                             .verb = Verb::end_displacement,
                             .initiator = node_.self.name};
   const bool is_planned = configuration.displacement->is_planned;
+  // A volume has one displacement at a time, so a node that stays slow must not keep it.
+  const Instant slowness_deadline = get_time() + kMaintenanceGraceFactor * node_.options.backfill_grace;
   for (Backoff backoff(kInitialHoldDown, 5s);;) {
     co_await sleep_for(backoff.draw_delay());
     const bool is_only_cordoned = node_.intent.is_cordoned && !node_.intent.is_in_maintenance;
     // The long grace period of a planned displacement must not outlast the maintenance.
     bool must_end = node_.intent.is_draining || !can_reclaim_role() || (is_only_cordoned && is_planned);
+    must_end |= is_slow(node_.intent) && get_time() >= slowness_deadline;
     // Until the backfill has ended, the end of a cordon would save it.
     if (!must_end && is_only_cordoned) {
       const Result<ExchangeReply> mirror = co_await volume_.get_peers().notify_peer(configuration.mirror);
@@ -55,14 +60,17 @@ Task<> Destination::reclaim_role(TaskScope& admitted_return) {
   const std::uint64_t now_ms = get_unix_milliseconds();
   const int failover_count =
       count_failovers(configuration, node_.self.name, now_ms - std::min(now_ms, kFailoverMemoryMs));
-  const Duration hold_down = displacement.is_planned
-                                 ? 0ms
-                                 : kInitialHoldDown * (1 << std::clamp(failover_count - 1, 0, kMaxHoldDownDoublings));
+  Duration hold_down = displacement.is_planned
+                           ? 0ms
+                           : kInitialHoldDown * (1 << std::clamp(failover_count - 1, 0, kMaxHoldDownDoublings));
+  if (std::exchange(has_started_return_, false) && has_disk_stalled_) ++stalled_return_count_;
+  if (stalled_return_count_ > 0)
+    hold_down += kStalledReturnHoldDown * (1 << std::min(stalled_return_count_ - 1, kMaxHoldDownDoublings));
 
   Backoff backoff(100ms, 5s);
   for (Instant contact_start = get_time();;) {
-    // Leaving maintenance restarts this task.
-    if (node_.is_cordoned()) co_return;
+    // The end of a maintenance or of a slowness restarts this task.
+    if (node_.refuses_copies()) co_return;
     // A disk that has stalled for less than the limit must not get a copy either.
     co_await node_.store.sync();
     Result<ExchangeReply> owner = make_error(ErrorCode::wrong_state, "this node cannot host the copy");
@@ -79,7 +87,8 @@ Task<> Destination::reclaim_role(TaskScope& admitted_return) {
     }
   }
   co_await node_.admission.admit_operation(WorkClass::role_return, admitted_return);
-  if (node_.is_cordoned()) co_return;
+  if (node_.refuses_copies()) co_return;
+  has_started_return_ = true;
   begin_move({.id = draw_id<MoveId>(),
               .source = configuration.mirror.id,
               .source_name = configuration.mirror.name,

@@ -57,6 +57,10 @@ Status check_seed(const NodeContext& node, VolumeTable& volumes, const SeedReque
   }
   if (current != nullptr) return make_error(ErrorCode::busy, "volume '{}' is being moved to {}", name, node.self.name);
   if (node.is_cordoned()) return make_error(ErrorCode::wrong_state, "destination {} is cordoned", node.self.name);
+  if (is_slow(node.intent)) {
+    return make_error(ErrorCode::wrong_state, "destination {0} is slow ({1}); 'fhv node uncordon {0}' clears that mark",
+                      node.self.name, get_cause_name(node.intent.slowness.cause));
+  }
   if (node.has_hung_disk()) {
     return make_error(ErrorCode::wrong_state, "the disk of destination {} has not completed a write for {} ms",
                       node.self.name, node.get_disk_stall_ms());
@@ -227,7 +231,8 @@ Task<Result<VolumeStatus>> run_failover(Volume& volume, const VerbRequest& reque
   if (lacks_new_mirror) {
     co_return volume.refuse(ErrorCode::wrong_state, "no node can host a new mirror of volume '{}'", volume.get_name());
   }
-  volume.get_proposer()->force_failover(request.initiator, request.is_planned);
+  volume.get_proposer()->force_failover(request.initiator, request.is_planned && !request.is_copy_slow,
+                                        request.is_planned);
   co_return co_await await_verb(volume, request, {});
 }
 

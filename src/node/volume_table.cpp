@@ -140,6 +140,8 @@ NodeStatus VolumeTable::get_node_status() const {
   status.name_index = node_.registrar.get_status();
   status.outdated_caller = node_.transport.find_outdated_caller();
   status.disk_stall_ms = node_.get_disk_stall_ms();
+  status.recent_latency_us = node_.health.get_recent_latency() / 1us;
+  status.slowest_mirror_name = node_.health.get_slowest_mirror_name();
   const Traffic traffic = node_.transport.get_foreground_traffic();
   status.foreground_bytes_received = traffic.received_bytes;
   status.recent_foreground_rate = measure_foreground_rate(traffic.received_bytes);

@@ -80,7 +80,9 @@ void plan_confirmation(Planner& planner, const VolumeView& volume) {
   if (volume.complete_copies.size() < 2) {
     // A spare has replaced that node, so no change of the witness ends the mirror's wait for it.
     for (const Member& source : configuration.backfill_sources) {
-      if (is_displaced(configuration, source.id) && planner.is_draining(source.name)) {
+      const NodeStatus* status = planner.get_input().view.nodes.find_status(source);
+      const bool stays_away = planner.is_draining(source.name) || (status != nullptr && is_slow(status->intent));
+      if (is_displaced(configuration, source.id) && stays_away) {
         planner.add_verb(volume, {.verb = Verb::end_displacement, .initiator = std::string(kDrainInitiator)},
                          fmt::format("start the backfill without {}", source.name));
       }

@@ -46,25 +46,28 @@ Json format_node(const NodeView& node) {
                    {"state", get_node_state_name(node)},
                    {"reachable", node.status.has_value()},
                    {"error", node.status ? Json() : Json(node.error)}};
-  const Json figures = {{"id", format_id(status.node.id.value)},
-                        {"version", get_version(status)},
-                        {"cordoned", status.intent.is_cordoned},
-                        {"draining", status.intent.is_draining},
-                        {"awaits_rebalance", node.awaits_rebalance},
-                        {"maintenance", status.intent.is_in_maintenance},
-                        {"drain_rate_limit", status.intent.drain_rate_limit},
-                        {"capacity_bytes", status.capacity_bytes},
-                        {"allocated_bytes", status.allocated_bytes},
-                        {"free_bytes", status.free_bytes},
-                        {"used_fraction", get_used_fraction(status)},
-                        {"provisioned_bytes", status.provisioned_bytes ? Json(*status.provisioned_bytes) : Json()},
-                        {"transfer_bytes_sent", status.transfer_bytes_sent},
-                        {"transfer_bytes_received", status.transfer_bytes_received},
-                        {"owner_count", status.owner_count},
-                        {"mirror_count", status.mirror_count},
-                        {"witness_count", status.witness_count},
-                        {"incoming_move_count", status.incoming_move_count},
-                        {"failover_count", status.failover_count}};
+  const Json figures = {
+      {"id", format_id(status.node.id.value)},
+      {"version", get_version(status)},
+      {"cordoned", status.intent.is_cordoned},
+      {"draining", status.intent.is_draining},
+      {"awaits_rebalance", node.awaits_rebalance},
+      {"maintenance", status.intent.is_in_maintenance},
+      {"is_slow", is_slow(status.intent)},
+      {"slow_cause", is_slow(status.intent) ? Json(get_cause_name(status.intent.slowness.cause)) : Json()},
+      {"drain_rate_limit", status.intent.drain_rate_limit},
+      {"capacity_bytes", status.capacity_bytes},
+      {"allocated_bytes", status.allocated_bytes},
+      {"free_bytes", status.free_bytes},
+      {"used_fraction", get_used_fraction(status)},
+      {"provisioned_bytes", status.provisioned_bytes ? Json(*status.provisioned_bytes) : Json()},
+      {"transfer_bytes_sent", status.transfer_bytes_sent},
+      {"transfer_bytes_received", status.transfer_bytes_received},
+      {"owner_count", status.owner_count},
+      {"mirror_count", status.mirror_count},
+      {"witness_count", status.witness_count},
+      {"incoming_move_count", status.incoming_move_count},
+      {"failover_count", status.failover_count}};
   for (const auto& [key, value] : figures.items()) document[key] = node.status ? value : Json();
   return document;
 }
@@ -148,8 +151,10 @@ Json format_status(const FleetView& view, const FleetSummary& summary) {
                    {"stalled_moves", format_problems(summary.stalled_moves)},
                    {"unreachable", view.nodes.list_unreachable()},
                    {"unlisted", summary.unlisted_nodes},
+                   {"slow", Json::array()},
                    {"fullest_nodes", Json::array()},
                    {"racks", Json::array()}};
+  for (const NodeView* node : summary.slow_nodes) document["slow"].push_back(node->entry.name);
   for (const auto& [state, names] : summary.nodes_by_state) document["node_counts"][std::string(state)] = names.size();
   for (std::size_t index = 0; index < summary.volume_counts.size(); ++index) {
     document["volume_counts"][std::string(get_state_name(static_cast<VolumeState>(index)))] =
@@ -280,7 +285,8 @@ std::string_view get_node_state_name(const NodeView& node) {
       node.status->allocated_bytes == 0)
     return "drained";
   if (intent.is_draining) return intent.is_drain_paused ? "drain_paused" : "draining";
-  return intent.is_cordoned ? "cordoned" : "active";
+  if (intent.is_cordoned) return "cordoned";
+  return is_slow(intent) ? "slow" : "active";
 }
 
 }  // namespace fhv

@@ -38,7 +38,7 @@ Json format_history(const Configuration& configuration);
 // One node's record of a volume, as the reply to a verb.
 Json format_record(const VolumeStatus& status);
 
-// "active", "cordoned", "draining", "drain_paused", "drained", "maintenance", "disk_hung" or "unreachable".
+// "active", "slow", "cordoned", "draining", "drain_paused", "drained", "maintenance", "disk_hung" or "unreachable".
 std::string_view get_node_state_name(const NodeView& node);
 
 }  // namespace fhv

@@ -71,6 +71,7 @@ Task<> NodeMonitor::probe_node(std::string name, Duration timeout) {
   Result<NodeStatus> status = co_await transport_.call(name, GetNodeRequest{}, {.timeout = timeout});
   NodeHealth& health = nodes_.at(name);
   health.is_probing = false;
+  health.probe_duration = get_time() - start_time;
   health.has_crashed =
       !status && status.error().code == ErrorCode::unreachable && get_time() < start_time + kMaxRefusalTime;
   if (status && status->node.name == name) {

@@ -17,6 +17,7 @@ struct NodeHealth {
   LinkRateMeter link_meter;
   bool is_probing = false;
   Instant answer_time = Instant::min();
+  Duration probe_duration{};  // Of the last probe.
 };
 
 // Asks each node for its status once a second, independently, so that an unresponsive node delays nothing else.

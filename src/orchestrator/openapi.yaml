@@ -745,7 +745,7 @@ components:
         host: {type: string}
         rack: {type: string}
         address: {type: string}
-        state: {enum: [active, cordoned, draining, drain_paused, drained, maintenance, disk_hung, unreachable]}
+        state: {enum: [active, slow, cordoned, draining, drain_paused, drained, maintenance, disk_hung, unreachable]}
         reachable: {type: boolean}
         error: {type: [string, "null"]}
         id: {type: [string, "null"]}
@@ -754,6 +754,8 @@ components:
         draining: {type: [boolean, "null"]}
         awaits_rebalance: {type: [boolean, "null"], description: Its new disk is unused until fhv rebalance.}
         maintenance: {type: [boolean, "null"]}
+        is_slow: {type: [boolean, "null"], description: An orchestrator has found it much slower than its peers.}
+        slow_cause: {enum: [disk, cpu, link, packet_loss, null]}
         used_fraction: {type: [number, "null"], description: Of the usable bytes that are allocated or reserved.}
         drain_rate_limit: {type: [integer, "null"]}
         capacity_bytes: {type: [integer, "null"]}
@@ -787,6 +789,7 @@ components:
         stalled_moves: {$ref: "#/components/schemas/Problems"}
         complete: {type: boolean, description: False if unreachable nodes may hide volumes.}
         unreachable: {$ref: "#/components/schemas/Names"}
+        slow: {$ref: "#/components/schemas/Names", description: Nodes that are much slower than their peers.}
         unlisted: {$ref: "#/components/schemas/Names", description: Nodes that this cluster.toml lacks.}
         fullest_nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
         racks:

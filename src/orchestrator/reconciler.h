@@ -9,6 +9,7 @@
 #include "orchestrator/node_monitor.h"
 #include "orchestrator/pass_schedule.h"
 #include "orchestrator/role_change_pacer.h"
+#include "orchestrator/slow_host_detector.h"
 
 namespace fhv {
 
@@ -17,6 +18,7 @@ struct ReconcilerOptions {
   std::set<std::string> draining_nodes;  // If empty, the nodes whose intent says so.
   // A background reconciler polls less often, notices the changes that others make, and logs its actions.
   bool is_background = false;
+  bool marks_slow_hosts = true;  // Only if `is_background`.
 };
 
 // Keeps a view of the fleet current, and sends what a planning function derives from it. All its state is a cache, so
@@ -29,7 +31,9 @@ class Reconciler {
   using PlanFunction = std::function<void(Planner&)>;
   // `transport` must outlive the reconciler.
   Reconciler(Transport& transport, ReconcilerOptions options)
-      : transport_(transport), options_(std::move(options)), monitor_(transport) {}
+      : transport_(transport), options_(std::move(options)), monitor_(transport) {
+    if (options_.is_background && options_.marks_slow_hosts) slow_host_detector_.emplace(transport_, monitor_);
+  }
 
   // Yields true if it ran a full scan. Unless ReconcilerOptions::is_background, only a requested scan counts, which
   // alone has ScanOptions::proves_absence.
@@ -85,6 +89,7 @@ class Reconciler {
   Transport& transport_;
   ReconcilerOptions options_;
   NodeMonitor monitor_;
+  std::optional<SlowHostDetector> slow_host_detector_;
   MtuCheck mtu_check_{transport_};
   ScanCaches scan_caches_;
   FleetView view_;

@@ -113,6 +113,7 @@ void add_node(FleetSummary& summary, const NodeView& node) {
     return;
   }
   const NodeStatus& status = *node.status;
+  if (is_slow(status.intent)) summary.slow_nodes.push_back(&node);
   rack.draining_count += status.intent.is_draining ? 1 : 0;
   rack.capacity_bytes += status.capacity_bytes;
   rack.allocated_bytes += status.allocated_bytes;
@@ -294,6 +295,8 @@ std::string format_fleet_metrics(const FleetView& view) {
                         count_roles);
   writer.add_node_gauge(view.nodes, "fhv_fleet_node_draining", "Whether the node is being drained",
                         [](const NodeStatus& status) { return status.intent.is_draining ? 1 : 0; });
+  writer.add_node_gauge(view.nodes, "fhv_fleet_node_slow", "Whether the node is marked as much slower than its peers",
+                        [](const NodeStatus& status) { return is_slow(status.intent) ? 1 : 0; });
   std::map<NodeId, std::uint64_t> move_counts;
   for (const auto& [id, volume] : view.volumes) {
     if (!volume.move) continue;

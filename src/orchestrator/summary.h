@@ -35,7 +35,8 @@ struct FleetSummary {
   std::vector<ShardSet> volumes;
   std::map<std::string, RackSummary> racks;
   std::map<std::string_view, std::vector<std::string>> nodes_by_state;  // By get_node_state_name.
-  std::vector<std::string> unlisted_nodes;     // Known only from the inventories of other nodes.
+  std::vector<std::string> unlisted_nodes;  // Known only from the inventories of other nodes.
+  std::vector<const NodeView*> slow_nodes;
   std::array<std::size_t, 5> volume_counts{};  // By VolumeState.
   std::uint64_t capacity_bytes = 0;
   std::uint64_t allocated_bytes = 0;

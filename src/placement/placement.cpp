@@ -151,6 +151,7 @@ Candidate* Placement::choose_node(const PlacementRequest& request) {
   };
   // Returns nullopt if the candidate does not meet the constraints.
   const auto find_sharing_cost = [&](const Candidate& candidate) -> std::optional<int> {
+    if (!is_witness && is_slow(candidate.node->status->intent)) return std::nullopt;
     int sharing_cost = 0;
     for (std::size_t index = 0; index < std::size(members); ++index) {
       if (!members[index]) continue;
@@ -193,7 +194,7 @@ Placement::Score Placement::compute_score(const PlacementRequest& request, const
   const double hash = hash_pair(request.volume, candidate);
   const double fill = candidate.get_fill(missing_bytes);
   if (request.purpose == Purpose::witness) {
-    return {fill > kMaxPlacedFill ? 1.0 : 0.0,
+    return {fill > kMaxPlacedFill || is_slow(candidate.node->status->intent) ? 1.0 : 0.0,
             (candidate.witness_count + hash) * mean_capacity_bytes_ / get_capacity_bytes(candidate)};
   }
   const Host& host = *candidate.host;

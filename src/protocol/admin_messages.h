@@ -36,6 +36,7 @@ struct SetIntentRequest {
   // Unless empty, the receiver only forwards the request to this node. One before version 0.4.0 would apply it itself.
   std::string relayed_name;
   DrainScope drain_scope = DrainScope::node;  // Never narrows that of a drain in progress.
+  std::optional<SlowCause> slow_cause;
 };
 
 // Selects the records with the lowest ids from `first_volume` on.
@@ -144,6 +145,7 @@ struct VerbRequest {
   // TCP client can reconnect.
   bool is_name_reserved = false;
   bool allows_return = false;  // For replace_witness: a displaced node may still take its role back.
+  bool is_copy_slow = false;  // With `is_planned`: that copy may be failing, so it gets only the usual grace period.
 };
 
 struct VerifyReply {

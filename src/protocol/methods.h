@@ -62,6 +62,7 @@ enum class Method : std::uint16_t {
   announce_keeper,
   count_echoes,
   bid_for_drain,
+  sample_health,
 };
 
 // Names what a request is meant for. The receiver checks all three fields.

@@ -13,7 +13,7 @@ namespace fhv {
 struct ProbeReply {
   Member node;
   std::uint64_t sync_stall_ms = 0;
-  bool can_host_copy = false;  // It has free space, and is neither cordoned nor in maintenance.
+  bool can_host_copy = false;  // It has free space, and is not cordoned, in maintenance or slow.
   bool is_cordoned = false;
   bool is_drain_paused = false;
   std::uint64_t move_rate_limit = 0;  // Bytes per second for `active_move`; 0 is unlimited.
@@ -154,6 +154,7 @@ struct SubscribeReply {
   std::uint64_t allocated_bytes = 0;
   std::optional<ProbeReply> source;  // Present if the owner is the source of the move, which saves probing it.
   bool has_new_stream = false;
+  std::uint64_t commit_latency_us = 0;  // OwnerPipeline::get_commit_latency.
 };
 
 // What a destination needs from its stream of live mutations. The values are part of the wire format: append only.

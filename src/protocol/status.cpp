@@ -18,6 +18,11 @@ std::string_view get_phase_name(MovePhase phase) {
   return std::to_underlying(phase) < kNames.size() ? kNames[std::to_underlying(phase)] : "unknown";
 }
 
+std::string_view get_cause_name(SlowCause cause) {
+  static constexpr auto kNames = std::to_array<std::string_view>({"none", "disk", "cpu", "link", "packet_loss"});
+  return std::to_underlying(cause) < kNames.size() ? kNames[std::to_underlying(cause)] : "unknown";
+}
+
 bool add_node_ids(std::vector<NodeId>& ids, const std::vector<NodeId>& additions) {
   const std::size_t previous_count = ids.size();
   for (const NodeId id : additions) {

@@ -81,6 +81,16 @@ struct PeerDrain {
 // The nodes that an operator has drained together with a node.
 enum class DrainScope : std::uint8_t { node, host, rack };
 
+enum class SlowCause : std::uint8_t { none, disk, cpu, link, packet_loss };
+
+// An orchestrator's verdict that a node is much slower than its peers. Such a node rotates its copies out, gets no new
+// one, and takes no role back.
+struct Slowness {
+  SlowCause cause = SlowCause::none;
+  std::uint32_t relapse_count = 0;  // The consecutive verdicts that came within a day of the previous one's end.
+  std::uint64_t end_time_ms = 0;    // Of the previous verdict, as a Unix time.
+};
+
 // Operator intent, stored on the node that it concerns.
 struct NodeIntent {
   bool is_cordoned = false;        // Accepts no new claim, seed or witness role.
@@ -103,7 +113,10 @@ struct NodeIntent {
   // Every node of the fleet was seen with this level. Unlike `enabled_feature_level`, it excludes no program.
   FeatureLevel common_node_level = FeatureLevel::base;
   DrainScope drain_scope = DrainScope::node;  // Shows that an unresponsive node belongs to this one's drain.
+  Slowness slowness;
 };
+
+inline bool is_slow(const NodeIntent& intent) { return intent.slowness.cause != SlowCause::none; }
 
 // The copies on one node whose other copies are in `rack`.
 struct RackShare {
@@ -144,9 +157,11 @@ struct NodeStatus {
   std::uint64_t reserved_bytes = 0;  // For the rest of the incoming moves.
   // As in CopyLoad, of its copies and incoming moves. Absent up to version 0.2.0.
   std::optional<std::uint64_t> provisioned_bytes;
-  std::optional<OutdatedCaller> outdated_caller;  // The one with the lowest level.
-  std::optional<NameIndexStatus> name_index;      // Absent if its version has none.
-  std::optional<std::uint64_t> write_limit;       // StoreUsage::get_write_limit. Absent up to version 0.3.0.
+  std::optional<OutdatedCaller> outdated_caller;   // The one with the lowest level.
+  std::optional<NameIndexStatus> name_index;       // Absent if its version has none.
+  std::optional<std::uint64_t> write_limit;        // StoreUsage::get_write_limit. Absent up to version 0.3.0.
+  std::optional<std::uint64_t> recent_latency_us;  // HealthMeter::get_recent_latency. Absent up to version 0.4.0.
+  std::string slowest_mirror_name;                 // Of the slowest request that it has served as owner in that period.
 };
 
 // A node refuses further seeds with `busy`.
@@ -161,6 +176,7 @@ inline constexpr int kMaintenanceGraceFactor = 15;
 
 std::string_view get_state_name(LocalState state);
 std::string_view get_phase_name(MovePhase phase);
+std::string_view get_cause_name(SlowCause cause);
 inline std::uint32_t count_roles(const NodeStatus& status) {
   return status.owner_count + status.mirror_count + status.witness_count;
 }

@@ -235,9 +235,9 @@ Task<> OwnerPipeline::track_replication(Future<Result<Bytes>> reply, Sequence th
   progress_.notify_all();
   has_mirror_neighbour_ = mirror->has_active_neighbour;
   if (through > committed_) {
-    const Duration latency = get_time() - send_time;
-    shared_window_.record_commit_time(latency);
-    if (is_active_ && events_.on_latency) events_.on_latency(latency);
+    commit_latency_ = get_time() - send_time;
+    shared_window_.record_commit_time(commit_latency_);
+    if (is_active_ && events_.on_latency) events_.on_latency(commit_latency_);
   }
   commit(through);
   if (committed_ < configuration_.start_sequence || std::exchange(is_active_, true)) co_return;

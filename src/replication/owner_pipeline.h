@@ -82,6 +82,8 @@ class OwnerPipeline {
   // Replaces the seed stream with one that starts at the committed sequence.
   void start_seed_stream(const Member& destination, MoveId move, bool extends_stall_limit);
   void stop_seed_stream();
+  // Of the last write in this generation, or zero.
+  Duration get_commit_latency() const { return commit_latency_; }
   SeedStream* get_seed_stream() { return seed_stream_.get(); }
   // Throttles writers until the seed stream's backlog is short. Yields false if that stream or this pipeline ends.
   Task<bool> converge_seed_stream();
@@ -228,6 +230,7 @@ class OwnerPipeline {
 
   Signal progress_;
   std::unique_ptr<SeedStream> seed_stream_;
+  Duration commit_latency_{};
   TaskScope scope_;
 };
 

@@ -8,6 +8,7 @@ tests:
       - {series: 'fhv_fleet_node_up{node="n0", instance="a"}', values: 1x10 0x50}
       - {series: 'fhv_fleet_node_up{node="n1", instance="a"}', values: 0x60}
       - {series: 'fhv_fleet_node_up{node="n1", instance="b"}', values: 1x60}
+      - {series: 'fhv_fleet_node_slow{node="n1"}', values: 0x10 1x50}
       - {series: 'fhv_fleet_node_free_bytes{node="n1"}', values: 50x10 5x50}
       - {series: 'fhv_fleet_node_capacity_bytes{node="n1"}', values: 100x60}
       - {series: 'fhv_fleet_volumes_with_lost_writes', values: 0x10 1x50}
@@ -34,6 +35,7 @@ tests:
         eval_time: 50m
         exp_samples:
           - {labels: '{alertname="FhvVolumeStateUnknown"}', value: 1}
+          - {labels: '{alertname="FhvNodeSlow", node="n1"}', value: 1}
           - {labels: '{alertname="FhvWritesLost"}', value: 1}
           - {labels: '{alertname="FhvVolumeDamaged"}', value: 1}
           - {labels: '{alertname="FhvVolumeDegraded"}', value: 1}

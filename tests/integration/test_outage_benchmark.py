@@ -52,3 +52,29 @@ def test_twice_the_capacity_causes_no_failover(tmp_path):
 def test_idle_fleet_is_measured_and_read_back(tmp_path):
     report = run_scenario(tmp_path, "idle --link-rate none --window 0 --duration 2s")
     assert report["busy_cores"].keys() == {"orchestrator", "nodes", "gateways"} and report["verified_bytes"] > 16 << 20
+
+
+SLOW_FLEET = "--nodes 6 --link-rate 50mbit --nodes-per-link 1 --volumes 24 --tenant-iops 60 --generators 1"
+
+
+@pytest.mark.root
+@pytest.mark.parametrize("arguments, cause", [("link", "link"), ("disk --severity 400", "disk"),
+                                              ("loss --severity 5 --link-rate 1gbit", "packet_loss"), ("cpu", "cpu")])
+def test_slow_host_is_named_and_loses_its_copies(tmp_path, arguments, cause):
+    report = run_scenario(tmp_path, f"slow-host {SLOW_FLEET} --fault {arguments}")
+    assert report["causes"] == [cause] and not report["wrongly_marked_nodes"]
+    assert report["copies_on_host"]["before"] > 0 and report["copies_on_host"]["after"] == 0
+
+
+@pytest.mark.root
+@pytest.mark.large
+@pytest.mark.parametrize("arguments", ["tenant", "disk --slows-fleet"])
+def test_healthy_host_is_not_marked(tmp_path, arguments):
+    report = run_scenario(tmp_path, f"slow-host {SLOW_FLEET} --link-rate 20mbit --fault {arguments}")
+    assert not report["wrongly_marked_nodes"]
+
+
+@pytest.mark.root
+def test_drain_avoids_a_destination_with_a_slow_disk(tmp_path):
+    report = run_scenario(tmp_path, f"slow-destination {SLOW_FLEET} --volumes 60 --severity 400")
+    assert report["causes"] == ["disk"] and report["copies_on_host"]["after"] == 0

@@ -1,5 +1,7 @@
 #include "simulation/fault_injector.h"
 
+#include "node/metadata.h"
+
 namespace fhv::simulation {
 
 FaultInjector::FaultInjector(SimulatedCluster& cluster, const Scenario& scenario, Oracle& oracle, Report& report,
@@ -33,6 +35,7 @@ void FaultInjector::start() {
   cluster_.network.set_options(scenario_.faulty_network);
   for (const SimulatedHost& host : cluster_.hosts) disk_loss_.take_snapshot(host);
   random_.schedule(scenario_.fault_interval, [this] { run_periodic_fault(); });
+  if (scenario_.has_slow_hosts) slow_down_host();
 }
 
 void FaultInjector::stop() {
@@ -210,6 +213,36 @@ void FaultInjector::freeze_process(SimulatedHost& host, Duration duration) {
   schedule_recovery(duration, [&host] {
     if (host.is_running() && !host.is_crashing()) host.get_process().resume();
   });
+}
+
+// Each fault lasts long enough for an orchestrator to mark the host.
+void FaultInjector::slow_down_host() {
+  if (!is_active_) return;
+  const Duration duration = random_.draw_duration(6s, scenario_.fault_phase_duration / 2);
+  random_.schedule(duration + 1ms, [this] { slow_down_host(); });
+  SimulatedHost& host = draw_victim();
+  if (!host.is_running() || host.is_crashing()) return;
+  static constexpr std::array kResources{"disk", "link", "cpu"};
+  const std::string_view resource = random_.draw_element(kResources);
+  report_.increment_counter(fmt::format("fault.slow_{}", resource));
+  log_message(LogLevel::info, "FAULT slow {} on {} for {} ms", resource, host.get_name(), duration / 1ms);
+  const std::uint64_t link_rate = scenario_.cluster.network.link_rate;
+  if (resource == "disk") host.get_store().set_sync_latency(random_.draw_duration(200ms, 3s));
+  if (resource == "link") cluster_.network.set_link_rate(host.get_name(), link_rate > 0 ? link_rate / 10 : 100 * kKiB);
+  if (resource == "cpu") starve_process(host, random_.get_time() + duration);
+  schedule_recovery(duration, [this, &host, link_rate] {
+    cluster_.network.set_link_rate(host.get_name(), link_rate);
+    if (!host.is_running() || host.is_crashing()) return;
+    host.get_store().set_sync_latency(host.store_options.sync_latency);
+    const Result<LoadedMetadata> metadata = load_node_metadata(host.get_store());
+    if (metadata && metadata->node && is_slow(metadata->node->intent)) report_.increment_counter("slow_host_marked");
+  });
+}
+
+void FaultInjector::starve_process(SimulatedHost& host, Instant end_time) {
+  if (!is_active_ || random_.get_time() >= end_time) return;
+  if (host.is_running() && !host.is_crashing() && !host.get_process().is_frozen()) freeze_process(host, 190ms);
+  random_.schedule(200ms, [this, &host, end_time] { starve_process(host, end_time); });
 }
 
 void FaultInjector::impair_disk(SimulatedHost& host, void (MemoryStore::*set_impaired)(bool), Duration duration) {

@@ -105,6 +105,7 @@ Scenario draw_scenario(std::uint64_t seed) {
   // In half of the runs, a link carries 100 to 10,000 cells a second, with their messages.
   const std::uint64_t cell_rate = draw_choice(random, {0U, 0U, 0U, 100U, 1000U, 10'000U});
   scenario.cluster.network.link_rate = scenario.faulty_network.link_rate = cell_rate * (scenario.cell_size + 2 * kKiB);
+  scenario.has_slow_hosts = random.draw_chance(scenario.runs_reconciler ? 0.4 : 0.05);
   return scenario;
 }
 

@@ -100,6 +100,7 @@ class MemoryStore final : public Store {
 
   // No sync completes while the log is stalled.
   void set_stalled(bool is_stalled);
+  void set_sync_latency(Duration latency) { options_.sync_latency = latency; }
   void set_full(bool is_full) { is_full_ = is_full; }
   // As set_full, and even small changes of keys are refused.
   void set_reserve_exhausted(bool is_exhausted) { is_full_ = is_reserve_exhausted_ = is_exhausted; }

@@ -153,6 +153,12 @@ function renderNotices(fleet) {
     addNotice(`Retired: ${describeNodes(retiredNodes)}.`, "Start it with an empty disk, or run ", createCode(`fhv cluster remove-node ${getArgument(retiredNodes)}`),
       ". A volume with no surviving copy is lost, and stays listed until ", createCode("fhv volume delete NAME"), ".");
   }
+  const slowNodes = nodes.filter((node) => node.is_slow);
+  if (slowNodes.length) {
+    addNotice(`Slow: ${formatNames(slowNodes.map((node) => `${node.name} (${node.slow_cause.replace("_", " ")} on host ${node.host})`))}.`,
+      "Its volumes run on other hosts, and it returns to service once it stays healthy. Before a repair, run ",
+      createCode(`fhv drain --node ${getArgument(slowNodes)}`), ".");
+  }
   const fullNodes = nodes.filter((node) => node.used_fraction >= FULL_FRACTION);
   if (fullNodes.length) addNotice(`Almost full: ${describeNodes(fullNodes)}.`, "Run ", createCode("fhv rebalance"), ", or add nodes.");
   for (const [rack, drain] of Object.entries(drains)) {

@@ -1,4 +1,4 @@
-// A move ends although its destination prepares more slowly than a client may wait at first.
+// A destination with a slow disk delays no write before the handoff, and its move still ends.
 
 #include "volume_fixture.h"
 
@@ -16,12 +16,15 @@ class SlowDestination : public VolumeFixture {
 
   std::unique_ptr<SimulatedCaller> start_writer(const std::string& data = "data") {
     auto writer = cluster->create_caller("writer");
-    writer->spawn([](Transport& transport, Bytes payload) -> Task<> {
+    writer->spawn([](Transport& transport, Bytes payload, Duration& longest_latency) -> Task<> {
       const std::unique_ptr<Client> client = create_client(transport, {30s});
       const auto volume = co_await client->open_volume("v0");
-      for (const block::Command write = block::Write{.offset = kDataSize};; co_await sleep_for(20ms))
+      for (const block::Command write = block::Write{.offset = kDataSize};; co_await sleep_for(20ms)) {
+        const Instant start_time = get_time();
         co_await (*volume)->execute({encode(write), payload, true});
-    }(writer->get_transport(), Bytes::copy_from(data)));
+        longest_latency = std::max(longest_latency, get_time() - start_time);
+      }
+    }(writer->get_transport(), Bytes::copy_from(data), max_latency));
     return writer;
   }
 
@@ -42,7 +45,52 @@ class SlowDestination : public VolumeFixture {
     EXPECT_FALSE(get_view().move);
     return get_configuration().generation - first.generation;
   }
+
+  Duration max_latency{};
 };
+
+TEST_F(SlowDestination, WritersDoNotWaitForItsDisk) {
+  const auto writer = start_writer(std::string(64 * kKiB, 'd'));
+  run_for(2s);
+  const Duration usual_latency = std::exchange(max_latency, {});
+  cluster->get_host("n3").get_store().set_sync_latency(800ms);
+  std::ignore = send_verb({.verb = "seed", .node_name = "n3"});
+  run_for(15s);
+  EXPECT_EQ(get_view().move.value().phase, MovePhase::ready);
+  EXPECT_LE(max_latency, 2 * usual_latency);
+}
+
+TEST_F(SlowDestination, StalledDiskSuspendsTheStreamAndCatchesUp) {
+  const auto writer = start_writer(std::string(256 * kKiB, 'd'));
+  ASSERT_TRUE(send_verb({.verb = "seed", .node_name = "n3"}));
+  run_for(2s);
+  const Duration usual_latency = std::exchange(max_latency, {});
+  cluster->get_host("n3").get_store().set_stalled(true);
+  run_for(4s);
+  cluster->get_host("n3").get_store().set_stalled(false);
+  run_for(3s);
+  EXPECT_LE(max_latency, 2 * usual_latency);
+  EXPECT_TRUE(send_verb({.verb = "handoff", .node_name = "n0"}));
+  writer->cancel_tasks();
+  run_for(2s);
+  expect_redundant_data();
+}
+
+TEST_F(SlowDestination, FailedReturnsBackOff) {
+  const auto writer = start_writer();
+  stop_node("n1");
+  run_for(5s);
+  const Generation first_generation = get_configuration().generation;
+  cluster->get_host("n1").store_options.sync_latency = 5s;
+  start_node("n1");
+  run_for(16min);
+  // Each attempt costs three rollbacks, and the pauses between them double from 15 s.
+  EXPECT_LE(get_configuration().generation - first_generation, 3 * 6 + 1);
+  writer->cancel_tasks();
+  cluster->get_host("n1").get_store().set_sync_latency(200us);
+  run_for(20min);
+  EXPECT_EQ(format_members(), "n0 n1 n2");
+}
 
 TEST_F(SlowDestination, HandoffSucceedsWithALongerLimit) {
   const std::uint64_t handoff_count = move_under_load(1400ms);
@@ -63,7 +111,11 @@ TEST_F(SlowDestination, DrainChoosesAnotherNodeAfterTheAbort) {
   for (const char* name : {"n2", "n4", "n5"}) set_node_intent(name, {.is_cordoned = true});
   const auto writer = start_writer();
   set_node_intent("n0", make_drain_request({}, false));
-  const auto orchestrator = start_orchestrator("orchestrator");
+  const auto orchestrator = cluster->create_caller("orchestrator");
+  orchestrator->spawn([](Transport& transport) -> Task<> {
+    Reconciler reconciler(transport, {.is_background = true, .marks_slow_hosts = false});
+    co_await run_orchestrator(reconciler);
+  }(orchestrator->get_transport()));
   while (!get_view().move) run_for(100ms);
   set_node_intent("n4", {.is_cordoned = false});
   run_for(3min);

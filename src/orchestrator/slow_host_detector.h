@@ -1,0 +1,63 @@
+#pragma once
+
+#include "orchestrator/host_sample.h"
+#include "orchestrator/node_monitor.h"
+
+namespace fhv {
+
+// Marks the nodes that are much slower than their peers, and clears the mark once they have been healthy for a period
+// that doubles with each relapse. The mark is NodeIntent::slowness, on which the nodes and the planners act.
+//
+// The statuses that the monitor polls anyway select the suspects, so a healthy fleet costs no further message. A
+// suspect and a few random peers then get the same active measurements. All state here is a cache: any number of
+// detectors may run, and a restart only prolongs a mark.
+class SlowHostDetector {
+ public:
+  // `transport` and `monitor` must outlive the detector.
+  SlowHostDetector(Transport& transport, const NodeMonitor& monitor);
+
+ private:
+  struct MonitoredHost {
+    std::vector<std::string> node_names;  // Those that can be sampled.
+    Duration latency{};                   // The highest that the statuses show.
+    bool has_mark = false;
+    bool is_responsive = true;
+  };
+  // A measurement of random peers, which concurrent examinations share.
+  template <typename T>
+  struct Reference {
+    Future<T> result = Future<T>::make_ready({});
+    Instant start_time = Instant::min();
+
+    bool is_older_than(Duration age) const { return result.is_ready() && get_time() > start_time + age; }
+  };
+  using Findings = std::optional<std::vector<SlowNode>>;  // Absent if a measurement has failed.
+
+  Task<> run_passes();
+  void update_hosts();
+  std::vector<std::string> get_node_names(const std::string& host_name) const;
+  Slowness get_slowness(const std::string& node_name) const;
+  bool may_mark_host(const std::string& host_name) const;
+
+  Task<> examine_host(std::string host_name);
+  Task<Findings> run_round(std::string host_name, bool expects_fault);
+  Task<std::optional<std::string>> check_link_rate(const HostSample& host, Duration max_reference_age);
+  Task<> mark_nodes(std::string host_name, std::vector<SlowNode> nodes);
+  Task<> clear_expired_marks(std::string host_name, const Findings& findings);
+
+  Future<std::vector<HostSample>> fetch_peer_samples();
+  Task<std::vector<HostSample>> sample_peers();
+  Task<double> measure_peer_link_rate();
+
+  Transport& transport_;
+  const NodeMonitor& monitor_;
+  std::map<std::string, MonitoredHost> hosts_;
+  std::map<std::string, Instant> next_examination_times_;  // By host. Instant::max() during an examination.
+  std::map<std::string, Instant> mark_times_;              // By host, while the statuses may not show the mark yet.
+  std::map<std::string, Instant> recovery_times_;          // By marked node: since then, it has been healthy.
+  Reference<std::vector<HostSample>> peer_samples_;
+  Reference<double> peer_link_rate_;
+  TaskScope tasks_;
+};
+
+}  // namespace fhv

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <optional>
+
+#include "protocol/methods.h"
+
+namespace fhv {
+
+// What a node has measured during about one second.
+struct HealthSample {
+  std::uint64_t duration_us = 0;
+  // The median time of a small durable write, without the event loop's delays. Absent if the disk is full.
+  std::optional<std::uint64_t> sync_latency_us;
+  std::uint64_t cpu_time_us = 0;        // In which the event loop ran.
+  std::uint64_t starved_time_us = 0;    // In which it had a due timer and did not run.
+  std::uint64_t max_loop_delay_us = 0;  // The longest delay of a timer, for any cause.
+  // Per second, of tenants and transfers together.
+  std::uint64_t sent_byte_rate = 0;
+  std::uint64_t received_byte_rate = 0;
+  std::uint64_t work_rate = 0;        // Replication requests, plus one for each 64 KiB of that traffic.
+  std::uint64_t usual_work_rate = 0;  // Its mean over the recent seconds with a low latency.
+};
+
+struct SampleHealthRequest {
+  static constexpr Method kMethod = Method::sample_health;
+  using Reply = HealthSample;
+};
+
+// A host is slow only if it is worse than its peers' median by this factor.
+inline constexpr int kSlownessFactor = 4;
+// From this NodeStatus::recent_latency_us on, an orchestrator examines the node's host.
+inline constexpr std::uint64_t kSuspectLatencyUs = 4000;
+
+}  // namespace fhv
