@@ -145,7 +145,7 @@ struct VerbRequest {
   // TCP client can reconnect.
   bool is_name_reserved = false;
   bool allows_return = false;  // For replace_witness: a displaced node may still take its role back.
-  bool is_copy_slow = false;  // With `is_planned`: that copy may be failing, so it gets only the usual grace period.
+  bool is_copy_slow = false;   // With `is_planned`: that copy may be failing, so it gets only the usual grace period.
 };
 
 struct VerifyReply {

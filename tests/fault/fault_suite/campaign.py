@@ -1,8 +1,10 @@
 """Injects seeded random faults into a local cluster while tenants do I/O and volumes move. Needs root."""
 
+import concurrent.futures
 import contextlib
 import random
 import signal
+import threading
 import time
 
 from fault_suite.heavy_load import add_load_options, create_workload, start_load
@@ -15,11 +17,34 @@ MASKED_FAULTS = ("kill", "freeze", "isolate", "drop_inbound", "drop_outbound", "
                  "hung_disk", "cut_clients")
 # These destroy a copy, so every volume must have two before and after.
 DESTRUCTIVE_FAULTS = ("old_disk", "empty_disk", "retire", "retire_frozen")
+# These last SLOW_FAULT_SECONDS longer, in which the orchestrator can mark the host and its copies leave it.
+SLOW_FAULTS = ("slow_disk", "slow_link", "slow_cpu")
 FAULTS = (*MASKED_FAULTS, *DESTRUCTIVE_FAULTS, "full_disk", "split", "double_power_loss", "total_power_loss",
-          "gateway_restart", "gateway_freeze", "orchestrator_restart")
+          "gateway_restart", "gateway_freeze", "orchestrator_restart", *SLOW_FAULTS)
 # With --compound, one of these begins and ends during another. The outer fault has the first two nodes.
 COMPOUND_FAULTS = (*MASKED_FAULTS, "full_disk", "double_power_loss", "gateway_freeze", "orchestrator_restart")
 FAULT_SECONDS = (0, 0.3, 1, 2.5, 4)
+SLOW_FAULT_SECONDS = 8
+SLOW_LINK_RATE = "20mbit"
+STALL_SECONDS, STALL_INTERVAL_SECONDS = 0.19, 0.01
+
+
+def repeat_stalls(inject_stall):
+    """Yields once, while a thread repeats the fault of the generator function `inject_stall`."""
+    has_ended = threading.Event()
+
+    def run_stalls():
+        while not has_ended.wait(STALL_INTERVAL_SECONDS):
+            with contextlib.contextmanager(inject_stall)():
+                has_ended.wait(STALL_SECONDS)
+
+    with concurrent.futures.ThreadPoolExecutor(1) as executor:
+        stalls = executor.submit(run_stalls)
+        try:
+            yield
+        finally:
+            has_ended.set()
+            stalls.result()
 
 
 class Campaign:
@@ -86,6 +111,17 @@ class Campaign:
     def inject_hung_disk(self, names):
         with self.machines.disks[names[0]].freeze():
             yield
+
+    def inject_slow_disk(self, names):
+        return repeat_stalls(lambda: self.inject_hung_disk(names))
+
+    def inject_slow_cpu(self, names):
+        return repeat_stalls(lambda: self.inject_freeze(names))
+
+    def inject_slow_link(self, names):
+        self.machines.throttle(names[:1], SLOW_LINK_RATE)
+        yield
+        self.machines.throttle(names[:1], self.machines.link_rate)
 
     def inject_full_disk(self, names):
         self.machines.disks[names[0]].fill()
@@ -162,16 +198,16 @@ class Campaign:
     def run_fault(self, fault):
         """Half of the faults occur while the cluster still recovers from the previous one."""
         names = self.generator.sample(self.machines.names, len(self.machines.names))
-        seconds = self.generator.choice(FAULT_SECONDS)
+        seconds = self.generator.choice(FAULT_SECONDS) + (SLOW_FAULT_SECONDS if fault in SLOW_FAULTS else 0)
         starts_redundant = self.generator.random() < 0.5 or fault in DESTRUCTIVE_FAULTS
         if starts_redundant:
             self.workload.wait_until_redundant()
         log_progress(f"{fault} of {names[0]} for {seconds} s; {starts_redundant=}")
         with self.hold_fault(fault, names):
             time.sleep(seconds)
-            if starts_redundant and fault in MASKED_FAULTS:
+            if starts_redundant and fault in (*MASKED_FAULTS, *SLOW_FAULTS):
                 self.workload.wait_for_progress()
-            if self.is_compound and fault in COMPOUND_FAULTS:
+            if self.is_compound and fault in (*COMPOUND_FAULTS, *SLOW_FAULTS):
                 self.run_inner_fault(fault, names[2:])
         if fault in DESTRUCTIVE_FAULTS:
             self.workload.wait_until_redundant()

@@ -34,7 +34,7 @@ class Machines:
 
     def __init__(self, cluster, node_count, racks=None, link_rate=FULL_LINK_RATE, disk_names=(), disk_size=1 << 30,
                  arguments=()):
-        self.cluster = cluster
+        self.cluster, self.link_rate = cluster, link_rate
         self.names = [f"n{index}" for index in range(node_count)]
         self.disks = {name: LoopDisk(cluster.root / f"{name}.image", cluster.directory / "data" / name, disk_size)
                       for name in disk_names}

@@ -1,0 +1,38 @@
+# Slow hosts
+
+## Problem
+
+Version 0.4.0 knew only live and dead nodes. With 50 ms added to one node's disk, the p99 of its volumes' writes rose from 7 to 101 ms, and with 10% packet
+loss to 683 ms. A link at a 25th of its rate gave 20 s during a drain. The node stayed `active` and gained copies. A move to a disk with 10 ms of added delay
+raised a healthy volume's p99 from 1.3 to 713 ms, since writers waited for the destination's syncs.
+
+## Who decides
+
+| option | verdict |
+|---|---|
+| Swap owner and mirror | Not built. Both copies log every write, and the measured latencies were the same in both roles |
+| Each copy fails over from a slow partner | Not built. One node cannot tell its own slow link from its partner's, nor count how many hosts are given up at once |
+| The orchestrator compares the latencies in the statuses | Only selects the suspects. The partners of a slow host and the hosts of a busy tenant show high latencies too |
+| **The orchestrator measures a suspect beside random peers** | Chosen. A healthy fleet costs no message, and the measurement names the cause |
+
+The mark is part of the node's intent, so it outlasts the orchestrator and a restart. A marked node uses the failovers of a maintenance, so the model needs no new step.
+It gets only the usual grace period, since its disk may be failing.
+
+## Slow or busy
+
+A busy resource has a long queue, like a slow one, so each cause needs a second figure. For a link that is its rate: the traffic plus a burst beside it. For a disk
+or a CPU it is the load, against the node's own usual one and against its peers'. The load excuses a delay only if it exceeds both, since otherwise the busiest hosts
+of an uneven fleet could never be marked.
+
+**Limit:** A load that grows by under a quarter in about 5 s, until it saturates a disk, looks like a disk that slows down. That host is marked, and its copies
+spread over their witnesses. The mark does not follow the tenant, since the load of its next host has risen at once, and at most one host in 33 has a mark.
+
+## A slow destination
+
+A destination now acknowledges forwarded mutations before it syncs them, which is safe because only `prepare` makes it count (R4). Once its disk is 8 MiB or 1 s
+behind, it suspends the stream and pulls the changes later. The fourth time it slows the writers down instead, since the move would otherwise never end.
+An idle slow disk reveals itself only through the move, which can finish before the verdict. So a drain's destination whose syncs take four times the volume's commit
+latency postpones its handoffs for up to 10 s, once in 10 minutes.
+
+## Results
+
