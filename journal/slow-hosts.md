@@ -36,3 +36,4 @@ latency postpones its handoffs for up to 10 s, once in 10 minutes.
 
 ## Results
 
+During development, `bench/outage slow-host` and `slow-destination` named the host after 4.2 to 8.0 s, and the p99 afterwards was 0.54 to 2.03 times that before.
