@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include "base/size_format.h"
+#include "orchestrator/clearance.h"
 #include "ownership/shards.h"
 
 namespace fhv {
@@ -35,8 +36,15 @@ class DrainRehearsal {
       if (!planner_.is_draining(std::string(members.get_name(role)))) continue;
       PlacementLimits limits;
       if (!allows_shared_rack_) limits.max_sharing_cost = planner_.get_topology().get_sharing_cost(members);
-      const std::optional<Relocation> relocation = planner_.choose_relocation(volume, members, role, limits);
-      if (!relocation) return add_blocked(volume, role, find_obstacle(planner_, volume, members, role, limits));
+      std::optional<Relocation> relocation = planner_.choose_relocation(volume, members, role, limits);
+      if (!relocation) {
+        const Obstacle obstacle = find_obstacle(planner_, volume, members, role, limits);
+        const std::optional<Clearance> clearance =
+            obstacle == Obstacle::no_space ? clearances_.find_clearance(volume, members, role, limits) : std::nullopt;
+        if (!clearance) return add_blocked(volume, role, obstacle);
+        for (const auto& [evicted, eviction] : clearance->evictions) planner_.assign_relocation(*evicted, eviction);
+        relocation = clearance->relocation;
+      }
       planner_.assign_relocation(volume, *relocation);
       members = relocation->members;
     }
@@ -80,6 +88,7 @@ class DrainRehearsal {
   }
 
   Planner planner_;
+  ClearanceSearch clearances_{planner_};
   const bool allows_shared_rack_;
   std::map<Obstacle, std::vector<BlockedVolume>> blocked_;
   std::uint64_t missing_bytes_ = 0;

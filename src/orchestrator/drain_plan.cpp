@@ -2,6 +2,7 @@
 
 #include "fleet/erasure.h"
 #include "fleet/intent.h"
+#include "orchestrator/clearance.h"
 #include "orchestrator/drain_admission.h"
 #include "orchestrator/planners.h"
 #include "orchestrator/separation.h"
@@ -43,23 +44,43 @@ void count_backfill(Planner& planner, const VolumeView& volume) {
   Placement::add_incoming_bytes(*receiver, get_backfill_bytes(volume));
 }
 
-void plan_relocation(Planner& planner, const VolumeView& volume, Role role, const PlacementLimits& limits) {
+// The other volumes are pending too, so that their views and the cleared node's status are refreshed.
+void plan_clearance(Planner& planner, const VolumeView& volume, const Clearance& clearance) {
+  for (const auto& [evicted, relocation] : clearance.evictions) {
+    if (!planner.get_attempts(*evicted).is_waiting) planner.add_relocation(*evicted, relocation, kDrainInitiator);
+    planner.add_pending(*evicted);
+  }
+  for (const VolumeView* leaving : clearance.leaving_volumes) {
+    const bool is_supervised = leaving->move && !planner.get_attempts(*leaving).is_waiting;
+    planner.add_pending(*leaving, is_supervised ? planner.supervise_move(*leaving) : "");
+  }
+  planner.assign_relocation(volume, clearance.relocation);
+  planner.add_pending(
+      volume, fmt::format("it waits for smaller copies to leave {}", clearance.relocation.destination->get_name()));
+}
+
+void plan_relocation(Planner& planner, ClearanceSearch& clearances, const VolumeView& volume, Role role,
+                     const PlacementLimits& limits) {
   if (planner.defer_relocation(volume, role)) return;
   if (planner.add_relocation(volume, planner.choose_relocation(volume, role, limits), kDrainInitiator))
     return planner.add_pending(volume);
-  const Obstacle obstacle =
-      find_obstacle(planner, volume, MemberNames::from_configuration(volume.configuration), role, limits);
+  const MemberNames members = MemberNames::from_configuration(volume.configuration);
+  const Obstacle obstacle = find_obstacle(planner, volume, members, role, limits);
+  const std::optional<Clearance> clearance =
+      obstacle == Obstacle::no_space ? clearances.find_clearance(volume, members, role, limits) : std::nullopt;
+  if (clearance) return plan_clearance(planner, volume, *clearance);
   planner.add_pending(volume, describe_obstacle(planner, volume, role, obstacle), true);
 }
 
-void plan_witness(Planner& planner, const VolumeView& volume) {
+void plan_witness(Planner& planner, ClearanceSearch& clearances, const VolumeView& volume) {
   // A volume needs a witness that answers more than it needs a third rack.
   const Member& witness = volume.configuration.witness;
   const bool is_lost = planner.is_unresponsive(witness) && !planner.is_draining(witness.name);
-  plan_relocation(planner, volume, Role::witness, is_lost ? PlacementLimits() : planner.get_drain_limits(volume));
+  plan_relocation(planner, clearances, volume, Role::witness,
+                  is_lost ? PlacementLimits() : planner.get_drain_limits(volume));
 }
 
-void plan_copy(Planner& planner, const VolumeView& volume, Role role) {
+void plan_copy(Planner& planner, ClearanceSearch& clearances, const VolumeView& volume, Role role) {
   if (volume.state == VolumeState::detached) {
     return planner.add_pending(volume,
                                "it is detached, and a handoff would attach it: attach it or move it with fhv move");
@@ -69,7 +90,7 @@ void plan_copy(Planner& planner, const VolumeView& volume, Role role) {
     return planner.add_pending(volume,
                                fmt::format("its owner {} is not complete yet", volume.configuration.owner.name));
   }
-  plan_relocation(planner, volume, role, planner.get_drain_limits(volume));
+  plan_relocation(planner, clearances, volume, role, planner.get_drain_limits(volume));
 }
 
 // The volume has no role left on a draining node.
@@ -136,7 +157,7 @@ bool is_witness_overdue(const Planner& planner, const VolumeView& volume) {
   return planner.has_outlasted_brief_outage(witness);
 }
 
-void plan_volume(Planner& planner, const VolumeView& volume) {
+void plan_volume(Planner& planner, ClearanceSearch& clearances, const VolumeView& volume) {
   const Configuration& configuration = volume.configuration;
   const Member& witness = configuration.witness;
   if (plan_unreachable_copy(planner, volume)) return;
@@ -149,7 +170,7 @@ void plan_volume(Planner& planner, const VolumeView& volume) {
   if (volume.state == VolumeState::moving ||
       (planner.is_failover_due(volume) && planner.add_unresponsive_report(volume)))
     return planner.add_pending(volume);
-  if (is_witness_overdue(planner, volume)) return plan_witness(planner, volume);
+  if (is_witness_overdue(planner, volume)) return plan_witness(planner, clearances, volume);
   if (const std::string cause = describe_pause(planner, configuration); !cause.empty())
     return planner.add_pending(volume, cause);
   if (volume.move) {
@@ -160,10 +181,10 @@ void plan_volume(Planner& planner, const VolumeView& volume) {
   // An incomplete mirror waits for the displaced node while that is the witness.
   const bool is_witness_first = planner.is_draining(witness.name) && is_witness_displaced(configuration);
   if (!is_witness_first && planner.is_draining(configuration.mirror.name))
-    return plan_copy(planner, volume, Role::mirror);
+    return plan_copy(planner, clearances, volume, Role::mirror);
   if (!is_witness_first && planner.is_draining(configuration.owner.name))
-    return plan_copy(planner, volume, Role::owner);
-  if (planner.is_draining(witness.name)) return plan_witness(planner, volume);
+    return plan_copy(planner, clearances, volume, Role::owner);
+  if (planner.is_draining(witness.name)) return plan_witness(planner, clearances, volume);
   plan_confirmation(planner, volume);
 }
 
@@ -212,7 +233,8 @@ void plan_drain(Planner& planner, std::set<VolumeId>& tracked) {
     }
   }
   sort_largest_first(volumes);
-  for (const VolumeView* volume : volumes) plan_volume(planner, *volume);
+  ClearanceSearch clearances(planner);
+  for (const VolumeView* volume : volumes) plan_volume(planner, clearances, *volume);
 }
 
 }  // namespace fhv
