@@ -156,8 +156,8 @@ Task<Result<ReplicateReply>> handle_replicate(HandlerContext& context, Replicate
   const Future<Done> synced = node.store.sync(), prefetched = node.store.prefetch_tail(write.volume);
   const Instant start_time = get_time();
   co_await synced;
-  node.health.record_latency(get_time() - start_time);
   co_await prefetched;
+  node.health.record_latency(get_time() - start_time);
   co_return reply;
 }
 
