@@ -3,6 +3,7 @@
 #include "base/metrics.h"
 #include "gateway/fuse/attribute_sync.h"
 #include "gateway/fuse/directory_paths.h"
+#include "gateway/fuse/size_callers.h"
 #include "io/scoped_amount.h"
 
 namespace fhv::file {
@@ -57,11 +58,14 @@ Task<> get_attributes(FuseRequest request, InodeNumber inode, fuse_file_info han
   } else {
     co_await wait_for_attributes(mount, file);
   }
+  if (file->is_unreachable) co_await wait_for_setattr_caller(mount, file);
+  bool is_delegated = false;
+  if (file->size.has_failed_shrink) is_delegated = co_await delegate_shrink(request, file);
   co_await wait_for_probe(file);
   if (file->latest.link_count > 0 && !follows_create) {
     mount.session.record_reply(request.get_thread(), epoch, {ThreadReply::Type::getattr, file->latest});
   }
-  prepare_attribute_reply(mount, *file);
+  if (!is_delegated) prepare_attribute_reply(mount, *file);
   reply_attributes(request, file->latest);
 }
 

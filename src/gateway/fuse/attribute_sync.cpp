@@ -5,6 +5,8 @@
 #include "base/log.h"
 #include "gateway/fuse/directory_paths.h"
 #include "gateway/fuse/grants.h"
+#include "gateway/fuse/page_cache.h"
+#include "gateway/fuse/size_callers.h"
 #include "io/scoped_amount.h"
 #include "volume/file/permissions.h"
 
@@ -16,6 +18,8 @@ constexpr Duration kCheckInterval = 200us;
 constexpr Duration kProbeTimeout = 5s;
 // If no probe can confirm it, a notification that has not returned is assumed to have raised the size after this long.
 constexpr Duration kUnobservedRaiseTimeout = 100ms;
+// A truncation delays the writeback of a dirty page, and can be waiting for the raise. The drop continues afterwards.
+constexpr Duration kUnrequestedDropTimeout = 1s;
 // A missed barrier costs at most an EINTR or a check by the owner, and only for a caller that cannot be inspected.
 constexpr Duration kBarrierTimeout = 200ms;
 
@@ -42,11 +46,14 @@ Task<int> check_size(MountState& mount, InodePointer file, Probe::Action action,
   co_return co_await result;
 }
 
-Task<> raise_size(MountState& mount, InodePointer file) {
-  KernelSize& size = file->size;
-  const std::uint64_t raised_size = file->latest.size;
+Task<Done> drop_unrequested_pages(MountState& mount, const PageBlock& block) {
+  block.file->cached_pages += PageRanges(block.get_range()) - block.file->waiting_pages;
+  co_await invalidate_pages(mount, block);
+  co_return Done{};
+}
+
+Task<> notify_raised_size(MountState& mount, InodePointer file, std::uint64_t raised_size) {
   const Instant start_time = get_time();
-  size.is_raising = size.has_changed = true;
   Future<int> result = mount.channel.raise_size(file, raised_size);
   while (true) {
     co_await result.wait_for(kCheckInterval);
@@ -60,6 +67,19 @@ Task<> raise_size(MountState& mount, InodePointer file) {
       if (error_number == 0 || (error_number != EAGAIN && get_time() > start_time + kUnobservedRaiseTimeout)) break;
     }
   }
+}
+
+Task<> raise_size(MountState& mount, InodePointer file) {
+  KernelSize& size = file->size;
+  std::uint64_t raised_size = file->latest.size;
+  size.is_raising = size.has_changed = true;
+  std::optional<PageBlock> block;
+  if (const PageRange pages = file->get_unrequested_pages(); !boost::icl::is_empty(pages)) block.emplace(file, pages);
+  if (block) co_await await_with_timeout(drop_unrequested_pages(mount, *block), kUnrequestedDropTimeout);
+  raised_size = std::min(raised_size, file->latest.size);
+  if (raised_size > 0) co_await notify_raised_size(mount, file, raised_size);
+  // A delayed reader can have added such a page until the raise.
+  if (block) co_await await_with_timeout(drop_unrequested_pages(mount, *block), kUnrequestedDropTimeout);
   size.is_raising = false;
   size.lower_bound = std::max(size.lower_bound, std::min(raised_size, file->latest.size));
   file->replace_upper_bound(std::max(size.upper_bound, raised_size));
@@ -67,6 +87,8 @@ Task<> raise_size(MountState& mount, InodePointer file) {
 
 void record_applied_size(CachedInode& file, std::uint64_t size) {
   file.size.lower_bound = std::min(size, file.latest.size);
+  if (size < file.size.upper_bound && !file.handles.empty())
+    file.size.max_truncated_size = std::max(file.size.max_truncated_size, file.size.upper_bound);
   file.replace_upper_bound(size);
   file.changed.notify_all();
 }
@@ -79,6 +101,8 @@ void record_probe_failure(MountState& mount, CachedInode& file, int error_number
                 "truncation or chmod; keep the mount point reachable",
                 file.inode, mount.options.mountpoint.string(), ::strerrordesc_np(error_number));
   }
+  file.size.has_failed_shrink |=
+      error_number != ESTALE && file.is_regular() && file.size.upper_bound > file.latest.size;
   file.size.upper_bound = std::min(file.size.upper_bound, file.latest.size);
 }
 
@@ -109,6 +133,7 @@ Task<> apply_attributes(MountState& mount, InodePointer file) {
     co_return;
   }
   if (error_number == 0) {
+    file->size.has_failed_shrink = false;
     record_applied_size(*file, attributes.size);
   } else {
     record_probe_failure(mount, *file, error_number);
@@ -152,9 +177,20 @@ Task<> run_sync(MountState& mount, InodePointer file) {
   file->is_syncing = false;
 }
 
+void record_reply_ends(MountState& mount, const InodePointer& file) {
+  KernelSize& size = file->size;
+  if (!size.has_pending_reply()) return;
+  if (std::exchange(size.has_pending_extension, false))
+    size.lower_bound = std::min(size.upper_bound, file->latest.size);
+  record_setattr_end(mount, file);
+}
+
 Task<> run_barrier(MountState& mount, InodePointer file, Future<int> result) {
   const int error_number = co_await result;
-  if (error_number != 0) record_inode_lock(mount, file);  // Nothing would ever confirm the replies.
+  if (error_number == 0) co_return;
+  // No request would ever confirm the replies.
+  co_await wait_for_setattr_caller(mount, file);
+  record_reply_ends(mount, file);
 }
 
 }  // namespace
@@ -176,6 +212,8 @@ InodePointer record_attributes(MountState& mount, const Attributes& attributes) 
   if (previous.size == attributes.size && !has_new_permissions) return file;
   if (previous.size != attributes.size && file->writable_handle_count > 0)
     file->size.former_values.insert(previous.size);
+  if (attributes.size < previous.size && file->is_open())
+    file->size.max_truncated_size = std::max({file->size.max_truncated_size, previous.size, file->size.upper_bound});
   file->size.lower_bound = std::min(file->size.lower_bound, attributes.size);  // A short page read lowers the size too.
   // A change of this mount requests that when it ends.
   if (file->is_syncing || (file->is_open() && file->running_change_count == 0)) request_sync(mount, file);
@@ -223,7 +261,7 @@ Task<> wait_for_probe(InodePointer file) {
 }
 
 bool prepare_attribute_reply(const MountState& mount, const CachedInode& file) {
-  if (file.is_unreachable || (is_size_exact(file) && !file.size.pending_setattr_thread)) return true;
+  if (is_size_exact(file) && !file.size.pending_setattr && !file.size.has_failed_shrink) return true;
   mount.channel.invalidate_attributes(file.inode);
   return false;
 }
@@ -246,16 +284,13 @@ Task<> wait_for_barrier(MountState& mount, InodePointer file) {
 }
 
 void record_inode_lock(MountState& mount, const InodePointer& file) {
-  KernelSize& size = file->size;
-  if (!size.has_pending_reply()) return;
-  if (std::exchange(size.has_pending_extension, false))
-    size.lower_bound = std::min(size.upper_bound, file->latest.size);
-  record_setattr_end(mount, file);
+  file->size.unconfirmed_setattr_size = KernelSize::kNone;
+  record_reply_ends(mount, file);
 }
 
 void record_setattr_end(MountState& mount, const InodePointer& file) {
   // Its reply may have replaced another client's later permissions.
-  if (std::exchange(file->size.pending_setattr_thread, std::nullopt)) {
+  if (std::exchange(file->size.pending_setattr, std::nullopt)) {
     file->permissions.is_outdated |= file->permissions.has_recent_change;
   }
   file->changed.notify_all();

@@ -36,6 +36,14 @@ void CachedInode::forget_former_sizes() {
   if (size.upper_bound == latest.size) size.former_values.clear();
 }
 
+PageRange CachedInode::get_unrequested_pages() const {
+  const auto count_pages = [](std::uint64_t byte_count) {
+    return (byte_count + get_page_size() - 1) / get_page_size();
+  };
+  const std::uint64_t end = readable_handle_count > 0 ? std::min(latest.size, size.max_truncated_size) : 0;
+  return PageRange::right_open(count_pages(std::min(size.lower_bound, end)), count_pages(end));
+}
+
 InodeTable::InodeTable() { add_lookup(get_inode(kRootInode)); }
 
 InodePointer InodeTable::get_inode(InodeNumber inode) {
@@ -72,7 +80,7 @@ void InodeTable::remove_lookups(InodeNumber inode, std::uint64_t lookup_count) {
   if (!file || inode == kRootInode) return;
   file->lookup_count -= lookup_count;
   if (file->lookup_count > 0) return;
-  file->size.pending_setattr_thread.reset();
+  file->size.pending_setattr.reset();
   file->changed.notify_all();
   kernel_references_.erase(inode);
 }

@@ -20,20 +20,36 @@ using PageRange = PageRanges::interval_type;
 std::size_t get_page_size();
 
 struct FileHandle {
+  bool is_readable = false;
   bool is_writable = false;
   bool may_dirty_pages = false;
   int writeback_error = 0;                              // Since the handle's last fsync.
   std::unordered_map<pid_t, std::uint64_t> write_ends;  // Of each thread's latest write request.
 };
 
+// A thread whose reply has carried a size.
+struct SizeCaller {
+  pid_t thread = 0;
+  std::uint64_t size = 0;
+  std::uint64_t last_page_read_id = 0;  // Of the mount, at that reply.
+};
+
 // The kernel's copy of a regular file's size. Only the mount's own steps change it: see attribute_sync.h.
 struct KernelSize {
+  static constexpr std::uint64_t kNone = UINT64_MAX;
+
   // They differ while the kernel has yet to apply the extension of a write, or a shrink.
   std::uint64_t lower_bound = 0;
   std::uint64_t upper_bound = 0;
   // The caller of a write, or of a setattr, may have yet to apply its reply. It holds the inode's lock until then.
   bool has_pending_extension = false;
-  std::optional<pid_t> pending_setattr_thread;
+  std::optional<SizeCaller> pending_setattr;
+  // See size_callers.h. No change begins, and no grant is released, while the count is positive.
+  std::size_t awaited_caller_count = 0;
+  std::uint64_t unconfirmed_setattr_size = KernelSize::kNone;  // Any request that holds the inode's lock confirms it.
+  std::uint64_t unconfirmed_getattr_size = KernelSize::kNone;
+  bool has_failed_shrink = false;        // The kernel's size may then exceed `upper_bound`.
+  std::uint64_t max_truncated_size = 0;  // The highest size from which the open file has shrunk.
   // While the file is closed, the kernel can evict it and restore an earlier size from a delayed reply to a lookup.
   bool has_changed = false;
   bool needs_confirmation = false;
@@ -41,7 +57,7 @@ struct KernelSize {
   // The earlier sizes of the file that a caller may have read as the offset of an append that it has yet to send.
   std::set<std::uint64_t> former_values;
 
-  bool has_pending_reply() const { return has_pending_extension || pending_setattr_thread; }
+  bool has_pending_reply() const { return has_pending_extension || pending_setattr; }
 };
 
 // The mode and the owner with which the kernel checks permissions.
@@ -71,6 +87,9 @@ struct CachedInode {
   void replace_upper_bound(std::uint64_t value);
   // Call it before the reply to a request that holds the inode's lock, under which each append reads the size.
   void forget_former_sizes();
+  // If a shrink overtakes a page read, recent kernels fill the page with zeros and cache it, without a request. Returns
+  // the pages of that kind which the latest size could expose.
+  PageRange get_unrequested_pages() const;
 
   const InodeNumber inode;
   Attributes latest;         // The state with the highest change time that the owner has reported.
@@ -95,8 +114,10 @@ struct CachedInode {
 
   std::size_t opening_count = 0;
   std::map<std::uint64_t, FileHandle> handles;
+  std::size_t readable_handle_count = 0;
   std::size_t writable_handle_count = 0;
   std::size_t dirtying_handle_count = 0;
+  bool may_lose_stores = false;  // Until that count is 0.
   bool may_be_mapped = false;  // The kernel has read a page since that count was 0. It then counts in MappingRegistry.
 
   Grant grant;
@@ -114,6 +135,7 @@ struct CachedInode {
   std::size_t running_change_count = 0;
 
   PageRanges cached_pages;                 // Those that the mount has supplied, and not seen dropped.
+  PageRanges waiting_pages;                // Those that waiting reads have locked.
   std::list<PageRange> blocked_pages;      // No read may supply these.
   std::optional<Instant> first_page_time;  // Under the current grant.
   std::size_t page_read_count = 0;

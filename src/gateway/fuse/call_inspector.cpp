@@ -10,6 +10,7 @@
 #include <charconv>
 #include <csignal>
 #include <filesystem>
+#include <sstream>
 
 #include "io/event_loop.h"
 #include "io/file.h"
@@ -84,6 +85,19 @@ std::optional<std::uint64_t> SystemCall::get_write_flags() const {
                             number == SYS_pwritev || number == SYS_sendfile || number == SYS_splice ||
                             number == SYS_copy_file_range;
   return has_no_flags ? std::optional<std::uint64_t>(0) : std::nullopt;
+}
+
+ThreadActivity read_thread_activity(pid_t thread) {
+  constexpr int kFieldCountToUserTime = 11;
+  const Result<std::string> text = read_small_file(fmt::format("/proc/{0}/task/{0}/stat", thread), 4 * kKiB);
+  if (!text) return {.is_idle = ::sched_getscheduler(thread) < 0 && errno == ESRCH};
+  std::istringstream fields(text->substr(text->rfind(')') + 1));
+  std::string field;
+  fields >> field;
+  ThreadActivity activity{.is_idle = field != "R" && field != "D"};
+  for (int count = 0; count < kFieldCountToUserTime; ++count) fields >> field;
+  std::from_chars(field.data(), field.data() + field.size(), activity.user_tick_count);
+  return activity;
 }
 
 CallInspector::CallInspector() : has_own_proc_(is_proc_of_own_namespace()) {}

@@ -31,6 +31,14 @@ struct SystemCall {
 // `text` is the content of a /proc/TID/syscall.
 SystemCall parse_system_call(std::string_view text);
 
+struct ThreadActivity {
+  bool is_idle = false;  // It sleeps interruptibly, is stopped, or has exited.
+  std::uint64_t user_tick_count = 0;
+};
+
+// It needs no ptrace access. It blocks while the process is in execve.
+ThreadActivity read_thread_activity(pid_t thread);
+
 // Finds the system call behind a FUSE request, which the request does not name. That needs ptrace access to the thread;
 // without it, every call is unknown.
 class CallInspector {

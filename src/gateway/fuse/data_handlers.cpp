@@ -83,6 +83,7 @@ Task<int> apply_write(const FuseRequest& request, FileChange& change, WritePart 
       co_await execute_write(request, change, *offset, part.data, part.keeps_privilege_bits, part.may_continue_call);
   if (!reply) co_return reply.error();
   const std::uint64_t end = part.offset + part.data.size();
+  co_await change.prepare_extension();
   change.record_extension(end);
   if (*offset != part.offset) file.size.former_values.insert(end);  // The offset of the next part.
   co_return 0;
@@ -153,6 +154,7 @@ Task<> copy_range(FuseRequest request, InodeNumber source, std::uint64_t source_
   } while (copied.value_or(0) > 0 && copied_size < length && fuse_req_interrupted(request.get()) == 0);
   // A short count promises that the rest of the target is unchanged.
   if (!copied && (copied.error() == kOutcomeUnknown || copied_size == 0)) co_return request.reply_status(copied);
+  co_await change.prepare_extension();
   if (copied_size > 0) change.record_extension(target_offset + copied_size);
   fuse_reply_write(request.release(), copied_size);
 }
@@ -175,6 +177,7 @@ Task<> allocate_range(FuseRequest request, InodeNumber inode, int mode, std::uin
   if (reply && command.extends_size) {
     // Recent kernels drop the pages between their old size and the new one, with any concurrent store.
     if (change.file->dirtying_handle_count > 0) co_await wait_for_sync(request.mount, change.file);
+    co_await change.prepare_extension();
     change.record_extension(offset + length);
   }
   request.reply_status(reply);
@@ -182,8 +185,9 @@ Task<> allocate_range(FuseRequest request, InodeNumber inode, int mode, std::uin
 
 // The kernel sends it only after an earlier fsync or msync of the handle has reported every failed writeback.
 Task<> sync_file(FuseRequest request, InodeNumber inode, int, fuse_file_info handle) {
-  request.mount.inodes.get_inode(inode)->handles.at(handle.fh).writeback_error = 0;
-  co_return request.reply_status(0);
+  const InodePointer file = request.mount.inodes.get_inode(inode);
+  file->handles.at(handle.fh).writeback_error = 0;
+  co_return request.reply_status(file->may_lose_stores ? EIO : 0);
 }
 
 Task<> seek_file(FuseRequest request, InodeNumber inode, std::uint64_t offset, int whence, fuse_file_info) {

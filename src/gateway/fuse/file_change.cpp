@@ -9,7 +9,8 @@ FileChange::FileChange(MountState& mount, InodeNumber inode, Type type)
   locking_.emplace(file->locking_request_count, 1, file->changed);
   file->changed.notify_all();
   if (type == Type::write) {
-    if (file->size.pending_setattr_thread) record_setattr_end(mount, file);
+    file->size.unconfirmed_setattr_size = KernelSize::kNone;
+    if (file->size.pending_setattr) record_setattr_end(mount, file);
     return;
   }
   resizing_.emplace(file->resize_count, 1, file->changed);
@@ -35,7 +36,7 @@ Task<FileResult<void>> FileChange::begin(Capability capability) {
   block_.reset();
   running_.reset();
   const auto is_ready = [this] {
-    if (file->is_probing) return false;
+    if (file->is_probing || file->size.awaited_caller_count > 0) return false;
     return type_ == Type::resize || (file->size.upper_bound >= file->latest.size && !file->needs_probe());
   };
   if (!is_ready()) request_sync(mount_, file);
@@ -56,6 +57,10 @@ Task<> FileChange::drop_outdated_pages(std::uint64_t start, std::uint64_t end) {
   // An extension also exposes the rest of the last page.
   block_.emplace(file, get_page_range(std::min(start, file->latest.size), end));
   return drop_pages(mount_, *block_);
+}
+
+Task<> FileChange::prepare_extension() {
+  if (!boost::icl::is_empty(file->get_unrequested_pages())) co_await wait_for_sync(mount_, file);
 }
 
 void FileChange::record_extension(std::uint64_t size) const {

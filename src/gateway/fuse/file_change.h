@@ -37,7 +37,8 @@ class FileChange {
     co_return reply;
   }
 
-  // Call it if the reply makes the kernel extend its size to `size`.
+  // Call both if the reply makes the kernel extend its size to `size`.
+  Task<> prepare_extension();
   void record_extension(std::uint64_t size) const;
 
   const InodePointer file;

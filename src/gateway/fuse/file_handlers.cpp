@@ -6,6 +6,7 @@
 
 #include "gateway/fuse/attribute_sync.h"
 #include "gateway/fuse/grants.h"
+#include "gateway/fuse/size_callers.h"
 #include "io/scoped_amount.h"
 
 namespace fhv::file {
@@ -41,10 +42,11 @@ Task<FileResult<void>> prepare_open(MountState& mount, InodePointer file, int fl
 // The caller must reply with `handle` before it suspends.
 void add_handle(MountState& mount, const InodePointer& file, fuse_file_info& handle) {
   const int mode = handle.flags & O_ACCMODE;
-  const FileHandle state{mode != O_RDONLY, mode == O_RDWR && mount.has_shared_mappings};
+  const FileHandle state{mode != O_WRONLY, mode != O_RDONLY, mode == O_RDWR && mount.has_shared_mappings};
   handle.fh = ++mount.last_handle;
   handle.direct_io = 1;
   file->handles[handle.fh] = state;
+  file->readable_handle_count += state.is_readable ? 1 : 0;
   file->writable_handle_count += state.is_writable ? 1 : 0;
   file->dirtying_handle_count += state.may_dirty_pages ? 1 : 0;
   request_sync(mount, file);
@@ -53,10 +55,12 @@ void add_handle(MountState& mount, const InodePointer& file, fuse_file_info& han
 
 void remove_handle(MountState& mount, const InodePointer& file, const fuse_file_info& handle) {
   const FileHandle state = file->handles.extract(handle.fh).mapped();
+  file->readable_handle_count -= state.is_readable ? 1 : 0;
   file->writable_handle_count -= state.is_writable ? 1 : 0;
   file->dirtying_handle_count -= state.may_dirty_pages ? 1 : 0;
   if (file->dirtying_handle_count == 0 && std::exchange(file->may_be_mapped, false))
     mount.mapping_registry->remove_file();
+  file->may_lose_stores &= file->dirtying_handle_count > 0;
   file->changed.notify_all();
   mount.session.remove_open_file(file->inode);
   if (!file->handles.empty()) return;
@@ -64,6 +68,8 @@ void remove_handle(MountState& mount, const InodePointer& file, const fuse_file_
   if (std::exchange(size.has_pending_extension, false))
     size.lower_bound = std::min(size.upper_bound, file->latest.size);
   size.former_values.clear();
+  size.unconfirmed_setattr_size = size.unconfirmed_getattr_size = KernelSize::kNone;
+  size.max_truncated_size = 0;
   file->cached_pages.clear();  // The next open drops them.
   mount.created_files.erase(mount.created_files.lower_bound({file->inode, 0}),
                             mount.created_files.lower_bound({file->inode + 1, 0}));
@@ -123,11 +129,13 @@ Task<> create_file(FuseRequest request, InodeNumber directory, std::string name,
 
 Task<> flush_file(FuseRequest request, InodeNumber inode, fuse_file_info handle) {
   const InodePointer file = request.mount.inodes.get_inode(inode);
-  if (request.get_thread() != 0 && file->size.pending_setattr_thread == request.get_thread()) {
+  if (request.get_thread() != 0 && file->size.pending_setattr &&
+      file->size.pending_setattr->thread == request.get_thread()) {
     record_setattr_end(request.mount, file);
   }
   co_await request.mount.locks.release_owner({inode, false, handle.lock_owner});
-  request.reply_status(file->handles.at(handle.fh).writeback_error);
+  const FileHandle& state = file->handles.at(handle.fh);
+  request.reply_status(state.may_dirty_pages && file->may_lose_stores ? EIO : state.writeback_error);
 }
 
 Task<> release_file(FuseRequest request, InodeNumber inode, fuse_file_info handle) {

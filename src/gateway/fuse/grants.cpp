@@ -2,6 +2,7 @@
 
 #include "gateway/fuse/attribute_sync.h"
 #include "gateway/fuse/page_cache.h"
+#include "gateway/fuse/size_callers.h"
 
 namespace fhv::file {
 namespace {
@@ -85,7 +86,10 @@ Task<> stop_using_grant(MountState& mount, InodePointer file, GrantId grant) {
     if (can_lock && needs_barrier(*file)) {
       block.reset();  // The lock's holder may need a page.
       can_lock = co_await take_inode_lock(mount, file);
-    } else if (file->is_probing || file->running_change_count > 0) {
+    } else if (file->size.pending_setattr) {
+      block.reset();
+      co_await wait_for_setattr_caller(mount, file);
+    } else if (file->is_probing || file->running_change_count > 0 || file->size.awaited_caller_count > 0) {
       block.reset();
       co_await file->changed.wait();
     } else if (!block || !file->cached_pages.empty()) {

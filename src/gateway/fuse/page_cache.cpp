@@ -5,6 +5,7 @@
 #include "base/log.h"
 #include "gateway/fuse/attribute_sync.h"
 #include "gateway/fuse/grants.h"
+#include "gateway/fuse/size_callers.h"
 #include "io/scoped_amount.h"
 
 namespace fhv::file {
@@ -60,7 +61,9 @@ Task<FileResult<Read::Reply>> fetch_pages(MountState& mount, InodePointer file, 
   const std::uint64_t end = command.offset + command.length;
   const PageRange pages = get_page_range(command.offset, end);
   if (!may_supply_pages(*file, pages, end)) {
+    file->waiting_pages += pages;
     const FileResult<void> ready = co_await wait_until_suppliable(mount, file, pages, end);
+    file->waiting_pages -= pages;
     if (!ready) co_return std::unexpected(ready.error());
   }
   file->cached_pages += pages;
@@ -107,15 +110,20 @@ PageRange get_page_range(std::uint64_t start, std::uint64_t end) {
 
 PageRange get_all_pages() { return get_page_range(0, kMaxFileSize); }
 
-Task<> drop_pages(MountState& mount, const PageBlock& block) {
+Task<> invalidate_pages(MountState& mount, const PageBlock& block) {
   CachedInode& file = *block.file;
-  if (!intersects(file.cached_pages, block.get_range()) && file.writeback_count == 0) co_return;
   for (PageRanges pages; !(pages = file.cached_pages & block.get_range()).empty();) {
     const Future<int> result = mount.channel.invalidate_pages(block.file, pages);
     // The notification can be waiting for a page that a new read has locked. Another one then takes the rest.
     while (!result.is_ready() && contains(file.cached_pages, pages)) co_await file.changed.wait();
     if (result.is_ready()) file.cached_pages -= pages;
   }
+}
+
+Task<> drop_pages(MountState& mount, const PageBlock& block) {
+  CachedInode& file = *block.file;
+  if (!intersects(file.cached_pages, block.get_range()) && file.writeback_count == 0) co_return;
+  co_await invalidate_pages(mount, block);
   // Before Linux 6.16 a writeback uses a copy of its page, so the invalidation does not wait for it.
   while (file.dirtying_handle_count > 0 && (file.writeback_count > 0 || mount.channel.has_unread_request())) {
     co_await file.changed.wait_until(file.writeback_count > 0 ? Instant::max() : get_time() + kQueueCheckInterval);
@@ -133,10 +141,13 @@ Task<> read_pages(FuseRequest request, InodeNumber inode, std::uint64_t offset, 
   const InodePointer file = mount.inodes.get_inode(inode);
   const ScopedAmount reading(file->page_read_count, 1, file->changed);
   mount.channel.prepare_for_cached_pages();
+  const auto entry = mount.page_read_threads.emplace(++mount.last_page_read_id, request.get_thread()).first;
   for (RetryDelay delay;; co_await delay.wait()) {
     const auto reply = co_await fetch_pages(mount, file, {inode, offset, length, DataAccess::opened});
     if (!reply && reply.error() == kRefused) continue;
+    mount.page_read_threads.erase(entry);
     if (!reply) co_return request.reply_status(reply);
+    check_supplied_pages(*file, offset + length);
     if (file->dirtying_handle_count > 0 && !std::exchange(file->may_be_mapped, true))
       mount.mapping_registry->add_file();
     fuse_reply_buf(request.release(), reply->data.data(), reply->data.size());

@@ -36,6 +36,8 @@ class PageBlock {
 // Yields once the kernel caches no page of `block`, and their stores are written. It waits for the end of a truncation,
 // during which the kernel sends no writeback.
 Task<> drop_pages(MountState& mount, const PageBlock& block);
+// The same, but their writebacks can still be in progress.
+Task<> invalidate_pages(MountState& mount, const PageBlock& block);
 // Drops all pages after the loss of a grant. Their writebacks depend on CachedInode::stale_page_time.
 Task<> drop_stale_pages(MountState& mount, InodePointer file);
 

@@ -47,7 +47,9 @@ struct MountState {
   std::deque<ReleaseCapabilities::Release> queued_releases;  // Until the owner has answered.
   Signal releases_changed;
   std::size_t stalled_read_count = 0;
-  std::size_t directory_rename_count = 0;  // Of those in progress.
+  std::uint64_t last_page_read_id = 0;
+  std::map<std::uint64_t, pid_t> page_read_threads;  // Of the page reads in progress, by id.
+  std::size_t directory_rename_count = 0;            // Of those in progress.
   // Such a notice can concern a file whose create is in progress, and whose grant is then out of date.
   std::uint64_t closed_file_notice_count = 0;
   std::uint64_t last_handle = 0;

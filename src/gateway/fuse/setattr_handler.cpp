@@ -3,6 +3,7 @@
 
 #include "gateway/fuse/file_change.h"
 #include "gateway/fuse/grants.h"
+#include "gateway/fuse/size_callers.h"
 #include "volume/file/permissions.h"
 
 namespace fhv::file {
@@ -92,13 +93,15 @@ Task<> change_regular_file(FuseRequest request, Caller caller, SetAttributes com
     if (!has_capability) co_return request.reply_status(EIO);
   }
   // Recent kernels drop the pages between their old size and a larger one, with any concurrent store.
-  if (file->dirtying_handle_count > 0) co_await wait_for_sync(mount, file);
+  if (file->dirtying_handle_count > 0 || !boost::icl::is_empty(file->get_unrequested_pages()))
+    co_await wait_for_sync(mount, file);
   while (file->size.is_raising) co_await file->changed.wait();
 
   KernelSize& size = file->size;
+  size.has_failed_shrink = false;
   size.has_changed |= size.upper_bound != file->latest.size;
   size.lower_bound = size.upper_bound = file->latest.size;
-  size.pending_setattr_thread = request.get_thread();
+  size.pending_setattr = record_size_caller(request, file->latest.size);
   file->forget_former_sizes();
   reply_changed_attributes(request, *file);
 }
