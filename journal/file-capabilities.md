@@ -58,7 +58,10 @@ exists only while a file is open. Every kind of mount passes the same tests, so 
 - If a node's reserve is exhausted, no grant can be stored. `open` and `read` then work without one, and a page read fails.
 - A recall drops pages that direct I/O has pinned, so the mount [stores a read's data itself](bug-read_into_mapping_is_lost.md).
 - Two fallbacks give up the order between a size and the pages: a mount that cannot reach its own mount point, and a recall that
-  proceeds without the inode's lock. By reading, a caller that is then delayed in the kernel while it applies a size can still drop a store.
+  proceeds without the inode's lock. A caller that was then delayed in the kernel while it applied a size dropped a later store, which
+  `test_file_truncation_races.py` shows with a real-time thread on the caller's CPU. The mount now watches that caller in `/proc/TID/stat`,
+  and releases no capability until it has slept interruptibly, run in user mode or sent a page read. Where it cannot see the caller,
+  `msync` fails once a page beyond that size has been supplied.
 
 ## Failed
 
@@ -79,6 +82,8 @@ whose holder was waiting for a page. That wait now ends when a page read waits.
 A raise that waited for a locked page compared the kernel's size with the expected one for equality, and deadlocked in about half
 of the runs of `test_calls_progress_beside_another_mounts_appends_and_chmods`. That value included the extension of a write whose
 caller was waiting for the same page. The check now accepts any size from that of the raise on.
+By reading, that check could pass before the notification had run, which would then undo the next shrink. It now also requires
+that the notification's thread is blocked.
 
 An NFS change starved beside a mount that wrote the file continuously. The owner refused the change after its recall, and reserved the
 range for the resend (R11). Meanwhile the mount acquired the capability again, and its write awaited that reservation. The resend's

@@ -1,4 +1,4 @@
-"""Reads and writes through io_submit and io_uring, one at a time, on x86-64."""
+"""Reads and writes through io_submit and io_uring on x86-64."""
 
 import ctypes
 import errno
@@ -23,18 +23,24 @@ def get_address(buffer):
     return ctypes.cast(buffer, ctypes.c_void_p).value
 
 
-def submit_operation(opcode, descriptor, address, size, offset, flags=0):
-    """Returns the byte count or a negated errno value, as the other functions do. `flags` are RWF_ values."""
-    context, event = ctypes.c_ulong(), ctypes.create_string_buffer(32)
-    block = struct.pack("12xIHhIQQq16x", flags, opcode, 0, descriptor, address, size, offset)
-    blocks = struct.pack("Q", get_address(block))
-    call_kernel(IO_SETUP, 1, ctypes.addressof(context))
+def submit_operations(opcode, descriptor, operations, flags=0):
+    """Submits each (address, size, offset) of `operations` in one call, and returns their results."""
+    count = len(operations)
+    context, events = ctypes.c_ulong(), ctypes.create_string_buffer(32 * count)
+    blocks = [struct.pack("12xIHhIQQq16x", flags, opcode, 0, descriptor, *operation) for operation in operations]
+    addresses = struct.pack(f"{count}Q", *map(get_address, blocks))
+    call_kernel(IO_SETUP, count, ctypes.addressof(context))
     try:
-        call_kernel(IO_SUBMIT, context.value, 1, get_address(blocks))
-        call_kernel(IO_GETEVENTS, context.value, 1, 1, get_address(event), 0)
+        call_kernel(IO_SUBMIT, context.value, count, get_address(addresses))
+        call_kernel(IO_GETEVENTS, context.value, count, count, get_address(events), 0)
     finally:
         call_kernel(IO_DESTROY, context.value)
-    return struct.unpack_from("q", event, 16)[0]
+    return [result for (result,) in struct.iter_unpack("16xq8x", events)]
+
+
+def submit_operation(opcode, descriptor, address, size, offset, flags=0):
+    """Returns the byte count or a negated errno value, as the other functions do. `flags` are RWF_ values."""
+    return submit_operations(opcode, descriptor, [(address, size, offset)], flags)[0]
 
 
 def write_with_io_submit(descriptor, data, offset=0, flags=0):

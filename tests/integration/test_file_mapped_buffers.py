@@ -7,7 +7,7 @@ import time
 
 import pytest
 
-from harness.asynchronous_io import IOCB_CMD_PREAD, submit_operation
+from harness.asynchronous_io import IOCB_CMD_PREAD, submit_operation, submit_operations
 from harness.files import RETRY_OPTIONS, create_tree
 from harness.mounts import needs_shared_mappings, needs_system_call_numbers, open_on_mounts, run_in_processes
 
@@ -98,6 +98,41 @@ def test_read_survives_the_kernels_own_invalidations(mounts, drop_pages):
 @pytest.mark.parametrize("read_record", [call_readv, call_pread, call_io_submit])
 def test_read_that_the_kernel_splits_survives_recalls(mounts, read_record):
     check_reads(mounts[0], mounts, read_record, size=(1 << 20) + 70_001, count=3)
+
+
+@pytest.mark.parametrize("size", [8, (1 << 20) + 70_001])
+def test_each_read_of_one_range_in_one_io_submit_survives_recalls(mounts, size):
+    data, is_finished = os.urandom(size), mmap.mmap(-1, 1)
+    copy_count = 200 if size < mmap.PAGESIZE else 4
+
+    def read_copies():
+        try:
+            with mmap.mmap(target, 0) as mapping:
+                operations = [(get_address(mapping) + index * size, size, 0) for index in range(copy_count)]
+                for _ in range(2):
+                    mapping[:-1] = bytes(size * copy_count)
+                    assert submit_operations(IOCB_CMD_PREAD, source, operations) == [size] * copy_count
+                    assert mapping[:-1].count(data) == copy_count
+        finally:
+            is_finished[0] = 1
+
+    def drop_repeatedly():
+        while not is_finished[0]:
+            write_last_byte(other)
+            time.sleep(0.001)
+
+    with (open_on_mounts(mounts[:1], data, "source") as (source,),
+          open_on_mounts(mounts, bytes(size * copy_count + 1)) as (target, other)):
+        run_in_processes(drop_repeatedly, read_copies)
+
+
+def test_open_keeps_the_pages_of_a_shared_mapping(mounts):
+    with open_on_mounts(mounts[:1], b"data") as (descriptor,), mmap.mmap(descriptor, 0) as mapping:
+        mapping[0] = 1
+        reopen_file(descriptor)
+        is_resident = ctypes.c_bool()
+        assert LIBC.mincore(ctypes.c_void_p(get_address(mapping)), ctypes.c_size_t(1), ctypes.byref(is_resident)) == 0
+        assert is_resident.value
 
 
 def test_read_from_another_tree_survives_recalls(shared_cluster, mounts):

@@ -5,6 +5,7 @@ import fcntl
 import functools
 import mmap
 import os
+import random
 import signal
 import subprocess
 import time
@@ -51,18 +52,27 @@ def enter_covered_mount(path):
             subprocess.run(["umount", path], check=True)
 
 
-@pytest.mark.parametrize("fallback", ["covered", "stalled_read"])
-def test_store_survives_a_delayed_caller_of_a_setattr(shared_cluster, monkeypatch, fallback):
-    """In either fallback, a recall does not get the inode's lock, which that caller holds."""
+@pytest.fixture(name="reserved_cpu")
+def reserve_cpu():
+    """Yields a CPU on which no process that starts afterwards runs, since a real-time thread would delay it too."""
     cpus = os.sched_getaffinity(0)
     if len(cpus) < 2 or subprocess.run(["chrt", "--fifo", "1", "true"], check=False).returncode != 0:
         pytest.skip("delaying the caller needs two CPUs and real-time scheduling")
-    name, is_cpu_busy = create_tree(shared_cluster), mmap.mmap(-1, 1)
-    monkeypatch.setitem(shared_cluster.environment, "FHV_POLLING", "off")  # Pins no reply writer to the busy CPU.
-    local, other, holder = (shared_cluster.start_mount(name, *RETRY_OPTIONS) for _ in range(3))
+    cpu = random.choice(list(cpus))
+    os.sched_setaffinity(0, cpus - {cpu})
+    yield cpu
+    os.sched_setaffinity(0, cpus)
+
+
+@pytest.mark.parametrize("fallback", ["covered", "stalled_read"])
+def test_store_survives_a_delayed_caller_of_a_setattr(reserved_cpu, cluster, monkeypatch, fallback):
+    """In either fallback, a recall does not get the inode's lock, which that caller holds."""
+    name, is_cpu_busy = create_tree(cluster), mmap.mmap(-1, 1)
+    monkeypatch.setitem(cluster.environment, "FHV_POLLING", "off")  # Pins no reply writer to the busy CPU.
+    local, other, holder = (cluster.start_mount(name, *RETRY_OPTIONS) for _ in range(3))
 
     def set_priority(priority):
-        os.sched_setaffinity(0, {max(cpus)})
+        os.sched_setaffinity(0, {reserved_cpu})
         os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(priority))
 
     def change_times():
@@ -74,6 +84,8 @@ def test_store_survives_a_delayed_caller_of_a_setattr(shared_cluster, monkeypatc
         deadline = time.monotonic() + (0.5 if fallback == "covered" else 1.6)
         while time.monotonic() < deadline:
             is_cpu_busy[0] = 1
+        # The caller must run before this process exits, which writes the inherited mapping back.
+        os.sched_setscheduler(0, os.SCHED_OTHER, os.sched_param(0))
 
     with contextlib.ExitStack() as stack:
         (writer,) = stack.enter_context(open_on_mounts([other.path], bytes(SIZE)))
@@ -98,8 +110,8 @@ def test_store_survives_a_delayed_caller_of_a_setattr(shared_cluster, monkeypatc
         wait_until(lambda: os.fstat(writer).st_mtime == 1, "the setattr")
         os.pwrite(writer, b"w", SIZE - 1)
         mapping[-2:-1] = b"s"
-        holder.process.send_signal(signal.SIGCONT)
         os.lseek(descriptor, 0, os.SEEK_END)  # Takes the inode's lock.
+        holder.process.send_signal(signal.SIGCONT)
         mapping.flush()
         assert os.pread(writer, 2, SIZE - 2) == b"sw"
 
@@ -158,3 +170,29 @@ def test_no_page_of_zeros_stays_cached_after_a_truncation_and_an_append(mounts, 
     with open_on_mounts([mounts[0], mounts[appender_index]], b"x") as (local, appender):
         fcntl.fcntl(appender, fcntl.F_SETFL, os.O_APPEND)
         run_in_processes(change_and_check, *[functools.partial(read_repeatedly, local)] * 2)
+
+
+def test_successive_sendfiles_show_no_zeros_during_truncations_and_another_mounts_appends(mounts):
+    """A single call that overlaps both can show zeros on a local file system too."""
+    is_finished = mmap.mmap(-1, 1)
+
+    def truncate_repeatedly():
+        try:
+            for _ in range(200):
+                os.ftruncate(local, 0)
+                time.sleep(random.random() * 0.002)
+        finally:
+            is_finished[0] = 1
+
+    def append_repeatedly():
+        while not is_finished[0]:
+            os.write(appender, b"x" * 2 * PAGE_SIZE)
+            time.sleep(random.random() * 0.002)
+
+    def check_repeatedly():
+        while not is_finished[0]:
+            assert any(0 not in read_with_sendfile(local) for _ in range(2))
+
+    with open_on_mounts(mounts) as (local, appender):
+        fcntl.fcntl(appender, fcntl.F_SETFL, os.O_APPEND)
+        run_in_processes(truncate_repeatedly, append_repeatedly, check_repeatedly)

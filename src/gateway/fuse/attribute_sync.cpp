@@ -54,15 +54,18 @@ Task<Done> drop_unrequested_pages(MountState& mount, const PageBlock& block) {
 
 Task<> notify_raised_size(MountState& mount, InodePointer file, std::uint64_t raised_size) {
   const Instant start_time = get_time();
-  Future<int> result = mount.channel.raise_size(file, raised_size);
+  auto monitor = std::make_shared<ThreadMonitor>();
+  Future<int> result = mount.channel.raise_size(file, raised_size, monitor);
   while (true) {
     co_await result.wait_for(kCheckInterval);
     if (result.is_ready()) {
       if (result.get_value() == 0 || file->handles.empty()) break;
       co_await sleep_for(kCheckInterval);  // The kernel has yet to process the reply to a create.
-      result = mount.channel.raise_size(file, raised_size);
-    } else if (file->waiting_read_count > 0 || file->stale_drop_count > 0) {
-      // That read or writeback holds its pages' locks, and can be waiting for this function.
+      monitor = std::make_shared<ThreadMonitor>();
+      result = mount.channel.raise_size(file, raised_size, monitor);
+    } else if ((file->waiting_read_count > 0 || file->stale_drop_count > 0) && monitor->may_be_blocked()) {
+      // That read or writeback holds its pages' locks, and can be waiting for this function. The size alone proves
+      // nothing: it may have been larger before, and a notification that has yet to run would undo the next shrink.
       const int error_number = co_await check_size(mount, file, Probe::Action::check_raised_size, raised_size);
       if (error_number == 0 || (error_number != EAGAIN && get_time() > start_time + kUnobservedRaiseTimeout)) break;
     }
@@ -74,8 +77,11 @@ Task<> raise_size(MountState& mount, InodePointer file) {
   std::uint64_t raised_size = file->latest.size;
   size.is_raising = size.has_changed = true;
   std::optional<PageBlock> block;
-  if (const PageRange pages = file->get_unrequested_pages(); !boost::icl::is_empty(pages)) block.emplace(file, pages);
-  if (block) co_await await_with_timeout(drop_unrequested_pages(mount, *block), kUnrequestedDropTimeout);
+  if (const PageRange pages = file->get_unrequested_pages(); !boost::icl::is_empty(pages)) {
+    block.emplace(file, pages);
+    file->unrequested_pages += pages;
+    co_await await_with_timeout(drop_unrequested_pages(mount, *block), kUnrequestedDropTimeout);
+  }
   raised_size = std::min(raised_size, file->latest.size);
   if (raised_size > 0) co_await notify_raised_size(mount, file, raised_size);
   // A delayed reader can have added such a page until the raise.
@@ -177,6 +183,15 @@ Task<> run_sync(MountState& mount, InodePointer file) {
   file->is_syncing = false;
 }
 
+Task<Done> poll_lowered_size(MountState& mount, InodePointer file) {
+  while (file->size.has_pending_shrink) {
+    const int error_number = co_await check_size(mount, file, Probe::Action::check_lowered_size, file->latest.size);
+    if (error_number != EAGAIN) break;
+    co_await sleep_for(kCheckInterval);
+  }
+  co_return Done{};
+}
+
 void record_reply_ends(MountState& mount, const InodePointer& file) {
   KernelSize& size = file->size;
   if (!size.has_pending_reply()) return;
@@ -256,6 +271,12 @@ Task<> wait_for_exact_size(MountState& mount, InodePointer file, Instant deadlin
   }
 }
 
+Task<> wait_for_pending_shrink(MountState& mount, InodePointer file) {
+  const std::uint64_t size = file->latest.size;
+  co_await await_with_timeout(poll_lowered_size(mount, file), kProbeTimeout);
+  if (file->latest.size >= size) file->size.has_pending_shrink = false;
+}
+
 Task<> wait_for_probe(InodePointer file) {
   while (file->is_probe_answered) co_await file->changed.wait();
 }
@@ -289,6 +310,7 @@ void record_inode_lock(MountState& mount, const InodePointer& file) {
 }
 
 void record_setattr_end(MountState& mount, const InodePointer& file) {
+  file->size.has_pending_shrink = false;
   // Its reply may have replaced another client's later permissions.
   if (std::exchange(file->size.pending_setattr, std::nullopt)) {
     file->permissions.is_outdated |= file->permissions.has_recent_change;

@@ -23,6 +23,8 @@ Task<> wait_for_sync(MountState& mount, InodePointer file);
 Task<> wait_for_attributes(MountState& mount, InodePointer file);
 // Also waits, until `deadline`, for a shrink. That needs a capability, and so can depend on other mounts.
 Task<> wait_for_exact_size(MountState& mount, InodePointer file, Instant deadline = Instant::max());
+// Waits until the caller of a truncation has lowered the kernel's size, which it does before it waits for any page.
+Task<> wait_for_pending_shrink(MountState& mount, InodePointer file);
 
 // Call both before a lookup or a getattr is answered, and do not suspend between them and the reply. The second returns
 // false if it has made the kernel ignore the reply's attributes.

@@ -44,6 +44,7 @@ struct KernelSize {
   // The caller of a write, or of a setattr, may have yet to apply its reply. It holds the inode's lock until then.
   bool has_pending_extension = false;
   std::optional<SizeCaller> pending_setattr;
+  bool has_pending_shrink = false;  // That setattr lowers the size, and no probe has seen the result.
   // See size_callers.h. No change begins, and no grant is released, while the count is positive.
   std::size_t awaited_caller_count = 0;
   std::uint64_t unconfirmed_setattr_size = KernelSize::kNone;  // Any request that holds the inode's lock confirms it.
@@ -136,6 +137,7 @@ struct CachedInode {
 
   PageRanges cached_pages;                 // Those that the mount has supplied, and not seen dropped.
   PageRanges waiting_pages;                // Those that waiting reads have locked.
+  PageRanges unrequested_pages;            // Those of get_unrequested_pages that no read has supplied since.
   std::list<PageRange> blocked_pages;      // No read may supply these.
   std::optional<Instant> first_page_time;  // Under the current grant.
   std::size_t page_read_count = 0;

@@ -100,6 +100,17 @@ ThreadActivity read_thread_activity(pid_t thread) {
   return activity;
 }
 
+void ThreadMonitor::attach_current_thread() {
+  status_ = UniqueDescriptor(::open("/proc/thread-self/stat", O_RDONLY | O_CLOEXEC));
+  is_attached_ = true;
+}
+
+bool ThreadMonitor::may_be_blocked() const {
+  if (!is_attached_) return false;
+  std::array<char, 64> text{};  // ID (NAME) STATE ...
+  return ::pread(status_.get(), text.data(), text.size() - 1, 0) <= 0 || std::string_view(text.data()).contains(") D");
+}
+
 CallInspector::CallInspector() : has_own_proc_(is_proc_of_own_namespace()) {}
 
 SystemCall CallInspector::read_call(pid_t thread) {

@@ -3,6 +3,7 @@
 #include <sys/types.h>
 
 #include <array>
+#include <atomic>
 #include <optional>
 #include <string_view>
 #include <unordered_map>
@@ -38,6 +39,18 @@ struct ThreadActivity {
 
 // It needs no ptrace access. It blocks while the process is in execve.
 ThreadActivity read_thread_activity(pid_t thread);
+
+// Lets the event loop observe one of the mount's own threads.
+class ThreadMonitor {
+ public:
+  void attach_current_thread();
+  // False until that call, and afterwards unless the thread sleeps uninterruptibly or its state is unreadable.
+  bool may_be_blocked() const;
+
+ private:
+  UniqueDescriptor status_;
+  std::atomic<bool> is_attached_ = false;
+};
 
 // Finds the system call behind a FUSE request, which the request does not name. That needs ptrace access to the thread;
 // without it, every call is unknown.

@@ -1,23 +1,34 @@
 #include "gateway/fuse/direct_read.h"
 
 #include <fcntl.h>
+#include <sched.h>
 
 #include "gateway/fuse/read_buffer.h"
 
 namespace fhv::file {
 namespace {
 
+void record_cursor(MountState& mount, pid_t thread, SubmissionCursor cursor) {
+  constexpr std::size_t kCleanupThreshold = 256;
+  if (mount.submission_cursors.size() >= kCleanupThreshold)
+    std::erase_if(mount.submission_cursors, [](const auto& entry) { return ::sched_getscheduler(entry.first) < 0; });
+  mount.submission_cursors[thread] = std::move(cursor);
+}
+
 Task<std::vector<BufferPart>> inspect_buffer(MountState& mount, DirectRead read) {
   co_await defer_until_idle();  // The command leaves first.
   read.call = co_await mount.call_inspector.wait_for_call(read.thread);
   if (read.call.number == SystemCall::kUnknown) co_return std::vector<BufferPart>{};
   const auto parts = std::make_shared<std::vector<BufferPart>>();
-  const Future<int> result =
-      mount.channel.start_thread(mount.inodes.get_inode(read.inode), [read, parts, registry = mount.mapping_registry] {
-        *parts = find_mapped_parts(read, [&](dev_t file_system) { return registry->contains(file_system); });
+  const auto cursor = std::make_shared<SubmissionCursor>();
+  if (const auto entry = mount.submission_cursors.extract(read.thread)) *cursor = std::move(entry.mapped());
+  const Future<int> result = mount.channel.start_thread(
+      mount.inodes.get_inode(read.inode), [read, parts, cursor, registry = mount.mapping_registry] {
+        *parts = find_mapped_parts(read, *cursor, [&](dev_t file_system) { return registry->contains(file_system); });
         return 0;
       });
   co_await result;
+  if (!cursor->later_reads.empty() || cursor->next_offset != 0) record_cursor(mount, read.thread, std::move(*cursor));
   co_return std::move(*parts);
 }
 
@@ -39,9 +50,8 @@ Task<FileResult<Read::Reply>> read_and_store(MountState& mount, pid_t thread, Re
   TaskScope scope;
   const Future<std::vector<BufferPart>> inspection = start_task(scope, inspect_buffer(mount, read));
   const FileResult<Read::Reply> reply = co_await mount.session.execute({}, command);
-  if (!reply || reply->data.empty()) co_return reply;
-  std::vector<BufferPart> parts = co_await inspection;
-  if (parts.empty()) co_return reply;
+  std::vector<BufferPart> parts = co_await inspection;  // It advances the thread's cursor after any result.
+  if (!reply || reply->data.empty() || parts.empty()) co_return reply;
   const Future<int> stored = start_store(mount, read, std::move(parts), reply->data);
   const int error_number = co_await stored;
   co_return error_number == 0 ? reply : std::unexpected(error_number);

@@ -45,6 +45,8 @@ void add_handle(MountState& mount, const InodePointer& file, fuse_file_info& han
   const FileHandle state{mode != O_WRONLY, mode != O_RDONLY, mode == O_RDWR && mount.has_shared_mappings};
   handle.fh = ++mount.last_handle;
   handle.direct_io = 1;
+  // An earlier open has dropped the outdated pages. Another drop would lose direct I/O into a mapping.
+  handle.keep_cache = file->may_be_mapped ? 1 : 0;
   file->handles[handle.fh] = state;
   file->readable_handle_count += state.is_readable ? 1 : 0;
   file->writable_handle_count += state.is_writable ? 1 : 0;
@@ -70,6 +72,7 @@ void remove_handle(MountState& mount, const InodePointer& file, const fuse_file_
   size.former_values.clear();
   size.unconfirmed_setattr_size = size.unconfirmed_getattr_size = KernelSize::kNone;
   size.max_truncated_size = 0;
+  file->unrequested_pages.clear();
   file->cached_pages.clear();  // The next open drops them.
   mount.created_files.erase(mount.created_files.lower_bound({file->inode, 0}),
                             mount.created_files.lower_bound({file->inode + 1, 0}));

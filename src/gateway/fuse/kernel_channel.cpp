@@ -59,9 +59,10 @@ Future<int> KernelChannel::invalidate_pages(InodePointer file, PageRanges pages)
 
 // Stores the last byte. The kernel first raises its size, then locks that byte's page, and then copies the byte. The
 // copy could undo a store through a mapping, so the notification has no readable data, and ends with EFAULT.
-Future<int> KernelChannel::raise_size(InodePointer file, std::uint64_t size) {
+Future<int> KernelChannel::raise_size(InodePointer file, std::uint64_t size, std::shared_ptr<ThreadMonitor> monitor) {
   const fuse_notify_store_out body{.nodeid = file->inode, .offset = size - 1, .size = 1};
-  return start_job({std::move(file)}, [device = device_, body] {
+  return start_job({std::move(file)}, [device = device_, body, monitor = std::move(monitor)] {
+    monitor->attach_current_thread();
     return write_notification(device->get(), FUSE_NOTIFY_STORE, body, body.size) == ENOENT ? ENOENT : 0;
   });
 }

@@ -3,6 +3,7 @@
 #include <functional>
 
 #include "gateway/fuse/cached_inode.h"
+#include "gateway/fuse/call_inspector.h"
 #include "gateway/fuse/cleanup_process.h"
 #include "gateway/fuse/probe.h"
 #include "io/event_loop.h"
@@ -30,7 +31,7 @@ class KernelChannel {
   // Writes the dirty ones of `pages` back, and drops all of them.
   Future<int> invalidate_pages(InodePointer file, PageRanges pages);
   // The kernel takes `size` at once, and changes no page. The result then waits for the lock of the last page.
-  Future<int> raise_size(InodePointer file, std::uint64_t size);
+  Future<int> raise_size(InodePointer file, std::uint64_t size, std::shared_ptr<ThreadMonitor> monitor);
 
   // Runs any other `function` that can wait for a reply. It must own what it uses.
   Future<int> start_thread(InodePointer file, std::move_only_function<int()> function) {

@@ -20,8 +20,9 @@ constexpr Timestamp kUnconditional = std::numeric_limits<Timestamp>::max();
 bool is_size_ready(const CachedInode& file, std::uint64_t end) {
   const KernelSize& size = file.size;
   if (size.lower_bound < std::min(end, file.latest.size)) return false;
+  if (end <= file.latest.size) return true;
   // The caller that has yet to apply a reply can be waiting for these pages.
-  return end <= file.latest.size || size.upper_bound == file.latest.size || size.has_pending_reply();
+  return !size.has_pending_shrink && (size.upper_bound == file.latest.size || size.has_pending_reply());
 }
 
 bool is_blocked(const CachedInode& file, PageRange pages) {
@@ -47,6 +48,10 @@ Task<FileResult<void>> wait_until_suppliable(MountState& mount, InodePointer fil
   scope.spawn(count_stalled_read(mount, file));
   request_sync(mount, file);
   while (!may_supply_pages(*file, pages, end)) {
+    if (file->size.has_pending_shrink) {
+      co_await wait_for_pending_shrink(mount, file);
+      continue;
+    }
     if (file->has_capability(file->get_page_capability()) || is_blocked(*file, pages)) {
       co_await file->changed.wait();
       continue;
@@ -67,9 +72,16 @@ Task<FileResult<Read::Reply>> fetch_pages(MountState& mount, InodePointer file, 
     if (!ready) co_return std::unexpected(ready.error());
   }
   file->cached_pages += pages;
+  file->unrequested_pages -= pages;
   const std::uint64_t epoch = mount.session.get_grant_epoch();
+  const std::uint64_t expected_end = std::min(end, file->latest.size);
   FileResult<Read::Reply> reply = co_await mount.session.execute_in_epoch(epoch, {}, command);
   if (epoch != mount.session.get_grant_epoch()) co_return std::unexpected(kRefused);
+  // This mount's truncation has overtaken the read. The kernel would take the padding for data until its reply.
+  if (reply && command.offset + reply->data.size() < expected_end &&
+      (file->resize_count > 0 || !may_supply_pages(*file, pages, end))) {
+    co_return std::unexpected(kRefused);
+  }
   if (reply && !file->first_page_time) file->first_page_time = get_time();
   co_return reply;
 }
@@ -82,6 +94,13 @@ std::optional<Timestamp> find_writeback_base(const CachedInode& file) {
 
 // Yields 0 or an errno value.
 Task<int> send_writeback(MountState& mount, InodePointer file, std::uint64_t offset, Bytes data) {
+  if (intersects(file->unrequested_pages, get_page_range(offset, offset + data.size()))) {
+    log_message(LogLevel::error,
+                "failing the writeback of {} bytes at offset {} of inode {}: the kernel filled that page with zeros "
+                "during a truncation, and the file has grown since; repeat the stores",
+                data.size(), offset, file->inode);
+    co_return EIO;
+  }
   for (RetryDelay delay; find_writeback_base(*file); co_await delay.wait()) {
     const Write command{file->inode, offset, DataAccess::opened, find_writeback_base(*file)};
     const std::uint64_t epoch = mount.session.get_grant_epoch();

@@ -40,14 +40,6 @@ struct AreaQuery {
   std::uint32_t device_minor = 0;
 };
 
-struct ReadArguments {
-  std::uint32_t descriptor = 0;
-  std::uint64_t address = 0;
-  std::uint64_t count = 0;  // Of iovecs if `is_vectored`, and otherwise of bytes.
-  std::uint64_t offset = kCurrentOffset;
-  bool is_vectored = false;
-};
-
 UniqueDescriptor open_thread_file(pid_t thread, std::string_view name) {
   return UniqueDescriptor(::open(fmt::format("/proc/{}/{}", thread, name).c_str(), O_RDONLY | O_CLOEXEC));
 }
@@ -106,8 +98,13 @@ std::vector<std::uint64_t> read_buffer_list(const DirectRead& read, const ReadAr
   return {values.begin(), values.end()};
 }
 
+struct BufferMatch {
+  std::vector<BufferPart> parts;
+  bool is_last_request = false;
+};
+
 // Returns no part unless `read` can be a request of the operation with `arguments`.
-std::vector<BufferPart> match_buffer(const DirectRead& read, const ReadArguments& arguments) {
+BufferMatch match_buffer(const DirectRead& read, const ReadArguments& arguments) {
   std::uint64_t offset =
       arguments.offset == kCurrentOffset ? read_file_offset(read.thread, arguments.descriptor) : arguments.offset;
   if (offset > read.offset) return {};
@@ -121,18 +118,34 @@ std::vector<BufferPart> match_buffer(const DirectRead& read, const ReadArguments
   if (offset < read.offset + read.length) return {};
   // A stacked file system can transform the data on its way to that buffer.
   const std::string path = fmt::format("/proc/{}/fd/{}", read.thread, arguments.descriptor);
-  return refers_to_inode(AT_FDCWD, path, read.file_system, read.inode) ? parts : std::vector<BufferPart>{};
+  if (!refers_to_inode(AT_FDCWD, path, read.file_system, read.inode)) return {};
+  return {std::move(parts), offset == read.offset + read.length};
 }
 
-std::vector<BufferPart> find_buffer(const DirectRead& read) {
-  std::vector<BufferPart> buffer;
-  for (const ReadArguments& arguments : list_reads(read)) {
-    std::vector<BufferPart> parts = match_buffer(read, arguments);
-    if (parts.empty()) continue;
-    if (!buffer.empty()) return {};  // Either operation may have finished, and its buffer have another use.
-    buffer = std::move(parts);
+// Returns the buffer of the first of `reads` that matches, and moves `cursor` there.
+std::vector<BufferPart> match_first_read(const DirectRead& read, std::span<const ReadArguments> reads,
+                                         SubmissionCursor& cursor) {
+  for (auto arguments = reads.begin(); arguments != reads.end(); ++arguments) {
+    BufferMatch match = match_buffer(read, *arguments);
+    if (match.parts.empty()) continue;
+    cursor = {*arguments, match.is_last_request ? 0 : read.offset + read.length, {arguments + 1, reads.end()}};
+    return std::move(match.parts);
   }
-  return buffer;
+  return {};
+}
+
+std::vector<BufferPart> find_buffer(const DirectRead& read, SubmissionCursor& cursor) {
+  const std::vector<ReadArguments> reads = list_reads(read);
+  const SubmissionCursor previous = std::exchange(cursor, {});
+  // A program can change only the operations that have finished.
+  std::span<const ReadArguments> rest = std::span(reads).last(std::min(reads.size(), previous.later_reads.size()));
+  if (!std::ranges::equal(rest, previous.later_reads)) return match_first_read(read, reads, cursor);
+  if (read.offset != 0 && read.offset == previous.next_offset && rest.size() < reads.size() &&
+      reads[reads.size() - rest.size() - 1] == previous.current_read) {
+    rest = std::span(reads).last(rest.size() + 1);
+  }
+  std::vector<BufferPart> parts = match_first_read(read, rest, cursor);
+  return parts.empty() ? match_first_read(read, reads, cursor) : parts;  // The thread has repeated its call.
 }
 
 class MemoryMap {
@@ -185,10 +198,11 @@ std::optional<MemoryArea> parse_memory_area(std::string_view text, std::uint64_t
   return std::nullopt;
 }
 
-std::vector<BufferPart> find_mapped_parts(const DirectRead& read, const std::function<bool(dev_t)>& is_tree) {
+std::vector<BufferPart> find_mapped_parts(const DirectRead& read, SubmissionCursor& cursor,
+                                          const std::function<bool(dev_t)>& is_tree) {
   MemoryMap memory_map(read.thread);
   std::vector<BufferPart> mapped_parts;
-  for (const BufferPart& part : find_buffer(read)) {
+  for (const BufferPart& part : find_buffer(read, cursor)) {
     for (std::uint64_t start = 0, end = 0; start < part.size; start = end) {
       const std::optional<MemoryArea> area = memory_map.find_area(part.address + start);
       if (!area) break;

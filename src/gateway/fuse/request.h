@@ -13,6 +13,7 @@
 #include "gateway/fuse/lock_table.h"
 #include "gateway/fuse/mapping_registry.h"
 #include "gateway/fuse/mount.h"
+#include "gateway/fuse/read_buffer.h"
 #include "gateway/fuse/reply_router.h"
 
 namespace fhv::file {
@@ -42,6 +43,7 @@ struct MountState {
   InodeTable inodes;
   KernelChannel channel;
   std::shared_ptr<MappingRegistry> mapping_registry;
+  std::unordered_map<pid_t, SubmissionCursor> submission_cursors;
   bool has_shared_mappings = false;  // The kernel supports them.
   bool has_reported_probe_failure = false;
   std::deque<ReleaseCapabilities::Release> queued_releases;  // Until the owner has answered.

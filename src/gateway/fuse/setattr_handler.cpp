@@ -99,6 +99,7 @@ Task<> change_regular_file(FuseRequest request, Caller caller, SetAttributes com
 
   KernelSize& size = file->size;
   size.has_failed_shrink = false;
+  size.has_pending_shrink = size.upper_bound > file->latest.size;
   size.has_changed |= size.upper_bound != file->latest.size;
   size.lower_bound = size.upper_bound = file->latest.size;
   size.pending_setattr = record_size_caller(request, file->latest.size);
