@@ -103,6 +103,7 @@ std::string get_group_summary(const std::string& group) {
       {"attachment", "Show or change which hypervisor may write a block volume"},
       {"cluster", "Run a cluster on this machine, or edit the inventory of real hosts"},
       {"credential", "Issue, revoke and rotate the credentials that nodes accept"},
+      {"device", "List the mapped block devices"},
       {"export", "Show or change which NFS clients may use a file tree"},
       {"gateway", "Serve volumes over NBD, NFS or S3"},
       {"generate", "Print the manual page or the bash completion"},

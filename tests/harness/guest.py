@@ -96,18 +96,21 @@ class Guest:
     `directory` holds its files. `drives` are values of QEMU's -drive option, and become /dev/vda, /dev/vdb and so on.
     `modules` are further kernel modules, such as "nfsv3". `files` maps guest paths to host files, such as static
     programs. The script's standard input and output are the console: see send_line and wait_for_output. `arguments`
-    are further options of QEMU.
+    are further options of QEMU. Each of `forwarded_ports` leads from the host's loopback address to the guest.
     """
 
-    def __init__(self, directory, script, *, drives=(), modules=(), files=None, has_network=False, arguments=()):
+    def __init__(self, directory, script, *, drives=(), modules=(), files=None, has_network=False, arguments=(),
+                 forwarded_ports=()):
         kernel_directory = fetch_kernel()
         directory = Path(tempfile.mkdtemp(prefix="guest-", dir=directory))
         self.console_file = directory / "console.log"
+        network = "user,model=virtio-net-pci,ipv6=off" + "".join(
+            f",hostfwd=tcp:127.0.0.1:{port}-:{port}" for port in forwarded_ports)
         command = ["qemu-system-x86_64", "-accel", "tcg", "-m", "512", "-nodefaults", "-no-reboot", "-display", "none",
                    "-serial", "stdio", "-kernel", next(kernel_directory.glob("boot/vmlinuz-*")),
                    "-initrd", build_initramfs(directory, kernel_directory, script, modules, files or {}),
                    "-append", "console=ttyS0 quiet panic=-1 no_timer_check",
-                   "-nic", "user,model=virtio-net-pci,ipv6=off" if has_network else "none", *arguments]
+                   "-nic", network if has_network else "none", *arguments]
         for drive in drives:
             command += ["-drive", f"{drive},if=virtio"]
         with self.console_file.open("wb") as console:

@@ -1,0 +1,137 @@
+#include "gateway/map/kernel_device.h"
+
+#include <linux/nbd-netlink.h>
+#include <netlink/genl/ctrl.h>
+#include <netlink/genl/genl.h>
+
+#include <charconv>
+#include <filesystem>
+#include <fstream>
+#include <functional>
+#include <memory>
+
+#include "base/log.h"
+#include "base/try.h"
+#include "gateway/nbd/wire.h"
+
+namespace fhv::map {
+namespace {
+
+constexpr std::uint64_t kLogicalBlockSize = 512;
+
+// The attributes of one request always fit into libnl's default buffer of one page.
+constexpr std::size_t kMaxIdentifierLength = 3000;
+
+int read_device_index(nl_msg* reply, void* index) {
+  if (const nlattr* attribute = nlmsg_find_attr(nlmsg_hdr(reply), GENL_HDRLEN, NBD_ATTR_INDEX))
+    *static_cast<std::uint32_t*>(index) = nla_get_u32(attribute);
+  return NL_OK;
+}
+
+// Returns the device index of the reply, which only NBD_CMD_CONNECT has. `not_found` means that the addressed device is
+// not connected.
+Result<std::uint32_t> send_command(std::uint8_t command, const std::function<void(nl_msg*)>& add_attributes) {
+  const std::unique_ptr<nl_sock, decltype(&nl_socket_free)> socket(nl_socket_alloc(), nl_socket_free);
+  const std::unique_ptr<nl_msg, decltype(&nlmsg_free)> request(nlmsg_alloc(), nlmsg_free);
+  if (const int result = socket && request ? genl_connect(socket.get()) : -NLE_NOMEM; result < 0)
+    return make_error(ErrorCode::io_error, "cannot open a netlink socket: {}", nl_geterror(result));
+  const int family = genl_ctrl_resolve(socket.get(), NBD_GENL_FAMILY_NAME);
+  if (family < 0) return make_error(ErrorCode::unsupported, "the kernel has no NBD driver; run `modprobe nbd`");
+  genlmsg_put(request.get(), NL_AUTO_PORT, NL_AUTO_SEQ, family, 0, 0, command, NBD_GENL_VERSION);
+  add_attributes(request.get());
+  std::uint32_t index = 0;
+  nl_socket_modify_cb(socket.get(), NL_CB_VALID, NL_CB_CUSTOM, read_device_index, &index);
+  int result = nl_send_auto(socket.get(), request.get());
+  if (result >= 0 && command == NBD_CMD_CONNECT) result = nl_recvmsgs_default(socket.get());
+  if (result >= 0) result = nl_wait_for_ack(socket.get());
+  if (result >= 0) return index;
+  if (result == -NLE_PERM) return make_error(ErrorCode::permission_denied, "configuring an NBD device requires root");
+  const bool is_absent = command != NBD_CMD_CONNECT && result == -NLE_INVAL;
+  return make_error(is_absent ? ErrorCode::not_found : ErrorCode::io_error,
+                    "the kernel's NBD driver refused netlink command {}: {}; see dmesg", command, nl_geterror(result));
+}
+
+// Without NBD_ATTR_TIMEOUT, the kernel never ends a connection because a request is slow.
+void add_connection(nl_msg* request, const std::string& identifier, int socket, const DeviceSettings& settings) {
+  nla_put_string(request, NBD_ATTR_BACKEND_IDENTIFIER, identifier.c_str());
+  if (settings.size_bytes != 0) nla_put_u64(request, NBD_ATTR_SIZE_BYTES, settings.size_bytes);
+  nla_put_u64(request, NBD_ATTR_DEAD_CONN_TIMEOUT,
+              std::chrono::ceil<std::chrono::seconds>(settings.reconnect_timeout).count());
+  nlattr* const list = nla_nest_start(request, NBD_ATTR_SOCKETS);
+  nlattr* const item = nla_nest_start(request, NBD_SOCK_ITEM);
+  nla_put_u32(request, NBD_SOCK_FD, socket);
+  nla_nest_end(request, item);
+  nla_nest_end(request, list);
+}
+
+}  // namespace
+
+Result<KernelDevice> KernelDevice::connect_device(std::string identifier, int socket, const DeviceSettings& settings) {
+  if (identifier.size() > kMaxIdentifierLength) {
+    return make_error(ErrorCode::invalid_argument, "the device's identifier has {} bytes, and the limit is {}",
+                      identifier.size(), kMaxIdentifierLength);
+  }
+  // Every answered write is durable, so the device has no write cache, and the kernel sends no flush.
+  const std::uint64_t flags = nbd::kHasFlags | (settings.is_read_only ? nbd::kReadOnly : nbd::kSendTrim);
+  const auto add_attributes = [&](nl_msg* request) {
+    add_connection(request, identifier, socket, settings);
+    nla_put_u64(request, NBD_ATTR_BLOCK_SIZE_BYTES, kLogicalBlockSize);
+    nla_put_u64(request, NBD_ATTR_SERVER_FLAGS, flags);
+  };
+  FHV_TRY_VALUE(return, index, send_command(NBD_CMD_CONNECT, add_attributes));
+  const KernelDevice device(index, std::move(identifier));
+  if (const Status status = device.set_resend_interval(); !status)
+    log_message(LogLevel::warning, "{}; the kernel resends requests after 30 s", status.error().message);
+  return device;
+}
+
+std::vector<KernelDevice> KernelDevice::list_devices() {
+  std::vector<KernelDevice> devices;
+  std::error_code ignored_error;
+  for (const auto& entry : std::filesystem::directory_iterator("/sys/block", ignored_error)) {
+    const std::string name = entry.path().filename();
+    std::uint32_t index = 0;
+    if (!name.starts_with("nbd") || std::from_chars(&name[3], name.data() + name.size(), index).ec != std::errc())
+      continue;
+    std::ifstream file(entry.path() / "backend");
+    if (std::string identifier; std::getline(file, identifier)) devices.push_back({index, std::move(identifier)});
+  }
+  return devices;
+}
+
+std::string KernelDevice::get_path() const { return fmt::format("/dev/nbd{}", index_); }
+
+// The kernel refuses to reconfigure a device that is disconnected or has another identifier.
+bool KernelDevice::is_connected() const {
+  const auto add_attributes = [&](nl_msg* request) {
+    nla_put_u32(request, NBD_ATTR_INDEX, index_);
+    nla_put_string(request, NBD_ATTR_BACKEND_IDENTIFIER, identifier_.c_str());
+  };
+  const Result<std::uint32_t> result = send_command(NBD_CMD_RECONFIGURE, add_attributes);
+  return result || result.error().code != ErrorCode::not_found;
+}
+
+Status KernelDevice::replace_socket(int socket, const DeviceSettings& settings) const {
+  const auto add_attributes = [&](nl_msg* request) {
+    nla_put_u32(request, NBD_ATTR_INDEX, index_);
+    add_connection(request, identifier_, socket, settings);
+  };
+  FHV_TRY(return, send_command(NBD_CMD_RECONFIGURE, add_attributes));
+  return {};
+}
+
+Status KernelDevice::disconnect_device() const {
+  FHV_TRY(
+      return, send_command(NBD_CMD_DISCONNECT, [&](nl_msg* request) { nla_put_u32(request, NBD_ATTR_INDEX, index_); }));
+  return {};
+}
+
+// The kernel examines an unanswered request only when the block layer's timer for it expires.
+Status KernelDevice::set_resend_interval() const {
+  const std::string path = fmt::format("/sys/block/nbd{}/queue/io_timeout", index_);
+  std::ofstream file(path);
+  if (!(file << kResendInterval / 1ms << std::flush)) return make_system_error(errno, "write " + path);
+  return {};
+}
+
+}  // namespace fhv::map

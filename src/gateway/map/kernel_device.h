@@ -1,0 +1,47 @@
+#pragma once
+
+// A device of Linux's NBD driver, which this configures over generic netlink. Every call but list_devices needs
+// CAP_SYS_ADMIN.
+
+#include <string>
+#include <vector>
+
+#include "base/error.h"
+#include "io/scheduler.h"
+
+namespace fhv::map {
+
+struct DeviceSettings {
+  std::uint64_t size_bytes = 0;  // 0 keeps the size of a connected device.
+  bool is_read_only = false;
+  Duration reconnect_timeout{};  // How long a request waits for a socket before it fails with EIO.
+};
+
+class KernelDevice {
+ public:
+  // The kernel stores `identifier` until the device is disconnected and closed. `socket` must be past the handshake.
+  static Result<KernelDevice> connect_device(std::string identifier, int socket, const DeviceSettings& settings);
+  // Includes devices of other programs, and disconnected ones that a process still has open.
+  static std::vector<KernelDevice> list_devices();
+
+  std::string get_path() const;
+  const std::string& get_identifier() const { return identifier_; }
+  // False once the device is disconnected, even if it was connected again with another identifier.
+  bool is_connected() const;
+  // The kernel closes `socket` instead, and this still succeeds, unless it has seen the end of the previous one. It
+  // resends the previous one's unanswered requests within kResendInterval. `settings.is_read_only` cannot change.
+  Status replace_socket(int socket, const DeviceSettings& settings) const;
+  // Sends NBD_CMD_DISC, and fails all unanswered and later requests.
+  Status disconnect_device() const;
+
+  static constexpr Duration kResendInterval = 3s;
+
+ private:
+  KernelDevice(std::uint32_t index, std::string identifier) : index_(index), identifier_(std::move(identifier)) {}
+  Status set_resend_interval() const;
+
+  std::uint32_t index_;
+  std::string identifier_;
+};
+
+}  // namespace fhv::map

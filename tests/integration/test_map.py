@@ -1,0 +1,117 @@
+"""`fhv map` with Linux's NBD driver, in a guest."""
+
+import json
+
+import pytest
+
+from harness import wait_until
+from harness.client_host import ClientHost
+
+pytestmark = pytest.mark.root
+
+# Writes and syncs files until /tmp/stop exists, and keeps their checksums outside the disk.
+WRITER = """
+(
+  round=0
+  while [ ! -e /tmp/stop ]; do
+    file=file-$((round % 40))
+    busybox head -c $((4096 + round * 7919 % 300000)) /dev/urandom > /tmp/data
+    busybox dd if=/tmp/data of=/mnt/$file bs=64k conv=fsync status=none
+    echo "$(busybox md5sum < /tmp/data | busybox cut -c 1-32)  /mnt/$file" > /tmp/$file.md5
+    round=$((round + 1))
+    echo $round > /tmp/round.new
+    busybox mv /tmp/round.new /tmp/round
+  done
+  touch /tmp/stopped
+) >/tmp/writer.log 2>&1 &
+echo 0 > /tmp/round
+"""
+WRITE_BLOCK = "dd if=/dev/urandom of={} bs=4k count=1 oflag=direct status=none"
+
+
+def wait_for_writes(host):
+    first_round = int(host.run("cat /tmp/round"))
+    wait_until(lambda: int(host.run("cat /tmp/writer.log /tmp/round")) >= first_round + 2, "the writer to continue", 120)
+
+
+def get_server_pid(host):
+    [device] = json.loads(host.run("fhv device list --json"))["devices"]
+    return device["server_pid"]
+
+
+def test_ext4_stays_intact_through_a_drain_a_failover_restarts_and_growth(create_cluster):
+    cluster = create_cluster(5)
+    cluster.create_volume("root", size="128M")
+    with ClientHost(cluster) as host:
+        device = host.run("fhv map root --retry-timeout 120s")
+        assert host.run("fhv map root --retry-timeout 120s") == device == "/dev/nbd0"
+        host.run(f"mkfs.ext4 -q {device}; mount -o errors=panic {device} /mnt")
+        host.run(WRITER)
+        wait_for_writes(host)
+
+        cluster.run("drain", "--node", cluster.get_volume("root")["owner"])
+        wait_for_writes(host)
+        cluster.kill(cluster.wait_until_healthy("root")["owner"])
+        wait_for_writes(host)
+        for signal_name in ("KILL", "TERM"):
+            host.run(f"kill -{signal_name} {get_server_pid(host)}")
+            wait_for_writes(host)
+
+        # Without its supervisor, the device waits for the next `fhv map`.
+        server_pid = get_server_pid(host)
+        host.run(f"kill -KILL $(cut -d ' ' -f 4 /proc/{server_pid}/stat) {server_pid}")
+        wait_until(lambda: not get_server_pid(host), "the server to exit")
+        assert "no process serves" in host.run(f"fhv unmap {device}", expected_status=3)
+        assert host.run("fhv map root --retry-timeout 120s") == device
+        wait_for_writes(host)
+
+        cluster.run("volume", "resize", "root", "--size", "256M")
+        wait_until(lambda: int(host.run(f"blockdev --getsize64 {device}")) == 256 << 20, "the device to grow", 120)
+        host.run(f"resize2fs {device}")
+        wait_for_writes(host)
+
+        assert "is mounted" in host.run(f"fhv unmap {device}", expected_status=3)
+        cluster.run("volume", "delete", "root", expected_status=3)
+        host.run("touch /tmp/stop; until [ -e /tmp/stopped ]; do sleep 0.1; done; fstrim /mnt; umount /mnt")
+        host.run(f"fhv unmap {device}")
+        device = host.run("fhv map root --read-only")
+        host.run(WRITE_BLOCK.format(device), expected_status=1)
+        host.run(f"e2fsck -f -n {device}; mount -o ro {device} /mnt; cat /tmp/*.md5 | md5sum -c --quiet; umount /mnt")
+        assert host.run("dmesg | grep -E 'I/O error|EXT4-fs error'", expected_status=1) == ""
+        host.run("fhv unmap root")
+        wait_until(lambda: host.run("pidof fhv", expected_status=None) == "", "the supervisors to exit")
+    # The restarts of the server have left no writer record.
+    cluster.run("volume", "delete", "root")
+
+
+def test_device_fails_requests_that_are_refused_fenced_or_for_other_content(cluster):
+    cluster.create_volume("data", size="16M")
+    cluster.create_volume("tree", kind="file")
+    with ClientHost(cluster) as host:
+        assert "absent" in host.run("fhv map absent", expected_status=3)
+        host.run("fhv map tree", expected_status=2)
+        host.run("fhv unmap /dev/nbd0", expected_status=3)
+        device = json.loads(host.run("fhv map data --exclusive first --json"))["device"]
+        assert "unmap it first" in host.run("fhv map data --exclusive second", expected_status=3)
+        host.run(WRITE_BLOCK.format(device))
+
+        volume = cluster.get_volume("data")
+        cluster.run("verb", "detach", "data", "--node", volume["owner"], "--generation", volume["generation"])
+        assert "Input/output error" in host.run(WRITE_BLOCK.format(device), expected_status=1)
+        volume = cluster.get_volume("data")
+        cluster.run("verb", "attach", "data", "--node", volume["owner"], "--generation", volume["generation"])
+        wait_until(lambda: host.run(WRITE_BLOCK.format(device), expected_status=None) == "", "writes to resume")
+
+        cluster.run("snapshot", "create", "data@first")
+        snapshot_device = host.run("fhv map data@first")
+        cluster.run("attachment", "take", "data", "--holder", "second")
+        host.run(WRITE_BLOCK.format(device), expected_status=1)
+        host.run(f"dd if={device} bs=1M iflag=direct status=none | cmp - {snapshot_device}; fhv unmap data@first")
+
+        cluster.run("volume", "delete", "data", "--force")
+        cluster.create_volume("data", size="16M")
+        host.run(f"kill -KILL {get_server_pid(host)}")
+        host.run(WRITE_BLOCK.format(device), expected_status=1)
+        wait_until(lambda: host.run("pidof fhv", expected_status=None) == "", "the supervisor to exit")
+        device = host.run("fhv map data")
+        host.run(f"cmp -n 16M {device} /dev/zero")
