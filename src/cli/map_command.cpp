@@ -21,8 +21,9 @@
 namespace fhv {
 namespace {
 
-constexpr Duration kLockPollInterval = 20ms;
+constexpr Duration kPollInterval = 20ms;
 constexpr Duration kServerExitTimeout = 10s;
+constexpr Duration kLastCloseTimeout = 2s;  // udev opens a device briefly after each change.
 
 Status check_root() {
   if (::geteuid() == 0) return {};
@@ -90,7 +91,7 @@ Result<MapOutcome> serve_mapping(const Arguments& arguments, const map::MappingR
       report_device(mapped->device.get_path());
       return MapOutcome::served_elsewhere;
     }
-    std::this_thread::sleep_for(kLockPollInterval);  // Another process is creating or closing this mapping.
+    std::this_thread::sleep_for(kPollInterval);  // Another process is creating or closing this mapping.
   }
 }
 
@@ -131,35 +132,37 @@ Result<map::MappedDevice> select_device(const std::string& text) {
                     devices[0].device.get_path(), devices[1].device.get_path());
 }
 
-// Writes the page cache back. The result keeps the device from being mounted.
-Result<UniqueDescriptor> claim_and_flush(const map::MappedDevice& mapped) {
+// Writes the page cache back, and disconnects the device unless it is mounted or open.
+Status disconnect_unused_device(const map::MappedDevice& mapped) {
   const std::string path = mapped.device.get_path();
   FHV_TRY_VALUE(return, server_pid, map::find_server_pid(mapped.mapping.request));
   if (!server_pid) {
     return make_error(ErrorCode::wrong_state, "no process serves {}; run `fhv map {}` first, or pass --force", path,
                       mapped.mapping.request.path);
   }
-  UniqueDescriptor device(::open(path.c_str(), O_RDONLY | O_EXCL | O_CLOEXEC));
-  if (!device && errno == EBUSY)
-    return make_error(ErrorCode::busy, "{} is mounted or claimed by a process; release it, or pass --force", path);
-  if (!device) return make_system_error(errno, "open " + path);
-  if (::fsync(device.get()) != 0) return make_system_error(errno, "write back the cached data of " + path);
-  return device;
+  {
+    const UniqueDescriptor device(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+    if (!device) return make_system_error(errno, "open " + path);
+    if (::fsync(device.get()) != 0) return make_system_error(errno, "write back the cached data of " + path);
+    FHV_TRY(return, mapped.device.set_disconnect_on_close(true));
+  }
+  for (Duration elapsed{}; elapsed < kLastCloseTimeout && mapped.device.is_connected(); elapsed += kPollInterval)
+    std::this_thread::sleep_for(kPollInterval);
+  const Status status = mapped.device.set_disconnect_on_close(false);
+  if (!status) return status.error().code == ErrorCode::not_found ? Status() : status;
+  return make_error(ErrorCode::busy, "{} is mounted or open; release it, or pass --force", path);
 }
 
 Status run_unmap(const Arguments& arguments) {
   FHV_TRY(return, check_root());
   FHV_TRY_VALUE(return, mapped, select_device(arguments.get_text("DEVICE")));
-  {
-    Result<UniqueDescriptor> claim = arguments.has_value("--force") ? UniqueDescriptor() : claim_and_flush(mapped);
-    if (!claim) return std::unexpected(std::move(claim.error()));
-    FHV_TRY(return, mapped.device.disconnect_device());
-  }
+  FHV_TRY(return,
+                arguments.has_value("--force") ? mapped.device.disconnect_device() : disconnect_unused_device(mapped));
   // The server exits once it has removed its writer record, which would refuse a following deletion or restore.
-  for (Duration elapsed{}; elapsed < kServerExitTimeout; elapsed += kLockPollInterval) {
+  for (Duration elapsed{}; elapsed < kServerExitTimeout; elapsed += kPollInterval) {
     FHV_TRY_VALUE(return, server_pid, map::find_server_pid(mapped.mapping.request));
     if (!server_pid) break;
-    std::this_thread::sleep_for(kLockPollInterval);
+    std::this_thread::sleep_for(kPollInterval);
   }
   const std::string &name = mapped.mapping.request.path, path = mapped.device.get_path();
   print_result(arguments.is_json, {{"name", name}, {"device", path}}, fmt::format("Unmapped {} from {}", name, path));
@@ -216,7 +219,7 @@ const CommandRegistration kUnmap({
     .summary = "Write back and remove a block device of 'fhv map'",
     .parameters = {{.name = "DEVICE", .help = "The device's path, or the name that was mapped", .is_required = true},
                    {.name = "--force",
-                    .help = "Also if it is mounted or unavailable; this discards its cached writes",
+                    .help = "Also if it is in use or unavailable; this discards its cached writes",
                     .type = ValueType::flag}},
     .run = run_unmap,
     .needs_cluster = false,

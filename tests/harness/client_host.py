@@ -1,7 +1,7 @@
 """A machine with Linux's NBD driver and a credential for a test cluster, for tests of kernel block devices.
 
 It is a QEMU guest whose root file system is a read-only view of this machine's, so it has the same programs. Its /run,
-/tmp and /mnt are its own. It needs root.
+/tmp and /mnt are its own, apart from the repository and the build. It needs root.
 """
 
 import base64
@@ -12,7 +12,7 @@ import subprocess
 import tempfile
 from pathlib import Path
 
-from harness.environment import wait_until
+from harness.environment import REPOSITORY, wait_until
 from harness.guest import HOST_ADDRESS, Guest
 
 VIRTIOFSD = "/usr/lib/qemu/virtiofsd"
@@ -34,8 +34,10 @@ for directory in dev proc sys; do mount --bind /$directory /host/$directory; don
 for directory in run tmp mnt; do mount -t tmpfs tmpfs /host/$directory; done
 cp -r /source/{cluster_directory} /host/{guest_cluster_directory}
 mkdir /host/run/bin
-mkdir -p /host/{binary_directory}
-mount --bind /source/{binary_directory} /host/{binary_directory}
+for directory in {repository} {binary_directory}; do
+  mkdir -p /host/$directory
+  mount --bind /source/$directory /host/$directory
+done
 ln -s {binary} /host/run/bin/fhv
 export FHV_CLUSTER={guest_cluster_directory} PATH=/run/bin:/usr/sbin:/usr/bin:/sbin:/bin PYTHONDONTWRITEBYTECODE=1
 echo reading commands
@@ -63,7 +65,8 @@ class ClientHost:
         wait_until(socket_path.exists, "virtiofsd to listen")
         binary = Path(cluster.binary).resolve()
         script = SCRIPT.format(cluster_directory=cluster_directory, guest_cluster_directory=CLUSTER_DIRECTORY,
-                               binary=binary, binary_directory=binary.parent, host_address=HOST_ADDRESS)
+                               binary=binary, binary_directory=binary.parent, repository=REPOSITORY,
+                               host_address=HOST_ADDRESS)
         arguments = ["-cpu", "max", "-m", "1024", "-object", "memory-backend-memfd,id=memory,size=1024M,share=on",
                      "-numa", "node,memdev=memory", "-chardev", f"socket,id=root,path={socket_path}",
                      "-device", "vhost-user-fs-pci,chardev=root,tag=root"]

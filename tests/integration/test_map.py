@@ -31,7 +31,7 @@ WRITE_BLOCK = "dd if=/dev/urandom of={} bs=4k count=1 oflag=direct status=none"
 
 def wait_for_writes(host):
     first_round = int(host.run("cat /tmp/round"))
-    wait_until(lambda: int(host.run("cat /tmp/writer.log /tmp/round")) >= first_round + 2, "the writer to continue", 120)
+    wait_until(lambda: int(host.run("cat /tmp/writer.log /tmp/round")) >= first_round + 2, "further writes", 120)
 
 
 def get_server_pid(host):
@@ -93,6 +93,8 @@ def test_device_fails_requests_that_are_refused_fenced_or_for_other_content(clus
         host.run("fhv unmap /dev/nbd0", expected_status=3)
         device = json.loads(host.run("fhv map data --exclusive first --json"))["device"]
         assert "unmap it first" in host.run("fhv map data --exclusive second", expected_status=3)
+        host.run(WRITE_BLOCK.format(device))
+        assert "or open" in host.run(f"fhv unmap data 3<{device}", expected_status=3)
         host.run(WRITE_BLOCK.format(device))
 
         volume = cluster.get_volume("data")

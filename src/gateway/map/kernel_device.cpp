@@ -1,6 +1,7 @@
 #include "gateway/map/kernel_device.h"
 
 #include <linux/nbd-netlink.h>
+#include <linux/nbd.h>
 #include <netlink/genl/ctrl.h>
 #include <netlink/genl/genl.h>
 
@@ -51,9 +52,20 @@ Result<std::uint32_t> send_command(std::uint8_t command, const std::function<voi
                     "the kernel's NBD driver refused netlink command {}: {}; see dmesg", command, nl_geterror(result));
 }
 
+// The kernel refuses this for a device that is disconnected or has another identifier.
+Status reconfigure_device(std::uint32_t index, const std::string& identifier,
+                          const std::function<void(nl_msg*)>& add_changes) {
+  const auto add_attributes = [&](nl_msg* request) {
+    nla_put_u32(request, NBD_ATTR_INDEX, index);
+    nla_put_string(request, NBD_ATTR_BACKEND_IDENTIFIER, identifier.c_str());
+    add_changes(request);
+  };
+  FHV_TRY(return, send_command(NBD_CMD_RECONFIGURE, add_attributes));
+  return {};
+}
+
 // Without NBD_ATTR_TIMEOUT, the kernel never ends a connection because a request is slow.
-void add_connection(nl_msg* request, const std::string& identifier, int socket, const DeviceSettings& settings) {
-  nla_put_string(request, NBD_ATTR_BACKEND_IDENTIFIER, identifier.c_str());
+void add_connection(nl_msg* request, int socket, const DeviceSettings& settings) {
   if (settings.size_bytes != 0) nla_put_u64(request, NBD_ATTR_SIZE_BYTES, settings.size_bytes);
   nla_put_u64(request, NBD_ATTR_DEAD_CONN_TIMEOUT,
               std::chrono::ceil<std::chrono::seconds>(settings.reconnect_timeout).count());
@@ -74,7 +86,8 @@ Result<KernelDevice> KernelDevice::connect_device(std::string identifier, int so
   // Every answered write is durable, so the device has no write cache, and the kernel sends no flush.
   const std::uint64_t flags = nbd::kHasFlags | (settings.is_read_only ? nbd::kReadOnly : nbd::kSendTrim);
   const auto add_attributes = [&](nl_msg* request) {
-    add_connection(request, identifier, socket, settings);
+    nla_put_string(request, NBD_ATTR_BACKEND_IDENTIFIER, identifier.c_str());
+    add_connection(request, socket, settings);
     nla_put_u64(request, NBD_ATTR_BLOCK_SIZE_BYTES, kLogicalBlockSize);
     nla_put_u64(request, NBD_ATTR_SERVER_FLAGS, flags);
   };
@@ -101,23 +114,19 @@ std::vector<KernelDevice> KernelDevice::list_devices() {
 
 std::string KernelDevice::get_path() const { return fmt::format("/dev/nbd{}", index_); }
 
-// The kernel refuses to reconfigure a device that is disconnected or has another identifier.
 bool KernelDevice::is_connected() const {
-  const auto add_attributes = [&](nl_msg* request) {
-    nla_put_u32(request, NBD_ATTR_INDEX, index_);
-    nla_put_string(request, NBD_ATTR_BACKEND_IDENTIFIER, identifier_.c_str());
-  };
-  const Result<std::uint32_t> result = send_command(NBD_CMD_RECONFIGURE, add_attributes);
-  return result || result.error().code != ErrorCode::not_found;
+  const Status status = reconfigure_device(index_, identifier_, [](nl_msg*) {});
+  return status || status.error().code != ErrorCode::not_found;
 }
 
 Status KernelDevice::replace_socket(int socket, const DeviceSettings& settings) const {
-  const auto add_attributes = [&](nl_msg* request) {
-    nla_put_u32(request, NBD_ATTR_INDEX, index_);
-    add_connection(request, identifier_, socket, settings);
-  };
-  FHV_TRY(return, send_command(NBD_CMD_RECONFIGURE, add_attributes));
-  return {};
+  return reconfigure_device(index_, identifier_, [&](nl_msg* request) { add_connection(request, socket, settings); });
+}
+
+Status KernelDevice::set_disconnect_on_close(bool is_enabled) const {
+  return reconfigure_device(index_, identifier_, [&](nl_msg* request) {
+    nla_put_u64(request, NBD_ATTR_CLIENT_FLAGS, is_enabled ? NBD_CFLAG_DISCONNECT_ON_CLOSE : 0);
+  });
 }
 
 Status KernelDevice::disconnect_device() const {

@@ -33,6 +33,8 @@ class KernelDevice {
   Status replace_socket(int socket, const DeviceSettings& settings) const;
   // Sends NBD_CMD_DISC, and fails all unanswered and later requests.
   Status disconnect_device() const;
+  // Makes the kernel do that at the next close that leaves the device without an open descriptor or a mount.
+  Status set_disconnect_on_close(bool is_enabled) const;
 
   static constexpr Duration kResendInterval = 3s;
 

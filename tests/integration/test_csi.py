@@ -1,0 +1,231 @@
+"""The CSI driver, called as a container orchestrator calls it. Hosts that map disks are QEMU guests."""
+
+import contextlib
+import os
+import signal
+import socket
+import subprocess
+import sys
+
+import grpc
+import pytest
+
+from harness import wait_until
+from harness.client_host import ClientHost
+from harness.environment import REPOSITORY
+
+sys.path.append(str(REPOSITORY / "integrations/csi"))
+from fhv_csi.protocol import MESSAGE_CLASSES, METHODS, PACKAGE, AccessMode  # noqa: E402
+
+pytestmark = pytest.mark.root
+
+DRIVER = REPOSITORY / "integrations/csi/fhv-csi"
+MIB = 1 << 20
+SHARED = {"mount": {}, "access_mode": {"mode": AccessMode.MULTI_NODE_MULTI_WRITER}}
+RAW = {"block": {}, "access_mode": {"mode": AccessMode.SINGLE_NODE_WRITER}}
+EXT4 = {"mount": {}, "access_mode": {"mode": AccessMode.SINGLE_NODE_WRITER}}
+XFS = {**EXT4, "mount": {"fs_type": "xfs"}}
+
+
+class CsiClient:
+    def __init__(self, target):
+        self.channel = grpc.insecure_channel(target, [("grpc.enable_http_proxy", 0),
+                                                      ("grpc.max_reconnect_backoff_ms", 500)])
+
+    def call(self, method, **fields):
+        [service] = [service for service, methods in METHODS.items() if method in methods]
+        request_class = MESSAGE_CLASSES[f"{method}Request"]
+        stub = self.channel.unary_unary(f"/{PACKAGE}.{service}/{method}", request_class.SerializeToString,
+                                        MESSAGE_CLASSES[f"{method}Response"].FromString)
+        return stub(request_class(**fields), timeout=300, wait_for_ready=True)
+
+    def get_failure(self, method, **fields):
+        with pytest.raises(grpc.RpcError) as failure:
+            self.call(method, **fields)
+        return failure.value.code().name
+
+    def create_volume(self, name, capability, size, **fields):
+        return self.call("CreateVolume", name=name, volume_capabilities=[capability],
+                         capacity_range={"required_bytes": size}, **fields).volume.volume_id
+
+
+class Driver(CsiClient):
+    """The driver on this machine."""
+
+    def __init__(self, cluster):
+        self.cluster = cluster
+        self.socket_path = cluster.root / "csi.sock"
+        self.start()
+        super().__init__(f"unix:{self.socket_path}")
+
+    def start(self):
+        self.process = subprocess.Popen(
+            ["setpriv", "--pdeathsig", "KILL", DRIVER, "--socket", self.socket_path, "--binary", self.cluster.binary],
+            env=self.cluster.environment, stdout=subprocess.PIPE)
+        assert self.process.stdout.readline().startswith(b"Serving CSI")
+
+    def kill(self):
+        self.process.kill()
+        self.process.communicate()
+
+
+@pytest.fixture
+def driver(cluster):
+    driver = Driver(cluster)
+    yield driver
+    driver.kill()
+    for line in reversed(open("/proc/self/mounts").readlines()):
+        if (path := line.split()[1]).startswith(f"{cluster.root}/"):
+            subprocess.run(["umount", "--lazy", path])
+
+
+@contextlib.contextmanager
+def start_host(cluster, name):
+    with socket.create_server(("127.0.0.1", 0)) as probe:
+        port = probe.getsockname()[1]
+    with ClientHost(cluster, forwarded_ports=[port]) as host:
+        host.run(f"{DRIVER} --socket /run/csi.sock --node-name {name} >/run/csi.log 2>&1 &"
+                 f"socat TCP-LISTEN:{port},fork,reuseaddr UNIX-CONNECT:/run/csi.sock >/dev/null 2>&1 &"
+                 "until grep -q Serving /run/csi.log; do sleep 0.2; done")
+        host.csi = CsiClient(f"127.0.0.1:{port}")
+        yield host
+
+
+def publish_volume(controller, node, volume_id, capability, directory):
+    """Makes every call twice. Returns the target path. `directory`/staging must exist."""
+    common = {"volume_id": volume_id, "volume_capability": capability}
+    node_id = node.call("NodeGetInfo").node_id
+    replies = [controller.call("ControllerPublishVolume", node_id=node_id, **common) for _ in range(2)]
+    assert replies[0] == replies[1]
+    common |= {"publish_context": replies[0].publish_context, "staging_target_path": f"{directory}/staging"}
+    for _ in range(2):
+        node.call("NodeStageVolume", **common)
+        node.call("NodePublishVolume", target_path=f"{directory}/target", **common)
+    return f"{directory}/target"
+
+
+def unpublish_volume(controller, node, volume_id, directory):
+    for _ in range(2):
+        node.call("NodeUnpublishVolume", volume_id=volume_id, target_path=f"{directory}/target")
+        node.call("NodeUnstageVolume", volume_id=volume_id, staging_target_path=f"{directory}/staging")
+        controller.call("ControllerUnpublishVolume", volume_id=volume_id, node_id=node.call("NodeGetInfo").node_id)
+
+
+def test_tree_is_cloned_expanded_and_outlasts_a_drain_and_the_driver(cluster, driver):
+    def publish_tree(volume_id):
+        with contextlib.suppress(FileExistsError):
+            (cluster.root / volume_id / "staging").mkdir(parents=True)
+        publish_volume(driver, driver, volume_id, SHARED, cluster.root / volume_id)
+        return cluster.root / volume_id / "target"
+
+    tree = driver.create_volume("pvc-1", SHARED, 8 * MIB)
+    target = publish_tree(tree)
+    (target / "file").write_text("first")
+    snapshot_id = driver.call("CreateSnapshot", source_volume_id=tree, name="snapshot ü").snapshot.snapshot_id
+    driver.kill()
+    cluster.run("drain", "--node", cluster.get_volume(tree)["owner"])
+    (target / "file").write_text("second")
+    driver.start()
+
+    driver.call("ControllerExpandVolume", volume_id=tree, capacity_range={"required_bytes": 16 * MIB})
+    assert driver.call("NodeGetVolumeStats", volume_id=tree, volume_path=str(target)).usage[0].total == 16 * MIB
+    for content, source in [("first", {"snapshot": {"id": snapshot_id}}), ("second", {"volume": {"id": tree}})]:
+        clone = driver.create_volume(content, SHARED, 16 * MIB, volume_content_source=source)
+        assert (publish_tree(clone) / "file").read_text() == content
+        unpublish_volume(driver, driver, clone, cluster.root / clone)
+        driver.call("DeleteVolume", volume_id=clone)
+
+    # A pod that starts after the mount's server has died gets a new mount.
+    [server_pid] = subprocess.check_output(["pgrep", "--full", f"mount {tree} {cluster.root}"]).split()
+    os.kill(int(server_pid), signal.SIGKILL)
+    wait_until(lambda: not os.path.exists(target / "file"), "the mount to fail")
+    assert (publish_tree(tree) / "file").read_text() == "second"
+
+    driver.call("DeleteSnapshot", snapshot_id=snapshot_id)
+    assert cluster.run_json("snapshot", "list", tree)["snapshots"] == []
+    assert driver.get_failure("DeleteVolume", volume_id=tree) == "FAILED_PRECONDITION"
+
+
+def test_invalid_requests_change_nothing(cluster, driver):
+    disk = driver.create_volume("disk", RAW, MIB + 1)
+    assert cluster.get_volume(disk)["size"] == MIB + 512
+    cluster.create_volume("bucket", kind="bucket")
+    disk_source = {"volume": {"id": disk}}
+    for expected_status, fields in [
+            ("INVALID_ARGUMENT", {"parameters": [{"key": "size", "value": "1"}]}),
+            ("INVALID_ARGUMENT", {"volume_capabilities": [{**SHARED, "mount": None, "block": {}}]}),
+            ("INVALID_ARGUMENT", {"volume_capabilities": [{**EXT4, "mount": {"fs_type": "btrfs"}}]}),
+            ("INVALID_ARGUMENT", {"volume_capabilities": [SHARED], "volume_content_source": disk_source}),
+            ("OUT_OF_RANGE", {"capacity_range": {"limit_bytes": MIB}, "volume_content_source": disk_source}),
+            ("NOT_FOUND", {"volume_content_source": {"snapshot": {"id": "--help"}}}),
+            ("ALREADY_EXISTS", {"name": "disk", "capacity_range": {"required_bytes": 2 * MIB}})]:
+        request = {"name": "new", "volume_capabilities": [RAW], **fields}
+        assert driver.get_failure("CreateVolume", **request) == expected_status
+    assert driver.get_failure("DeleteVolume", volume_id="bucket") == "INVALID_ARGUMENT"
+    driver.call("DeleteVolume", volume_id="--force")
+    # Unpublishing a reader must not fence the disk's writers.
+    driver.call("ControllerUnpublishVolume", volume_id=disk, node_id="csi/reader")
+    assert cluster.run_json("attachment", "show", disk)["epoch"] == 0
+    assert sorted(volume["name"] for volume in cluster.scan()["volumes"]) == ["bucket", disk]
+    assert cluster.run_json("snapshot", "list", disk)["snapshots"] == []
+    assert driver.socket_path.stat().st_mode & 0o077 == 0
+
+
+def test_frozen_host_cannot_write_once_its_disk_is_published_elsewhere(cluster, driver):
+    disk = driver.create_volume("pvc-1", RAW, 16 * MIB)
+    write_block = "printf {} | dd of=/run/disk/target bs=4k conv=sync oflag=direct status=none"
+    read_block = "dd if=/run/disk/target bs=4k count=1 iflag=direct status=none | tr -d '\\0'"
+    with start_host(cluster, "first") as first, start_host(cluster, "second") as second:
+        for host in (first, second):
+            host.run("mkdir -p /run/disk/staging")
+        publish_volume(driver, first.csi, disk, RAW, "/run/disk")
+        first.run(write_block.format("old"))
+        first.run(f"(while {write_block.format('old')}; do :; done; touch /run/failed) >/dev/null 2>&1 &")
+        first.guest.process.send_signal(signal.SIGSTOP)
+
+        publish_volume(driver, second.csi, disk, RAW, "/run/disk")
+        assert second.run(read_block) == "old"
+        second.run(write_block.format("new"))
+        first.guest.process.send_signal(signal.SIGCONT)
+        first.run("until [ -e /run/failed ]; do sleep 0.1; done")
+        assert second.run(read_block) == "new"
+
+        # The late call for the first host leaves the second one writable.
+        driver.call("ControllerUnpublishVolume", volume_id=disk, node_id="csi/first")
+        second.run(write_block.format("last"))
+        unpublish_volume(driver, second.csi, disk, "/run/disk")
+        driver.call("ControllerPublishVolume", volume_id=disk, node_id="csi/first", volume_capability=RAW)
+        first.run(write_block.format("old"), expected_status=1)
+        assert first.run(read_block) == "last"
+        unpublish_volume(driver, first.csi, disk, "/run/disk")
+    driver.call("DeleteVolume", volume_id=disk)
+    assert cluster.scan()["volumes"] == []
+
+
+@pytest.mark.parametrize("capability", [EXT4, pytest.param(XFS, marks=pytest.mark.large)], ids=["ext4", "xfs"])
+def test_disk_is_formatted_once_expanded_and_cloned(cluster, driver, capability):
+    def get_total_size(volume_id, path):
+        return host.csi.call("NodeGetVolumeStats", volume_id=volume_id, volume_path=path).usage[0].total
+
+    disk = driver.create_volume("pvc-1", capability, 320 * MIB)
+    with start_host(cluster, "host") as host:
+        host.run("mkdir -p /run/disk/staging /run/clone/staging")
+        target = publish_volume(driver, host.csi, disk, capability, "/run/disk")
+        host.run(f"echo content > {target}/file; sync")
+        size = {"required_bytes": 640 * MIB}
+        assert driver.call("ControllerExpandVolume", volume_id=disk, capacity_range=size).node_expansion_required
+        host.csi.call("NodeExpandVolume", volume_id=disk, volume_path=target, capacity_range=size)
+        assert 512 * MIB < get_total_size(disk, target) <= 640 * MIB
+
+        clone = driver.create_volume("pvc-2", capability, 1024 * MIB, volume_content_source={"volume": {"id": disk}})
+        clone_target = publish_volume(driver, host.csi, clone, capability, "/run/clone")
+        assert host.run(f"cat {clone_target}/file") == "content"
+        assert get_total_size(clone, clone_target) > 896 * MIB
+        unpublish_volume(driver, host.csi, clone, "/run/clone")
+
+        with pytest.raises(grpc.RpcError, match="; expected (xfs|ext4)"):
+            publish_volume(driver, host.csi, clone, XFS if capability is EXT4 else EXT4, "/run/clone")
+        for volume_id, directory in [(clone, "/run/clone"), (disk, "/run/disk")]:
+            unpublish_volume(driver, host.csi, volume_id, directory)
+            driver.call("DeleteVolume", volume_id=volume_id)
+        assert host.run("fhv device list --json") == '{"devices":[]}'

@@ -1,0 +1,43 @@
+"""The Proxmox VE storage plugin, on hosts that are QEMU guests. proxmox/PVE replaces Proxmox's base class."""
+
+import pytest
+
+from harness.client_host import CLUSTER_DIRECTORY, ClientHost
+from harness.environment import REPOSITORY
+
+pytestmark = pytest.mark.root
+
+PERL = f"perl -I {REPOSITORY}/integrations/proxmox -I {REPOSITORY}/tests/integration/proxmox"
+DEVICE = "/dev/fhv/store/vm-103-disk-0"
+READ_BLOCK = f"dd if={DEVICE} bs=4k count=1 iflag=direct status=none | tr -d '\\0'"
+
+
+def call_plugin(host, method):
+    configuration = f'{{"fhv-prefix" => "pve", "fhv-cluster" => "{CLUSTER_DIRECTORY}"}}'
+    host.run(f"""{PERL} -MFhvPlugin -e '
+        PVE::Storage::Custom::FhvPlugin->{method}("store", {configuration}, "vm-103-disk-0")'""")
+
+
+def write_block(host, text):
+    host.run(f"printf {text} | dd of={DEVICE} bs=4k conv=sync oflag=direct status=none")
+
+
+def test_images_snapshots_templates_and_a_migration(cluster):
+    cluster.create_volume("other.vm-100-disk-5", size="1M")
+    with ClientHost(cluster) as source, ClientHost(cluster) as destination:
+        output = source.run(f"{PERL} -T {REPOSITORY}/tests/integration/proxmox/plugin.t $FHV_CLUSTER $PATH",
+                            timeout=1200)
+        assert "not ok" not in output and "\n1.." in output
+
+        # A live migration activates the image on the destination while the source still writes.
+        call_plugin(destination, "activate_volume")
+        assert destination.run(READ_BLOCK) == "template"
+        cluster.run("drain", "--node", cluster.get_volume("pve.vm-103-disk-0")["owner"])
+        write_block(source, "source")
+        assert destination.run(READ_BLOCK) == "source"
+        call_plugin(source, "deactivate_volume")
+        write_block(destination, "destination")
+        source.run(f"test ! -L {DEVICE}")
+        assert destination.run(READ_BLOCK) == "destination"
+        call_plugin(destination, "free_image")
+    assert [volume["name"] for volume in cluster.scan()["volumes"]] == ["other.vm-100-disk-5"]
