@@ -84,8 +84,7 @@ def test_store_survives_a_delayed_caller_of_a_setattr(reserved_cpu, cluster, mon
         deadline = time.monotonic() + (0.5 if fallback == "covered" else 1.6)
         while time.monotonic() < deadline:
             is_cpu_busy[0] = 1
-        # The caller must run before this process exits, which writes the inherited mapping back.
-        os.sched_setscheduler(0, os.SCHED_OTHER, os.sched_param(0))
+        os.lseek(descriptor, 0, os.SEEK_END)  # Awaits the caller. An exit would write the inherited mapping back.
 
     with contextlib.ExitStack() as stack:
         (writer,) = stack.enter_context(open_on_mounts([other.path], bytes(SIZE)))
