@@ -26,7 +26,8 @@ but one that a later load shows is in a page of the file. The reply then copies 
 
 The mapping can belong to another mount's process. Each mount that has supplied a page of a file that is open for reading and writing
 therefore locks one byte of `/dev/fuse`, and reads are inspected only while such a lock exists. A read of 4 KiB then takes 92, 89 and 81 µs instead of
-43, 40 and 40 µs, in alternating runs of an `-O1` build on loopback. Each inspection starts a thread.
+43, 40 and 40 µs, in alternating runs of an `-O1` build on loopback. Each inspection started a thread. With reused threads, such a read takes 64, 70 and 69 µs instead of
+109, 115 and 112 µs, and one without an inspection 52 to 64 µs, in alternating runs on a busier machine.
 
 One `io_submit` can read a range several times. The mount first protected none of those reads, because the buffer of a finished one can
 have another use. They run in order, so it now records each thread's position in its call.

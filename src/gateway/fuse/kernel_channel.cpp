@@ -108,10 +108,15 @@ std::shared_ptr<UniqueDescriptor> KernelChannel::hold_mount_clone() {
 
 Future<int> KernelChannel::start_job(Job job, std::move_only_function<int()> function) {
   const std::uint64_t id = ++last_job_id_;
-  std::thread([pipe = completion_writer_, id, function = std::move(function)]() mutable {
+  auto run_job = [pipe = completion_writer_, id, function = std::move(function)]() mutable {
     const Completion completion{id, function()};
     std::ignore = ::write(pipe->get(), &completion, sizeof completion);
-  }).detach();
+  };
+  if (job.probe) {
+    std::thread(std::move(run_job)).detach();  // A probe closes its thread's descriptors.
+  } else {
+    threads_.start_function(std::move(run_job));
+  }
   return jobs_.emplace(id, std::move(job)).first->second.result;
 }
 

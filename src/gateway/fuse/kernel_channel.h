@@ -6,6 +6,7 @@
 #include "gateway/fuse/call_inspector.h"
 #include "gateway/fuse/cleanup_process.h"
 #include "gateway/fuse/probe.h"
+#include "gateway/fuse/thread_cache.h"
 #include "io/event_loop.h"
 
 namespace fhv::file {
@@ -69,6 +70,7 @@ class KernelChannel {
   EventLoop& loop_ = EventLoop::get_current();
   // A pipe, since a thread can outlive the event loop, and that of a probe has none of the loop's descriptors.
   std::shared_ptr<UniqueDescriptor> completion_writer_;
+  ThreadCache threads_;
   std::map<std::uint64_t, Job> jobs_;
   std::uint64_t last_job_id_ = 0;
   std::weak_ptr<UniqueDescriptor> mount_clone_;
