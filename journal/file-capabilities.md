@@ -73,6 +73,12 @@ The fault campaign found a breach of P5. An append had taken effect and was wait
 through every detach. It now waits only through a handoff. Until then every write also awaited its outcome, since the mount no
 longer inspects its call. Only one that starts at the end of its thread's previous request does now.
 
+The campaign later reported one more append that had waited for 30 s, through three detachments. Its record was lost. With a killed mount as the holder,
+an append that awaits a recall is refused within 10 ms of a detach. One that awaits an update returns 1.0 s after it, and waits through a shorter
+detachment, as through a handoff. The campaign ended each detachment after 0.5 s once the request was 20 s old, which explains the report.
+It now waits 4 s for such a request; a queued one outlasts any detachment. Ending the wait at once was rejected: a move would then let the change
+return before a slow mount's kernel has it.
+
 An evicted mount first failed all its writebacks. The campaign's frozen mounts then lost stores that 0.4 had kept. Those writebacks
 are now conditional on the file's change time, so they fail only if another client has changed the file.
 

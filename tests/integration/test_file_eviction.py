@@ -5,10 +5,13 @@ import errno
 import mmap
 import os
 import signal
+import subprocess
+import sys
 
 import pytest
 
-from harness.files import RETRY_OPTIONS, create_tree
+from harness import wait_until
+from harness.files import RETRY_OPTIONS, create_tree, send_verb
 from harness.mounts import expect_errno, needs_shared_mappings, open_on_mounts, read_with_sendfile
 from harness.nfs_client import FILE_SYNC, OK, WRITE, NfsClient
 
@@ -71,3 +74,32 @@ def test_nfs_write_evicts_the_only_mount(shared_cluster):
         assert os.fstat(descriptor).st_size == 5
         assert read_with_sendfile(descriptor) == b"newer"
     client.close()
+
+
+@pytest.mark.parametrize("awaited_step", ["recall", "update"])
+def test_append_that_waits_for_a_killed_mount_ends_during_a_detach(shared_cluster, awaited_step):
+    """Before a recall the append has no effect and is refused. Before an update it has taken effect."""
+    name = create_tree(shared_cluster)
+    holder = shared_cluster.start_mount(name, "--session-timeout", "5m")
+    path, observed_path = shared_cluster.mount(name) / "file", shared_cluster.mount(name, *RETRY_OPTIONS) / "file"
+    held = os.open(holder.path / "file", os.O_CREAT | os.O_WRONLY)
+    os.write(held, b"a")
+    expected_content = b"a"
+    if awaited_step == "update":
+        path.write_bytes(b"w")  # Recalls all but the holder's capability for attributes.
+        expected_content = b"wb"
+    holder.process.kill()
+    with contextlib.suppress(OSError):
+        os.close(held)
+    program = "import os, sys; os.write(os.open(sys.argv[1], os.O_WRONLY | os.O_APPEND), b'b')"
+    appender = subprocess.Popen([sys.executable, "-c", program, path], stderr=subprocess.PIPE, text=True)
+    wait_until(lambda: observed_path.stat().st_size == len(expected_content), "the effect of the append")
+    with pytest.raises(subprocess.TimeoutExpired):
+        appender.wait(timeout=0.5)
+    send_verb(shared_cluster, "detach", name)
+    try:
+        _, message = appender.communicate(timeout=30)
+    finally:
+        send_verb(shared_cluster, "attach", name)
+    assert "BlockingIOError" in message if awaited_step == "recall" else appender.returncode == 0
+    assert observed_path.read_bytes() == expected_content

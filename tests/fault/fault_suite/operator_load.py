@@ -11,14 +11,18 @@ from harness import wait_until
 
 # Four times the 5 s for which a gateway without --retry-timeout waits for a failover.
 REFUSAL_TIMEOUT_SECONDS = 20
+# Four times the 1 s for which a change that has taken effect waits for a handoff, in order to update other mounts.
+HANDOFF_TIMEOUT_SECONDS = 4
 
 
 def await_idle_client(client, locks):
     """Returns False if the client's request need not be refused. Otherwise the gateway has had time to refuse it."""
+    min_deadline = time.monotonic() + HANDOFF_TIMEOUT_SECONDS
     while not client.request_lock.acquire(timeout=0.2):
         if client.may_be_held():
             return False
-        if client.should_be_discarded() or time.monotonic() > client.last_operation.start + REFUSAL_TIMEOUT_SECONDS:
+        deadline = max(min_deadline, client.last_operation.start + REFUSAL_TIMEOUT_SECONDS)
+        if client.should_be_discarded() or time.monotonic() > deadline:
             return True
     locks.callback(client.request_lock.release)
     return True
