@@ -101,7 +101,7 @@ const CommandRegistration kCreate({
                     .help = "The size of a block volume, or the quota of a file tree or bucket",
                     .type = ValueType::size},
                    {.name = "--shard-size",
-                    .help = "The size of a shard of a disk or bucket, 64G by default; 0 keeps the volume whole",
+                    .help = "The size of a shard, 64G by default; 0 keeps the volume whole",
                     .type = ValueType::size},
                    {.name = "--owner",
                     .help = "The owner's node, instead of the emptiest; keeps the volume whole, unless it is a clone "

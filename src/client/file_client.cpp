@@ -1,6 +1,7 @@
 #include "client/file_client.h"
 
 #include "base/log.h"
+#include "client/data_shard_client.h"
 #include "client/snapshot_client.h"
 
 namespace fhv::file {
@@ -12,6 +13,37 @@ Task<FileResult<HistoryPosition>> FileClient::fetch_position() const {
   const Result<IoReply> reply = co_await volume_->execute(std::move(call));
   if (!reply) co_return std::unexpected(convert_error(*volume_, reply.error(), /*is_mutation=*/false));
   co_return HistoryPosition{volume_->get_configuration().generation, reply->committed};
+}
+
+Task<FileResult<Read::Reply>> FileClient::read_file(std::shared_ptr<VolumeClient> volume, Bytes request) {
+  const auto convert_failure = [&](const Error& error) {
+    return std::unexpected(convert_error(*volume, error, /*is_mutation=*/false));
+  };
+  for (std::vector<RemoteRange> missing_ranges;;) {
+    IoCall call{request};
+    const Result<IoReply> reply = co_await volume->execute(std::move(call));
+    if (!reply) co_return convert_failure(reply.error());
+    Result<FileResponse<Read::Reply>> response = decode<FileResponse<Read::Reply>>(reply->result);
+    if (!response) co_return convert_failure(response.error());
+    if (!response->reply) co_return std::unexpected(static_cast<int>(response->error_number));
+    Read::Reply& read = *response->reply;
+    std::optional<ReadLayout> layout = std::exchange(read.layout, {});
+    if (!layout) {
+      if (!reply->data.empty()) read.data = reply->data.front();
+      co_return std::move(read);
+    }
+    if (layout->remote_ranges == missing_ranges) {
+      co_return convert_failure(
+          make_error(ErrorCode::corrupt, "a data shard has lost bytes of inode {}", read.attributes.inode).error());
+    }
+    Result<std::optional<Bytes>> data = co_await assemble_read(*volume, *layout, reply->data);
+    if (!data) co_return convert_failure(data.error());
+    if (*data) {
+      read.data = std::move(**data);
+      co_return std::move(read);
+    }
+    missing_ranges = std::move(layout->remote_ranges);
+  }
 }
 
 Task<std::optional<Attributes>> FileClient::recount_extents(std::shared_ptr<VolumeClient> volume, InodeNumber inode) {

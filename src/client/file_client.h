@@ -27,15 +27,20 @@ class FileClient {
       const Caller& caller, Request command, Bytes payload = {}, std::optional<RequestId> request_id = {},
       std::vector<PreviousAttributes>* previous_attributes = nullptr) const {
     if (!Request::kIsMutation) request_id.reset();
-    return send<typename Request::Reply>(volume_,
-                                         {encode_request({caller, std::move(command)}),
-                                          std::move(payload),
-                                          Request::kIsMutation,
-                                          request_id,
-                                          connection_,
-                                          {},
-                                          awaits_outcome_},
-                                         caller.session, previous_attributes);
+    if constexpr (std::is_same_v<Request, Read>) {
+      command.accepts_layout = true;
+      return read_file(volume_, encode_request({caller, command}));
+    } else {
+      return send<typename Request::Reply>(volume_,
+                                           {encode_request({caller, std::move(command)}),
+                                            std::move(payload),
+                                            Request::kIsMutation,
+                                            request_id,
+                                            connection_,
+                                            {},
+                                            awaits_outcome_},
+                                           caller.session, previous_attributes);
+    }
   }
 
   // Returns a copy whose mutations have IoCall::awaits_outcome.
@@ -75,12 +80,11 @@ class FileClient {
         if (file && file->change_time == response->reply->change_time) response->reply = file;
       }
     }
-    if constexpr (std::is_same_v<Reply, Read::Reply>) {
-      if (!reply->data.empty()) response->reply->data = reply->data.front();
-    }
     co_return std::move(*response->reply);
   }
 
+  // If a data shard has freed a range since the root's reply, it asks the root again.
+  static Task<FileResult<Read::Reply>> read_file(std::shared_ptr<VolumeClient> volume, Bytes request);
   // Yields the attributes after the last RecountExtents, or nothing after an error. The file's next change then resumes
   // the count.
   static Task<std::optional<Attributes>> recount_extents(std::shared_ptr<VolumeClient> volume, InodeNumber inode);

@@ -1,4 +1,6 @@
 // A clone has its source's shard map, so each of its copies pulls one shard of the snapshot (journal/clones.md).
+// A file tree's data shards have no snapshots. They are copied whole, after the root, and so with all that it refers
+// to.
 
 #include "fleet/clones.h"
 
@@ -33,12 +35,15 @@ struct SourceShard {
 // its further copies from that one. Each node that has it supplies another, so their number doubles with each round.
 class Distribution {
  public:
-  explicit Distribution(const std::vector<ClaimSource>& sources) {
+  // With `is_source_mutable`, only one copy pulls from `sources`, since a second one could receive something else.
+  Distribution(const std::vector<ClaimSource>& sources, bool is_source_mutable)
+      : is_source_mutable_(is_source_mutable) {
     for (const ClaimSource& source : sources) holders_.try_emplace(source.member.name, source);
   }
 
   // Waits until a copy on `node_name` may start. Call end_pull afterwards.
   Task<std::vector<ClaimSource>> start_pull(std::string node_name) {
+    while (is_source_mutable_ && std::exchange(is_source_in_use_, true)) co_await changed_.wait();
     while (!holders_.contains(node_name) && (suppliers_.contains(node_name) || suppliers_.size() >= holders_.size()))
       co_await changed_.wait();
     if (holders_.contains(node_name)) co_return std::vector{holders_.at(node_name).source};
@@ -60,6 +65,8 @@ class Distribution {
     if (const auto entry = suppliers_.extract(copy.member.name)) {
       for (Holder* holder : entry.mapped()) --holder->receiver_count;
     }
+    is_source_in_use_ = false;
+    if (is_complete && std::exchange(is_source_mutable_, false)) holders_.clear();
     if (is_complete) holders_.try_emplace(copy.member.name, copy);
     changed_.notify_all();
   }
@@ -72,6 +79,8 @@ class Distribution {
 
   std::map<std::string, Holder> holders_;                  // By node name.
   std::map<std::string, std::vector<Holder*>> suppliers_;  // By the name of the node that they send to.
+  bool is_source_mutable_;
+  bool is_source_in_use_ = false;
   Signal changed_;
 };
 
@@ -87,7 +96,9 @@ class SnapshotContent final : public InitialContent {
     FHV_TRY_VALUE(co_return, found, co_await snapshot::find_snapshot(*root, path.snapshot_name));
     snapshot_ = found;
     properties_ = root->get_configuration().properties;
-    shards_.resize(1 + find_shard_range(properties_, std::max<std::uint64_t>(snapshot_.size_bytes, 1) - 1, 1).index);
+    const std::uint64_t last_offset = std::max<std::uint64_t>(snapshot_.size_bytes, 1) - 1;
+    shards_.resize(file::has_data_shards(properties_) ? count_shards(properties_)
+                                                      : 1 + find_shard_range(properties_, last_offset, 1).index);
     shards_.front().volume = root;
     std::vector<Task<Status>> descriptions;
     descriptions.reserve(shards_.size());
@@ -104,19 +115,19 @@ class SnapshotContent final : public InitialContent {
                         get_kind_name(properties.kind), get_kind_name(*clone.expected_kind));
     }
     if (properties.size_bytes == 0) properties.size_bytes = snapshot_.size_bytes;
-    if (properties.kind != VolumeKind::block) return spec;
-    if (properties.size_bytes < snapshot_.size_bytes) {
+    const bool is_disk = properties.kind == VolumeKind::block;
+    if (is_disk && properties.size_bytes < snapshot_.size_bytes) {
       return make_error(ErrorCode::invalid_argument, "size {} of clone '{}' is below size {} of snapshot '{}'",
                         properties.size_bytes, properties.name, snapshot_.size_bytes, path_);
     }
     if (properties.shard_size == 0 && !properties.is_kept_whole) properties.shard_size = properties_.shard_size;
-    spec.min_root_size = shards_.size() > 1 ? properties_.root_size : snapshot_.size_bytes;
+    if (is_disk) spec.min_root_size = shards_.size() > 1 ? properties_.root_size : snapshot_.size_bytes;
     if (shards_.size() == 1) return spec;
     if (properties.shard_size != properties_.shard_size) {
       return make_error(ErrorCode::invalid_argument, "clone '{}' needs the shard size {} of snapshot '{}'",
                         properties.name, properties_.shard_size, path_);
     }
-    // A clone of a sharded disk cannot be kept whole.
+    // A clone of a sharded volume cannot be kept whole.
     spec.min_shard_count = shards_.size();
     if (!spec.owner_name.empty() && spec.shard_nodes.empty())
       spec.shard_nodes.push_back({std::exchange(spec.owner_name, {}), std::exchange(spec.mirror_name, {})});
@@ -136,12 +147,28 @@ class SnapshotContent final : public InitialContent {
       total_bytes_ += 2 * volumes.size() * estimate_bytes(index);
       fills.push_back(fill_shard(index, volumes, results));
     }
-    std::ignore = co_await await_first_failure(std::move(fills), kMaxConcurrentShardCount);
+    if (file::has_data_shards(properties_)) {
+      const Status status = co_await fill_tree(std::move(fills));
+      for (Status& result : results) result = result ? status : result;
+    } else {
+      std::ignore = co_await await_first_failure(std::move(fills), kMaxConcurrentShardCount);
+    }
     co_await hold.release();
     co_return results;
   }
 
  private:
+  // Runs the `fills` of a file tree's root and data shards.
+  Task<Status> fill_tree(std::vector<Task<Status>> fills) {
+    FHV_TRY(co_return, co_await std::move(fills.front()));
+    fills.erase(fills.begin());
+    FHV_TRY(co_return, co_await await_first_failure(std::move(fills), kMaxConcurrentShardCount));
+    // After a forced deletion of the snapshot, the data shards can have freed its bytes.
+    co_return co_await describe_shard(0);
+  }
+
+  bool is_data_shard(std::uint32_t index) const { return index != 0 && file::has_data_shards(properties_); }
+
   // Also updates the shard's configuration.
   Task<Status> describe_shard(std::uint32_t index) {
     SourceShard& shard = shards_[index];
@@ -151,14 +178,23 @@ class SnapshotContent final : public InitialContent {
                     co_await root.open_shard(get_shard_id(root.get_configuration().volume, properties_, index)));
       shard.volume = std::move(volume);
     }
+    if (is_data_shard(index)) {
+      FHV_TRY_VALUE(co_return, status, co_await snapshot::execute_command(*shard.volume, file::DescribeDataShard{}));
+      shard.cut = {status.sequence, status.allocated_bytes};
+      co_return Status();
+    }
     FHV_TRY_VALUE(co_return, cut, co_await execute_command(*shard.volume, snapshot::DescribeCut{snapshot_.cut}));
     shard.cut = cut;
     co_return Status();
   }
 
-  // Failures go into `results`.
+  // The failures of pulls go into `results`.
   Task<Status> fill_shard(std::uint32_t index, const std::vector<VolumeClaims>& volumes, std::vector<Status>& results) {
-    Distribution distribution(shards_[index].list_copies());
+    if (is_data_shard(index)) {
+      FHV_TRY(co_return, co_await describe_shard(index));
+      if (shards_[index].cut.sequence == 0) co_return Status();
+    }
+    Distribution distribution(shards_[index].list_copies(), file::has_data_shards(properties_));
     TaskScope fills;
     for (std::size_t volume_index = 0; volume_index < volumes.size(); ++volume_index) {
       const Configuration& claim = volumes[volume_index][index];
@@ -197,11 +233,13 @@ class SnapshotContent final : public InitialContent {
       if (!reply->failure) continue;
       if (!deadline) deadline = get_time() + kFailureTimeout;
       Error failure = *reply->failure;
+      if (failure.code == ErrorCode::conflict) co_return std::unexpected(std::move(failure));
       // Even `no_space` can pass: a source answers so while it has too many bytes waiting to be sent.
       if (get_time() < *deadline) {
         co_await sleep_for(kResumeDelay);
         const Status described = co_await describe_shard(index);
-        request.sources = shards_[index].list_copies();
+        if (!file::has_data_shards(properties_) || request.sources.front().generation != 0)
+          request.sources = shards_[index].list_copies();
         if (described) continue;
         failure = described.error();
       }
@@ -229,22 +267,35 @@ class SnapshotContent final : public InitialContent {
 
 Task<std::vector<Status>> create_clones(Transport& transport, snapshot::SnapshotPath source,
                                         std::vector<CloneSpec> specs, std::string initiator, CloneObserver observer) {
-  SnapshotContent content(transport, std::move(observer));
+  SnapshotContent content(transport, observer);
   std::vector<Status> results(specs.size(), co_await content.open_source(source));
   std::vector<VolumeSpec> valid_specs;
   for (std::size_t index = 0; index < specs.size(); ++index) {
     if (!results[index]) continue;
-    if (Result<VolumeSpec> spec = content.complete_spec(std::move(specs[index]))) {
+    if (Result<VolumeSpec> spec = content.complete_spec(specs[index])) {
       valid_specs.push_back(std::move(*spec));
     } else {
       results[index] = std::unexpected(std::move(spec.error()));
     }
   }
   const std::vector<Status> created =
-      co_await create_filled_volumes(transport, std::move(valid_specs), content, std::move(initiator));
+      co_await create_filled_volumes(transport, std::move(valid_specs), content, initiator);
   auto next = created.begin();
   for (Status& result : results) {
     if (result) result = *next++;
+  }
+  // A file tree has offloaded a part of the snapshot to a new shard meanwhile. That ends once all of it is offloaded.
+  const auto lacks_shard = [](const Status& result) { return !result && result.error().code == ErrorCode::conflict; };
+  std::vector<CloneSpec> repeated_specs;
+  for (std::size_t index = 0; index < specs.size(); ++index) {
+    if (lacks_shard(results[index])) repeated_specs.push_back(std::move(specs[index]));
+  }
+  if (repeated_specs.empty()) co_return results;
+  const std::vector<Status> repeated =
+      co_await create_clones(transport, source, std::move(repeated_specs), initiator, observer);
+  next = repeated.begin();
+  for (Status& result : results) {
+    if (lacks_shard(result)) result = *next++;
   }
   co_return results;
 }

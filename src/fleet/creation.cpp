@@ -212,8 +212,7 @@ VolumeSpec make_root_spec(const VolumeSpec& spec) {
   Configuration root{.properties = spec.properties};
   VolumeProperties& properties = root.properties;
   const std::uint64_t shard_count = count_requested_shards(spec);
-  if (properties.kind == VolumeKind::file) properties.is_kept_whole = false;
-  if (!spec.owner_name.empty() && properties.kind != VolumeKind::file) {
+  if (!spec.owner_name.empty()) {
     properties.shard_size = 0;
     properties.is_kept_whole = true;
   } else if (shard_count > 1) {

@@ -70,7 +70,7 @@ Task<Status> check_shard_restorable(VolumeClient& root, std::uint32_t index, con
 // The volume serves nothing during a restore, so none begins that is known not to finish.
 Task<Status> check_shards_restorable(VolumeClient& root, const SnapshotInfo& source) {
   std::vector<Task<Status>> checks;
-  for (std::uint32_t index = 1; index < count_shards(root.get_configuration().properties); ++index)
+  for (std::uint32_t index = 1; index < count_cut_shards(root.get_configuration().properties); ++index)
     checks.push_back(check_shard_restorable(root, index, source));
   return await_first_failure(std::move(checks), kMaxConcurrentShardCount);
 }
@@ -134,7 +134,7 @@ Task<Status> check_restore_space(Transport& transport, VolumeClient& root, const
   const Configuration configuration = root.get_configuration();
   FHV_TRY_VALUE(co_return, located, co_await find_volume(transport, configuration.properties.name));
   std::vector<const VolumeView*> shards;
-  for (std::uint32_t index = 0; index < count_shards(configuration.properties); ++index) {
+  for (std::uint32_t index = 0; index < count_cut_shards(configuration.properties); ++index) {
     const auto shard = located.view.volumes.find(get_shard_id(configuration.volume, configuration.properties, index));
     if (shard == located.view.volumes.end())
       co_return make_error(ErrorCode::unreachable, "no node reported shard {}", index);

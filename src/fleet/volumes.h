@@ -95,7 +95,7 @@ struct PropertyChange {
   std::optional<std::uint64_t> iops_limit;
   std::optional<std::uint64_t> bandwidth_limit;
   std::optional<std::uint64_t> shard_size;  // Only before the first further shard. 0 keeps the volume whole.
-  std::uint32_t min_shard_count = 1;        // For a bucket, the root included. A disk's count follows from its size.
+  std::uint32_t min_shard_count = 1;        // The root included. A disk's count follows from its size.
   std::vector<RequestedNodes> shard_nodes;  // For the new shards, as in VolumeSpec.
   VolumeId expected_id;                     // As for delete_volume.
   ShardType shard_type = ShardType::data;   // Of the new shards.

@@ -2,11 +2,14 @@
 
 #include "base/try.h"
 #include "node/handlers.h"
+#include "node/offload/remote_scan.h"
 #include "node/proposer.h"
+#include "ownership/shards.h"
 #include "protocol/claim_messages.h"
 #include "store/cached_reads.h"
 #include "store/packed_changes.h"
 #include "volume/client_state.h"
+#include "volume/file/data_shard.h"
 
 namespace fhv {
 namespace {
@@ -49,15 +52,41 @@ Task<Status> remove_client_state(Store& store, const Configuration& claim, Seque
   co_return Status();
 }
 
+// The data shards of a cloned file tree have the addresses of its source's. Fails with `conflict` if the snapshot
+// refers to a shard that the clone lacks.
+Task<Status> store_blob_ends(Store& store, const Configuration& claim, Sequence sequence) {
+  if (store.get_copy(claim.volume).remote_bytes == 0 && !store.get_copy(claim.volume).is_punching) co_return Status();
+  std::map<std::uint32_t, std::uint64_t> blob_ends;
+  const auto raise_end = [&](const RemoteExtent& extent) {
+    std::uint64_t& end = blob_ends[file::get_address_shard(extent.address)];
+    end = std::max(end, file::get_address_offset(extent.address) + extent.range.length);
+  };
+  FHV_TRY(co_return, co_await scan_remote_extents(store, claim.volume, raise_end));
+  std::vector<Change> changes;
+  for (const auto& [index, end] : blob_ends) {
+    if (index >= count_shards(claim.properties)) {
+      co_return make_error(ErrorCode::conflict,
+                           "the clone lacks data shard {} of its snapshot; it needs a creator of version 0.5", index);
+    }
+    changes.push_back({sequence, {.key = file::make_blob_end_key(index), .data = encode(end)}});
+  }
+  co_await store.merge(claim.volume, std::move(changes));
+  co_return Status();
+}
+
 Task<Status> pull_content(Volume& volume, PullClaimRequest request) {
   NodeContext& node = volume.get_node();
   TransferJob job{.volume = request.target.volume};
+  const bool is_data_shard = file::is_data_shard(volume.get_configuration().properties);
   for (const ClaimSource& source : request.sources) {
     FHV_TRY(co_return, node.check_peer(source.member));
-    job.sources.push_back({.member = source.member, .origin = {{source.volume, source.member.id, source.generation}}});
+    job.sources.push_back({.member = source.member,
+                           .origin = {{source.volume, source.member.id, source.generation}},
+                           .is_snapshot = source.generation != 0 && !is_data_shard});
   }
   FHV_TRY(co_return, co_await node.transfers.fill_gaps(job));
   FHV_TRY(co_return, co_await remove_client_state(node.store, volume.get_configuration(), request.sequence));
+  FHV_TRY(co_return, co_await store_blob_ends(node.store, volume.get_configuration(), request.sequence));
   co_await node.store.sync();
   co_return Status();
 }

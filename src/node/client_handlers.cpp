@@ -67,7 +67,12 @@ Task<Result<IoReply>> handle_io(HandlerContext& context, IoMonitor& monitor, IoR
     const Target target = request.target;
     const HistoryPosition observed = request.observed;
     IoMonitor::Measurement measurement = monitor.start_measurement(volume.get_configuration().properties);
-    reply = co_await pipeline->execute(std::move(request));
+    if (is_mutation || !file::has_data_shards(volume.get_configuration().properties)) {
+      reply = co_await pipeline->execute(std::move(request));
+    } else if (reply = co_await pipeline->execute(request); !reply && reply.error().code == ErrorCode::unsupported) {
+      reply = volume.refuse_in_state("serve");
+      if (pipeline->is_serving()) reply = co_await volume.get_owner()->get_tree_offload().read_for_client(request);
+    }
     if (!reply && file::find_capability_conflict(reply.error())) co_return reply;
     measurement.record_completion(is_mutation, reply ? written_bytes + count_data_bytes(*reply) : 0);
     // Not at its arrival: a write can wait for a limit longer than the reports continue.

@@ -37,6 +37,7 @@ OwnerPipelineEvents OwnerRole::make_pipeline_events() {
           [this] { evacuation_.spawn_unless_running(volume_, [this] { return evacuate_copy(volume_, false); }); },
       .on_charge = [this](std::size_t byte_count) { limit_reporter_.record_request(byte_count); },
       .on_snapshot_work = [this] { snapshot_work_.notify_change(); },
+      .on_commit = [this] { tree_offload_.observe_commit(); },
       .is_node_banned = [this](NodeId id) { return node_.is_banned(id); },
       .on_latency =
           [this](Duration latency) {
@@ -95,6 +96,7 @@ void OwnerRole::handle_activation() {
   volume_.get_failed_start_count() = 0;
   changer_.update_witness_boot();
   snapshot_work_.resume();
+  tree_offload_.observe_commit();
 }
 
 void OwnerRole::handle_pipeline_failure(const Error& error) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "node/offload/tree_offload.h"
 #include "node/owner_verbs.h"
 #include "node/shared_limits.h"
 #include "node/snapshot_work.h"
@@ -20,6 +21,7 @@ class OwnerRole {
   const std::shared_ptr<OwnerPipeline>& get_pipeline() const { return pipeline_; }
   MoveSource& get_moves() { return moves_; }
   OwnerVerbs& get_verbs() { return verbs_; }
+  TreeOffload& get_tree_offload() { return tree_offload_; }
   void describe(VolumeStatus& status) const;
 
   void schedule_commit_report() { commit_reporter_.schedule_report(); }
@@ -66,6 +68,7 @@ class OwnerRole {
   OwnerVerbs verbs_;
   LimitReporter limit_reporter_{volume_, *pipeline_};
   SnapshotWork snapshot_work_{volume_};
+  TreeOffload tree_offload_{volume_, *pipeline_};
   CommitReporter commit_reporter_{volume_};
   SingletonTask evacuation_;
   SingletonTask successor_check_;

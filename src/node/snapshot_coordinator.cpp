@@ -30,7 +30,7 @@ Task<Status> require_unbroken_hold(Task<Result<bool>> check, std::uint32_t index
 
 }  // namespace
 
-std::uint32_t Coordinator::get_shard_count() const { return count_shards(root_.get_configuration().properties); }
+std::uint32_t Coordinator::get_shard_count() const { return count_cut_shards(root_.get_configuration().properties); }
 
 template <typename Request>
 Task<Result<typename Request::Reply>> Coordinator::execute_on_shard(std::uint32_t index, Request command) {

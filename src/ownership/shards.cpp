@@ -128,9 +128,6 @@ Status validate_shard_map(const VolumeProperties& properties) {
     return make_error(ErrorCode::invalid_argument, "shard size {} of volume '{}' must be a multiple of {}, up to {}",
                       properties.shard_size, name, kShardSizeUnit, kMaxVolumeSize);
   }
-  if (properties.kind == VolumeKind::file && (properties.shard_size != 0 || is_sharded(properties))) {
-    return make_error(ErrorCode::invalid_argument, "volume '{}' is a file tree, which cannot have shards", name);
-  }
   if (properties.shard_groups.empty()) return {};
   if (properties.is_kept_whole || has_parent(properties)) {
     return make_error(ErrorCode::invalid_argument, "volume '{}' must stay whole", get_display_name(properties));

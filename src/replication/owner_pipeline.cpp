@@ -303,6 +303,9 @@ void OwnerPipeline::commit(Sequence through) {
     if (mutation.sequence > through) break;
     pending_keys_.remove_mutation(mutation);
     uncommitted_bytes_ -= get_payload_size(mutation.operations);
+    for (const Operation& operation : mutation.operations) {
+      if (operation.type == Operation::Type::remote_extent) added_remote_bytes_ += operation.length;
+    }
     if (seed_stream_) seed_stream_->forward_mutation(mutation);
   }
   store_.apply(configuration_.volume, through);
@@ -313,6 +316,7 @@ void OwnerPipeline::commit(Sequence through) {
   progress_.notify_all();
   advance_tombstone_horizon();
   schedule_commit_notice(initial_uncommitted_bytes - uncommitted_bytes_);
+  if (is_active_ && events_.on_commit) events_.on_commit();
 }
 
 void OwnerPipeline::advance_tombstone_horizon() {

@@ -31,6 +31,7 @@ struct OwnerPipelineEvents {
   std::function<void()> on_unrepairable_corruption;
   std::function<void(std::size_t byte_count)> on_charge;  // For each request that counts towards the limits.
   std::function<void()> on_snapshot_work;  // After the commit of a command for which snapshot::starts_work holds.
+  std::function<void()> on_commit;
   std::function<bool(NodeId)> is_node_banned;
   std::function<void(Duration)> on_latency;  // How long a commit or a confirmation has taken.
 };
@@ -74,6 +75,13 @@ class OwnerPipeline {
 
   // The caller keeps the pipeline alive until the task finishes.
   Task<Result<IoReply>> execute(IoRequest request);
+  // Commits the result of `plan`, which must not suspend and must be safe to repeat, as the mutation that follows the
+  // tail at its last call. It overtakes waiting writes. After `unknown`, the pipeline has stopped.
+  Task<Status> commit_operations(std::function<Result<std::vector<Operation>>(Transaction&)> plan);
+  // A request's data waits while the copy's extent bytes, with the uncommitted ones, are at or above `byte_count`.
+  void set_extent_limit(std::uint64_t byte_count);
+  // The lengths of the remote extents that this generation has committed.
+  std::uint64_t get_added_remote_bytes() const { return added_remote_bytes_; }
   // Yields true if the mirror confirmed, after this call, that the generation is unsealed (R8).
   Future<bool> confirm_generation();
   // The same question for a scan, which must change nothing: a failure does not end the generation.
@@ -203,6 +211,8 @@ class OwnerPipeline {
   std::size_t delayed_commit_count_ = 0;  // Of those that wait for a stepped read.
   Duration used_loop_time_{};
   std::uint64_t written_bytes_ = 0;
+  std::uint64_t added_remote_bytes_ = 0;
+  std::uint64_t extent_limit_ = std::numeric_limits<std::uint64_t>::max();
   bool is_flush_scheduled_ = false;
   bool is_commit_notice_scheduled_ = false;
   Instant last_commit_time_ = Instant::min();

@@ -54,6 +54,8 @@ Task<Result<IoReply>> OwnerPipeline::execute(IoRequest request) {
     } else if (may_wait && (must_wait(is_mutation, priority) ||
                             (is_mutation && priority != Priority::control && may_overfill_mirror(write.byte_count)))) {
       co_await progress_.wait();
+    } else if (!request.data.empty() && get_copy().extent_bytes + uncommitted_bytes_ >= extent_limit_) {
+      co_await progress_.wait();
     } else if (const auto stepped_read = store_.find_stepped_read(configuration_.volume);
                stepped_read && may_wait && !is_mutation && priority == Priority::tenant) {
       co_await *stepped_read;
@@ -213,6 +215,38 @@ Task<std::optional<Result<IoReply>>> OwnerPipeline::execute_mutation(const IoReq
   while (has_punch && is_active() && get_copy().is_punching) co_await sleep_for(kPunchPollInterval);
   co_return IoReply{.result = std::move(*result),
                     .next_base = request.base ? recent_writes_.advance_base(*request.base, committed_) : 0};
+}
+
+Task<Status> OwnerPipeline::commit_operations(std::function<Result<std::vector<Operation>>(Transaction&)> plan) {
+  for (CachedReads index_reads(store_); is_serving();) {
+    const std::optional<Instant> hold_end = cut_hold_.find_deadline();
+    if (hold_end || must_wait(/*is_mutation=*/true, Priority::control)) {
+      co_await progress_.wait_until(hold_end.value_or(Instant::max()));
+      continue;
+    }
+    OwnerTransaction transaction(store_, configuration_, &pending_keys_, get_usage().free_bytes, &clock_);
+    Mutation mutation{transaction.get_sequence()};
+    const Status status = index_reads.try_read([&]() -> Status {
+      FHV_TRY_VALUE(return, operations, plan(transaction));
+      if (transaction.get_error()) return std::unexpected(*transaction.get_error());
+      mutation.operations = std::move(operations);
+      std::ranges::move(transaction.take_operations(), std::back_inserter(mutation.operations));
+      return check_space(store_, configuration_, mutation.operations, get_usage());
+    });
+    if (index_reads.has_missed()) {
+      co_await index_reads.get_load();
+      continue;
+    }
+    if (!status || mutation.operations.empty()) co_return status;
+    append_mutation(std::move(mutation));
+    if (co_await wait_for_commit(get_copy().get_last_sequence())) co_return Status();
+    co_return make_error(ErrorCode::unknown, "generation {} ended before the commit", configuration_.generation);
+  }
+  co_return make_detached_error(configuration_);
+}
+
+void OwnerPipeline::set_extent_limit(std::uint64_t byte_count) {
+  if (std::exchange(extent_limit_, byte_count) < byte_count) progress_.notify_all();
 }
 
 void OwnerPipeline::append_mutation(Mutation mutation) {

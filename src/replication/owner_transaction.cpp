@@ -4,7 +4,9 @@
 
 #include "protocol/client_messages.h"
 #include "replication/intact_changes.h"
+#include "store/remote_extent.h"
 #include "store/snapshots.h"
+#include "volume/file/data_shard.h"
 
 namespace fhv {
 namespace {
@@ -117,6 +119,12 @@ std::vector<ExtentRange> OwnerTransaction::list_extents(ExtentRange range, std::
                     [=](Store& store) { return store.list_extents(view, range, max_count); });
 }
 
+std::vector<RemoteExtent> OwnerTransaction::list_remote_extents(ExtentRange range) {
+  if (!file::has_data_shards(get_properties()) || !check_range(range)) return {};
+  const ContentView view{get_volume_id(), snapshot_};
+  return read_range(make_address_range(range), [=](Store& store) { return store.list_remote_extents(view, range); });
+}
+
 std::vector<ExtentRange> OwnerTransaction::list_changed_extents(ExtentRange range, Sequence after,
                                                                 std::size_t max_count) {
   if (!check_range(range)) return {};
@@ -160,6 +168,10 @@ void OwnerTransaction::delete_key(std::string key) {
 void OwnerTransaction::write_extent(std::uint64_t object, std::uint64_t offset, Bytes data) {
   if (!check_range({object, offset, data.size()}) || data.empty()) return;
   add_operation({.type = Operation::Type::write_extent, .object = object, .offset = offset, .data = std::move(data)});
+}
+
+void OwnerTransaction::write_remote_extent(const RemoteExtent& extent) {
+  if (check_range(extent.range)) add_operation(make_remote_operation(extent, get_sequence()));
 }
 
 void OwnerTransaction::add_range_operation(Operation::Type type, ExtentRange range) {

@@ -62,6 +62,7 @@ class OwnerTransaction final : public Transaction {
     const CopyState& copy = store_.get_copy(get_volume_id());
     return copy.allocated_bytes - copy.snapshot_bytes;
   }
+  std::uint64_t get_remote_bytes() const override { return store_.get_copy(get_volume_id()).remote_head_bytes; }
   std::uint64_t get_free_bytes() const override { return free_bytes_; }
   bool is_punching() const override { return store_.get_copy(get_volume_id()).is_punching; }
 
@@ -77,6 +78,8 @@ class OwnerTransaction final : public Transaction {
   bool has_tombstone(const std::string& key) override;
   std::vector<KeyValue> scan_keys(std::string_view start, std::string_view end, std::size_t max_count) override;
   std::vector<ExtentRange> list_extents(ExtentRange range, std::size_t max_count) override;
+  std::vector<RemoteExtent> list_remote_extents(ExtentRange range) override;
+  void skip_remote_extents() override { skips_remote_extents_ = true; }
   void attach_extent(ExtentRange range) override;
   void charge_bandwidth(std::uint64_t byte_count) override { charged_bytes_ += byte_count; }
 
@@ -85,12 +88,17 @@ class OwnerTransaction final : public Transaction {
   void write_extent(std::uint64_t object, std::uint64_t offset, Bytes data) override;
   void punch_extent(ExtentRange range) override { add_range_operation(Operation::Type::punch_extent, range); }
   void lose_extent(ExtentRange range) override { add_range_operation(Operation::Type::lose_extent, range); }
+  void write_remote_extent(const RemoteExtent& extent) override;
 
   // The first store error or violated limit. If it is set, the transaction must be discarded.
   const std::optional<Error>& get_error() const { return error_; }
   const std::optional<DamagedRead>& get_damaged_read() const { return damaged_read_; }
   const std::vector<ExtentRange>& get_attached_extents() const { return attached_extents_; }
-  ContentView get_attached_view() const { return {get_volume_id(), attached_snapshot_}; }
+  ContentView get_attached_view() const {
+    ContentView view{get_volume_id(), attached_snapshot_};
+    view.skips_remote_extents = skips_remote_extents_;
+    return view;
+  }
   std::uint64_t get_charged_bytes() const { return charged_bytes_; }
   std::vector<Operation> take_operations() { return std::move(operations_); }
 
@@ -120,6 +128,7 @@ class OwnerTransaction final : public Transaction {
   Sequence snapshot_ = kHead;
   bool is_snapshot_selected_ = false;  // An import selects kHead.
   Sequence attached_snapshot_ = kHead;
+  bool skips_remote_extents_ = false;
   std::vector<Operation> operations_;
   std::size_t mutation_bytes_ = 0;
   PendingKeys::Map own_keys_;

@@ -20,7 +20,7 @@ ExtentRange clamp_range(ExtentRange range) {
 }
 
 Task<Result<Bytes>> ExtentReader::read_extent(ContentView view, ExtentRange range) {
-  Read read{view, range, Bytes::allocate(range.length)};
+  Read read{view, range, Bytes::allocate(range.length), catalog_.get_copy(view.volume).state.applied};
   FHV_TRY_VALUE(co_return, pieces, plan_step(read));
   if (read.planned_size == range.length)
     co_return co_await streams_.read_pieces(std::move(pieces), std::move(read.output));
@@ -72,6 +72,11 @@ Result<std::vector<ReadPiece>> ExtentReader::plan_step(Read& read) {
   std::uint64_t filled_size = read.planned_size;
   Status status;
   const auto add_piece = [&](const Extent& extent) {
+    // The caller of a stepped read of a snapshot has not seen this extent as remote.
+    if (read.planned_size > 0 && extent.offload_stamp > read.start_sequence) {
+      status = make_error(ErrorCode::busy, "data was offloaded during a read of {} bytes", read.range.length);
+      return false;
+    }
     if (extent.is_remote() && read.view.skips_remote_extents) return true;
     if (!extent.has_data()) {
       status = extent.is_remote() ? make_remote_read_error(extent.range) : make_lost_extent_error(extent.range);

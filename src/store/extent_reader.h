@@ -21,6 +21,7 @@ class ExtentReader {
     ContentView view;
     ExtentRange range;
     Bytes output;
+    Sequence start_sequence = 0;  // The applied one at its first step.
     std::uint64_t planned_size = 0;
   };
 

@@ -39,9 +39,8 @@ RemoteDescriptor decode_descriptor(const Operation& operation) {
 }
 
 std::unexpected<Error> make_remote_read_error(const ExtentRange& range) {
-  return make_error(ErrorCode::unsupported,
-                    "the {} bytes at offset {} of object {} are on a data shard, which needs a client of version 0.5",
-                    range.length, range.offset, range.object);
+  return make_error(ErrorCode::unsupported, "the {} bytes at offset {} of object {} are on a data shard", range.length,
+                    range.offset, range.object);
 }
 
 void append_remote_extent(std::vector<RemoteExtent>& extents, const RemoteExtent& extent) {

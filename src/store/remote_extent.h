@@ -30,6 +30,9 @@ Operation make_remote_operation(const RemoteExtent& extent, Sequence version_sta
 bool has_valid_descriptor(const Operation& operation);
 // Precondition: has_valid_descriptor(operation).
 RemoteDescriptor decode_descriptor(const Operation& operation);
+inline RemoteExtent get_remote_extent(const Operation& operation) {
+  return decode_descriptor(operation).locate_range({operation.object, operation.offset, operation.length});
+}
 inline Sequence get_version_stamp(const Change& change) {
   return is_remote_extent(change.operation) ? decode_descriptor(change.operation).version_stamp : change.sequence;
 }

@@ -29,7 +29,8 @@ class Transaction {
   virtual std::uint64_t get_unix_nanoseconds() const = 0;
   // The time of the VolumeClock, which cannot jump ahead. Every deadline that removes something must use it.
   virtual std::uint64_t get_volume_time_ms() { return get_unix_nanoseconds() / 1'000'000; }
-  virtual std::uint64_t get_allocated_bytes() const = 0;  // Of the head.
+  virtual std::uint64_t get_allocated_bytes() const = 0;        // Of the head.
+  virtual std::uint64_t get_remote_bytes() const { return 0; }  // Of the head. The allocated bytes omit them.
   virtual std::uint64_t get_free_bytes() const = 0;
   // Whether a punch is finishing in the background. Listing its range then takes as long as before the punch.
   virtual bool is_punching() const { return false; }
@@ -51,6 +52,10 @@ class Transaction {
   virtual std::vector<KeyValue> scan_keys(std::string_view start, std::string_view end, std::size_t max_count) = 0;
   // Returns the first `max_count` allocated ranges within `range`. Extents of uncommitted mutations are not included.
   virtual std::vector<ExtentRange> list_extents(ExtentRange range, std::size_t max_count) = 0;
+  // As in Store. Extents of uncommitted mutations are not included.
+  virtual std::vector<RemoteExtent> list_remote_extents(ExtentRange /*range*/) { return {}; }
+  // Makes the remote extents within the attached ranges read as zeros. Otherwise they fail the request.
+  virtual void skip_remote_extents() {}
   // Read-only requests only. Appends the bytes of `range`, as of this transaction, to IoReply::data. All ranges of a
   // request must be of one snapshot.
   virtual void attach_extent(ExtentRange range) = 0;
@@ -63,6 +68,8 @@ class Transaction {
   virtual void punch_extent(ExtentRange range) = 0;
   // Reads of `range` then fail with `corrupt` until it is overwritten.
   virtual void lose_extent(ExtentRange range) = 0;
+  // Stores a new version whose bytes are those at the address.
+  virtual void write_remote_extent(const RemoteExtent& extent) = 0;
 };
 
 // Runs one IoRequest and returns its IoReply::result. `command` and `data` are untrusted. An error discards the writes

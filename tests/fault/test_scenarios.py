@@ -61,6 +61,14 @@ def test_campaign_with_sharded_buckets(run_scenario, arguments):
 
 
 @pytest.mark.parametrize("arguments", [
+    pytest.param("--tree-shard-size 256K --snapshots --rounds 1 --faults kill freeze power_loss", id="small"),
+    pytest.param("--tree-shard-size 4M --clones --heavy --all-operations --racks 3 --drain-rack r0 --rounds 2",
+                 id="large", marks=pytest.mark.large)])
+def test_campaign_with_sharded_trees(run_scenario, arguments):
+    assert run_scenario(f"campaign --nodes 6 --volumes 2 {arguments}")["tree_shards"] > 3
+
+
+@pytest.mark.parametrize("arguments", [
     pytest.param("--all-operations --rounds 1 --faults kill freeze gateway_restart total_power_loss", id="small"),
     pytest.param("--all-operations --heavy --rounds 2", id="large", marks=pytest.mark.large)])
 def test_campaign_with_sharded_disks(run_scenario, arguments):

@@ -62,6 +62,7 @@ class MemoryDisk final : public VolumeClient, public Transaction {
     std::ranges::copy(data.view(), access_range({object, offset, data.size()}, true).begin());
   }
   void lose_extent(ExtentRange) override { std::abort(); }
+  void write_remote_extent(const RemoteExtent&) override { std::abort(); }
   void punch_extent(ExtentRange range) override { std::ranges::fill(access_range(range, true), 0); }
 
  private:

@@ -29,7 +29,10 @@ std::map<Address, std::string> flatten_content(const StampedContent& content, bo
     const Operation& operation = entry.change.operation;
     if (is_tombstone(operation) || (omits_reserved_keys && is_reserved_key(operation.key))) continue;
     const bool continues_extent = !is_key_operation(operation) && address == previous_end;
-    (continues_extent ? values.rbegin()->second : values[address]) += operation.data.view();
+    std::string& value = continues_extent ? values.rbegin()->second : values[address];
+    value += operation.data.view();
+    if (is_remote_extent(operation))
+      value.append(operation.length, static_cast<char>(std::hash<std::string>{}(operation.key)));
     previous_end = get_end_address(operation);
   }
   return values;
@@ -52,6 +55,10 @@ bool has_expected_content(const MemoryCopy& copy, Sequence snapshot, const Stamp
 void record_mutation(VolumeHistory& history, const Mutation& mutation) {
   for (const Operation& operation : mutation.operations) history.content.store_change({mutation.sequence, operation});
   for (const Operation& operation : mutation.operations) {
+    for (auto& [snapshot, content] : history.snapshots) {
+      if (const Change change{mutation.sequence, operation}; get_version_stamp(change) <= snapshot)
+        content.store_change(change);
+    }
     if (!is_snapshot_set_operation(operation)) continue;
     const std::vector<Sequence> sequences = decode_snapshot_sequences(operation.data).value();
     history.snapshots[mutation.sequence] = history.content;
@@ -176,6 +183,12 @@ void Oracle::observe_record(SimulatedHost& host, VolumeId volume) {
                 record->is_detached ? " detached" : "",
                 record->incoming_move ? fmt::format(" incoming {:x}", record->incoming_move->id.value) : "",
                 copy.applied, copy.tail.size(), copy.gaps.size());
+  }
+  // A clone's history starts with the content that its owner has when it votes for the activation.
+  if (record->configuration.generation == 0 && record->vote && record->configuration.owner == host.get_member() &&
+      volumes_[volume].mutation_hashes.empty()) {
+    volumes_[volume].content = host.get_image().get_copy(volume).content;
+    volumes_[volume].mutation_hashes.resize(host.get_image().get_copy(volume).state.applied);
   }
   observe_configuration(volumes_[volume], record->configuration);
   check_authority(volume);

@@ -80,6 +80,7 @@ struct Scenario {
   std::vector<VolumeProperties> volumes;
   std::vector<VolumeProperties> temporary_volumes;  // The operators create and delete these.
   bool sweeps_buckets = false;                      // During the faults.
+  bool has_sharded_tree = false;                    // Besides `volumes`.
   std::size_t client_count = 0;
   std::size_t workers_per_client = 0;
   Duration think_time{};

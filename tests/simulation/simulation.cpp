@@ -9,17 +9,20 @@
 #include "simulation/name_faults.h"
 #include "simulation/released_nodes.h"
 #include "simulation/sharded_bucket.h"
+#include "simulation/sharded_tree.h"
 #include "simulation/sharding.h"
 
 namespace fhv::simulation {
 namespace {
 
 constexpr std::uint64_t kDrainSeedStep = 7;  // Coprime to the steps that select shards and snapshots.
+constexpr std::uint64_t kTreeSeedStep = 17;
 
 void create_initial_volumes(SimulatedCluster& cluster, const Scenario& scenario, Report& report) {
   std::vector<VolumeSpec> specs;
   specs.reserve(scenario.volumes.size());
   for (const VolumeProperties& properties : scenario.volumes) specs.push_back({properties});
+  if (scenario.has_sharded_tree) specs.push_back({ShardedTree::get_properties()});
   const std::unique_ptr<SimulatedCaller> caller = cluster.create_caller("op");
   for (const Status& status : caller->run_task(create_volumes(caller->get_transport(), specs, "operator"))) {
     if (!status) report.record_violation("create fails without faults: {}", status.error().message);
@@ -46,12 +49,15 @@ void run_scenario(const Scenario& scenario, Report& report) {
   Operators operators(cluster, scenario, oracle, report);
   FaultInjector injector(cluster, scenario, oracle, report, workload, operators);
   DrainOperator drains(cluster, scenario, oracle, report, injector.get_disk_loss());
+  const auto tree =
+      scenario.has_sharded_tree ? std::make_unique<ShardedTree>(cluster, scenario, oracle, report) : nullptr;
   cluster.start_hosts();
   create_initial_volumes(cluster, scenario, report);
 
   if (report.violation.empty()) {
     for (std::size_t index = 0; index < scenario.client_count; ++index) workload.restart_client(index);
     for (std::size_t index = 0; index < scenario.operator_count; ++index) operators.restart_operator(index);
+    if (tree) tree->start_clients();
     injector.start();
     if (scenario.erases_drained_nodes) drains.start_drains();
     cluster.simulator.run_until([&] { return !report.violation.empty(); }, scenario.fault_phase_duration);
@@ -62,7 +68,7 @@ void run_scenario(const Scenario& scenario, Report& report) {
     if (scenario.erases_drained_nodes) drains.stop_drains();
     cluster.simulator.run_for(scenario.think_time);
     workload.stop_clients();
-    check_convergence(cluster, scenario, oracle, report, workload, injector.get_disk_loss());
+    check_convergence(cluster, scenario, oracle, report, workload, injector.get_disk_loss(), tree.get());
   }
   workload.check_histories();
   if (count_detected_differences() != difference_count) report.record_violation("a node found that two copies differ");
@@ -74,6 +80,18 @@ void run_scenario(const Scenario& scenario, Report& report) {
   for (SimulatedHost& host : cluster.hosts) {
     if (host.is_running()) host.crash(false);
   }
+}
+
+// Adds the outcome to `report`, with the counters that start with `prefix`.
+void run_further_fleet(const Scenario& scenario, const std::string& prefix, Report& report) {
+  log_message(LogLevel::info, "PHASE further fleet, with {}", prefix);
+  Report further_report;
+  run_scenario(scenario, further_report);
+  report.violation = further_report.violation;
+  report.trace_hash ^= further_report.trace_hash;
+  std::erase_if(further_report.counters, [&](const auto& counter) { return !counter.first.starts_with(prefix + '.'); });
+  report.counters.merge(further_report.counters);
+  report.increment_counter(prefix + ".runs");
 }
 
 }  // namespace
@@ -88,16 +106,16 @@ Report run_simulation(std::uint64_t seed) {
   if (seed % 32 == 4) run_name_faults(seed, 48, report);  // Creators then query only a sample of the nodes.
   if (!report.violation.empty()) return report;
   run_scenario(scenario, report);
-  if (!report.violation.empty() || seed % kDrainSeedStep != 1) return report;
-  log_message(LogLevel::info, "PHASE second fleet, with drains");
-  enable_drains(scenario, seed);
-  Report drain_report;
-  run_scenario(scenario, drain_report);
-  report.violation = drain_report.violation;
-  report.trace_hash ^= drain_report.trace_hash;
-  std::erase_if(drain_report.counters, [](const auto& counter) { return !counter.first.starts_with("drains."); });
-  report.counters.merge(drain_report.counters);
-  report.increment_counter("drains.runs");
+  if (report.violation.empty() && seed % kDrainSeedStep == 1) {
+    enable_drains(scenario, seed);
+    run_further_fleet(scenario, "drains", report);
+  }
+  if (report.violation.empty() && seed % kTreeSeedStep == 3) {
+    scenario = draw_scenario(seed);
+    if (seed / kTreeSeedStep % 4 == 0) enable_drains(scenario, seed);
+    enable_sharded_tree(scenario);
+    run_further_fleet(scenario, "trees", report);
+  }
   return report;
 }
 

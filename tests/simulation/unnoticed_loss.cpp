@@ -2,8 +2,6 @@
 
 #include "fleet/volumes.h"
 #include "simulation/cell_access.h"
-#include "simulation/sharded_bucket.h"
-#include "simulation/sharding.h"
 #include "support/function_filter.h"
 
 namespace fhv::simulation {
@@ -154,7 +152,7 @@ void check_unnoticed_loss(SimulatedCluster& cluster, const Scenario& scenario, O
   const VolumeId id = cluster.simulator.draw_element(oracle.get_volumes()).first;
   VolumeHistory& history = oracle.get_volumes().at(id);
   const VolumeProperties properties = history.get_latest().properties;
-  if (!history.is_live() || may_have_shards(properties) || is_sharded_bucket(properties)) return;
+  if (!history.is_live() || properties.shard_size != 0 || properties.parent) return;
   log_message(LogLevel::info, "PHASE unnoticed loss in {}", format_configuration(history.get_latest()));
   cluster.network.set_call_observer({});
   // A disk of a sharded scenario is whole if its creator named an owner, and can then be smaller than all cells.

@@ -374,8 +374,7 @@ Result<std::vector<RemoteExtent>> MemoryStore::list_remote_extents(ContentView v
   std::vector<RemoteExtent> extents;
   visit_extents(image_.get_copy(view.volume), view.snapshot, range, [&](const auto& entry) {
     const Operation& operation = entry.change.operation;
-    const ExtentRange part{operation.object, operation.offset, operation.length};
-    if (is_remote_extent(operation)) append_remote_extent(extents, decode_descriptor(operation).locate_range(part));
+    if (is_remote_extent(operation)) append_remote_extent(extents, get_remote_extent(operation));
     return true;
   });
   return extents;

@@ -27,8 +27,9 @@ struct JobSource {
   State state = State::working;
   Instant retry_time;                     // After a failure, the source is avoided until then.
   Duration chunk_time = Duration::max();  // How long its last chunk took.
-  // For a clone: the other volume that supplies the data. Unless that is a claim, its snapshot at the gap's end does.
+  // For a clone: the other volume that supplies the data.
   std::optional<Target> origin;
+  bool is_snapshot = false;  // Its snapshot at the gap's end does.
 };
 
 // One volume's transfer. Its owner may change the limits and read the progress while it runs.

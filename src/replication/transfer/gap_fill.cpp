@@ -75,7 +75,7 @@ Target get_target(const TransferJob& job, const JobSource& source) {
 
 // A clone receives what one snapshot sees, without the other layers.
 ChangeRange get_source_range(ChangeRange range, const JobSource& source) {
-  range.is_flattened = source.origin && source.origin->generation != 0;
+  range.is_flattened = source.is_snapshot;
   return range;
 }
 

@@ -277,6 +277,21 @@ struct ListDirectory {
   bool is_opened = false;
 };
 
+// Bytes of a file that are on a data shard.
+struct RemoteRange {
+  std::uint32_t position = 0;  // In the data of a Read.
+  std::uint32_t length = 0;
+  std::uint64_t address = 0;
+  bool operator==(const RemoteRange&) const = default;
+};
+
+// Where the data of a Read is, if any of it is remote. The remote ranges replace the attached bytes that they overlap.
+struct ReadLayout {
+  std::uint32_t length = 0;
+  std::vector<std::uint32_t> attached_positions;  // Of each element of IoReply::data.
+  std::vector<RemoteRange> remote_ranges;
+};
+
 struct Read {
   static constexpr bool kIsMutation = false;
   struct Reply {
@@ -284,11 +299,13 @@ struct Read {
     Bytes data;  // Shorter than `length` only at the end of the file. FileClient fills in an attached extent.
     // No client but Caller::session has changed the file's data after this change time. Version 0.3 omits it.
     Timestamp foreign_change_time = std::numeric_limits<Timestamp>::max();
+    std::optional<ReadLayout> layout;  // FileClient assembles `data` from it.
   };
   InodeNumber inode = 0;
   std::uint64_t offset = 0;
   std::uint32_t length = 0;
   DataAccess access = DataAccess::by_mode;
+  bool accepts_layout = false;  // Set by FileClient. For a client of release 0.4, the owner assembles the data.
 };
 
 // The bytes are the request's bulk payload.

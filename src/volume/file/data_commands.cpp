@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include "store/remote_extent.h"
 #include "volume/file/tree.h"
 
 namespace fhv::file {
@@ -10,6 +11,8 @@ constexpr std::uint64_t kMaxInlineSize = 4 * kKiB;
 // These bound the index work of one command. Beyond them, a punch starts an ExtentRecount.
 constexpr std::size_t kRangesPerListing = 65536;
 constexpr int kMaxListingCount = 16;
+// Between local bytes, a shorter run of remote ones is attached as zeros, which bounds the attachments of a read.
+constexpr std::uint64_t kMinOmittedLength = 16 * kKiB;
 
 FileResult<Inode> load_regular_file(Tree& tree, InodeNumber number, DataAccess access, std::uint32_t mask) {
   FileResult<Inode> file = tree.load_inode(number);
@@ -131,6 +134,32 @@ bool needs_omitted_groups(const Caller& caller, const Attributes& file) {
   return caller.omits_groups && (file.mode & (S_ISGID | S_IXGRP)) == S_ISGID && !is_member_or_root(caller, file.gid);
 }
 
+// Attaches the parts of `range` that are not among `remote_extents`.
+ReadLayout attach_local_parts(Transaction& transaction, ExtentRange range,
+                              const std::vector<RemoteExtent>& remote_extents) {
+  ReadLayout layout{static_cast<std::uint32_t>(range.length)};
+  std::vector<std::pair<std::uint32_t, std::uint32_t>> parts;
+  const auto add_part = [&](std::uint32_t start, std::uint32_t end) {
+    if (start == end) return;
+    if (parts.empty() || start - parts.back().second >= kMinOmittedLength) parts.emplace_back(start, end);
+    parts.back().second = end;
+  };
+  std::uint32_t position = 0;
+  for (const RemoteExtent& extent : remote_extents) {
+    const RemoteRange& remote =
+        layout.remote_ranges.emplace_back(static_cast<std::uint32_t>(extent.range.offset - range.offset),
+                                          static_cast<std::uint32_t>(extent.range.length), extent.address);
+    add_part(std::exchange(position, remote.position + remote.length), remote.position);
+  }
+  add_part(position, layout.length);
+  transaction.skip_remote_extents();
+  for (const auto& [start, end] : parts) {
+    layout.attached_positions.push_back(start);
+    transaction.attach_extent({range.object, range.offset + start, end - start});
+  }
+  return layout;
+}
+
 }  // namespace
 
 void resize_file(Tree& tree, Inode& inode, std::uint64_t size) {
@@ -149,7 +178,14 @@ FileResult<Read::Reply> run_command(Tree& tree, const Read& command) {
   if (command.offset >= file.size || command.length == 0) return reply;
   const std::uint64_t length = std::min<std::uint64_t>(command.length, file.size - command.offset);
   if (!inode->is_inline) {
-    tree.transaction.attach_extent({file.inode, command.offset, length});
+    const ExtentRange range{file.inode, command.offset, length};
+    if (const auto remote_extents = tree.transaction.list_remote_extents(range); remote_extents.empty()) {
+      tree.transaction.attach_extent(range);
+    } else if (command.accepts_layout) {
+      reply.layout = attach_local_parts(tree.transaction, range, remote_extents);
+    } else {
+      tree.format_error = make_remote_read_error(range).error();
+    }
     return reply;
   }
   std::string content = load_inline_content(tree, file);
@@ -261,7 +297,7 @@ FileResult<std::string> run_command(Tree& tree, const ReadLink& command) {
 }
 
 FileResult<GetUsage::Reply> run_command(Tree& tree, const GetUsage&) {
-  const std::uint64_t used_bytes = tree.transaction.get_allocated_bytes();
+  const std::uint64_t used_bytes = tree.get_used_bytes();
   const std::uint64_t free_bytes = tree.transaction.get_free_bytes();
   const std::uint64_t quota = tree.transaction.get_properties().size_bytes;
   if (quota == 0) return GetUsage::Reply{used_bytes + free_bytes, free_bytes};

@@ -56,6 +56,10 @@ Result<Bytes> execute_file_command(Transaction& transaction, const Bytes& comman
     return make_error(ErrorCode::invalid_argument, "the file command has {} bytes; the limit is {}", command.size(),
                       file::kMaxCommandSize);
   }
+  if (transaction.get_properties().parent) {
+    return make_error(ErrorCode::invalid_argument, "only the root of file tree '{}' takes file commands",
+                      transaction.get_properties().name);
+  }
   Result<file::FileRequest> request = decode<file::FileRequest>(command);
   if (!request) return make_error(ErrorCode::invalid_argument, "file command: {}", request.error().message);
   file::Tree tree(transaction, std::move(request->caller), data);

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <bit>
 
+#include "ownership/shards.h"
+
 namespace fhv::file {
 namespace {
 
@@ -146,9 +148,12 @@ Timestamp Tree::get_file_time(const Inode& inode) const {
 
 FileResult<void> Tree::check_quota(std::uint64_t byte_count) const {
   const std::uint64_t quota = transaction.get_properties().size_bytes;
-  if (quota != 0 && byte_count != 0 && transaction.get_allocated_bytes() + byte_count > quota) {
+  if (quota != 0 && byte_count != 0 && get_used_bytes() + byte_count > quota) {
     return std::unexpected(EDQUOT);
   }
+  // The root holds at most this much of the data.
+  if (const VolumeProperties& properties = transaction.get_properties(); !properties.is_kept_whole)
+    byte_count = std::min(byte_count, 2 * get_shard_size(properties));
   if (byte_count > transaction.get_free_bytes()) return std::unexpected(ENOSPC);
   return {};
 }

@@ -137,6 +137,8 @@ class Tree {
   Timestamp get_file_time(const Inode& inode) const;
   // As in Read::Reply.
   Timestamp get_foreign_change_time(const Inode& inode) const;
+  // What the quota counts: the head's keys and extents, also those on data shards.
+  std::uint64_t get_used_bytes() const { return transaction.get_allocated_bytes() + transaction.get_remote_bytes(); }
   // Fails with EDQUOT if the volume cannot grow by `byte_count` within its quota, and with ENOSPC if a copy is full.
   FileResult<void> check_quota(std::uint64_t byte_count) const;
 

@@ -170,7 +170,7 @@ Result<EmptyReply> run_command(Transaction& transaction, const CommitCut& comman
   }
   snapshot.cut = command.cut;
   snapshot.size_bytes = transaction.get_properties().size_bytes;
-  snapshot.shard_count = count_shards(transaction.get_properties());
+  snapshot.shard_count = count_cut_shards(transaction.get_properties());
   snapshot.created_unix_ms = get_unix_ms(transaction);
   transaction.put_value(make_key(KeyType::name, command.name), encode(snapshot));
   // Only IssueCut has raised the version since, and its cut is now in use.

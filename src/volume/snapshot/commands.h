@@ -1,16 +1,17 @@
 #pragma once
 
-// The commands that manage and read snapshots, carried in IoRequest::snapshot_command. Fields and alternatives are part
-// of the wire format and of stored records: append only.
+// The commands that manage and read snapshots and a file tree's data shards, carried in IoRequest::snapshot_command.
+// Fields and alternatives are part of the wire format and of stored records: append only.
 //
-// The root of a volume holds the catalog. Each shard, the root included, holds its cuts: the sequence that each
-// snapshot sees there. Users change only the catalog, and the root's owner brings the shards in line with it
+// The root of a volume holds the catalog. Each shard of a disk, the root included, holds its cuts: the sequence that
+// each snapshot sees there. Users change only the catalog, and the root's owner brings the shards in line with it
 // (journal/snapshot-cut.md).
 
 #include <variant>
 
 #include "store/store.h"
 #include "volume/block/commands.h"
+#include "volume/file/data_shard.h"
 
 namespace fhv::snapshot {
 
@@ -19,8 +20,6 @@ using SnapshotId = StrongId<struct SnapshotIdTag>;
 using CutNumber = std::uint64_t;
 
 inline constexpr std::size_t kMaxCatalogSize = 512;
-
-enum class Access : std::uint8_t { tenant_read, administrator_read, administrator_write };
 
 struct SnapshotInfo {
   std::string name;
@@ -372,10 +371,12 @@ struct RecordReaders {
   std::vector<ReaderChange> changes;
 };
 
-using Command = std::variant<List, Create, Delete, Restore, ReadAt, MapChanges, IssueCut, CommitCut, FailCreation,
-                             ConfirmSynchronization, ReportRestoreFailure, Synchronize, Cut, CheckCut, DescribeShard,
-                             BeginRestore, EndRestore, ReadDifference, WriteDifference, ReportShardFailure, DescribeCut,
-                             BeginImport, AdvanceImport, WriteImport, MeasureRestore, RecordReaders>;
+using Command =
+    std::variant<List, Create, Delete, Restore, ReadAt, MapChanges, IssueCut, CommitCut, FailCreation,
+                 ConfirmSynchronization, ReportRestoreFailure, Synchronize, Cut, CheckCut, DescribeShard, BeginRestore,
+                 EndRestore, ReadDifference, WriteDifference, ReportShardFailure, DescribeCut, BeginImport,
+                 AdvanceImport, WriteImport, MeasureRestore, RecordReaders, file::DescribeDataShard, file::AppendBlob,
+                 file::ReadBlobRanges, file::ListBlobRanges, file::FreeBlobRanges>;
 
 // The codec is instantiated once, here.
 Bytes encode_command(const Command& command);

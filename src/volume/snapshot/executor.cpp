@@ -10,11 +10,16 @@ constexpr std::size_t kMaxFailureLength = 200;
 template <typename Request>
 Result<Bytes> execute_request(Transaction& transaction, const Request& command, const Bytes& data,
                               CommandExecutor execute_content_command) {
+  if (file::kIsDataShardCommand<Request> && !file::is_data_shard(transaction.get_properties())) {
+    return make_error(ErrorCode::invalid_argument, "volume '{}' is no data shard of a file tree",
+                      get_display_name(transaction.get_properties()));
+  }
   if constexpr (std::is_same_v<Request, ReadAt>) {
     FHV_TRY_VALUE(return, sequence, load_cut_sequence(transaction, command.cut));
     transaction.select_snapshot(sequence);
     return execute_content_command(transaction, command.command, data);
-  } else if constexpr (std::is_same_v<Request, WriteDifference> || std::is_same_v<Request, WriteImport>) {
+  } else if constexpr (std::is_same_v<Request, WriteDifference> || std::is_same_v<Request, WriteImport> ||
+                       std::is_same_v<Request, file::AppendBlob>) {
     FHV_TRY_VALUE(return, reply, run_command(transaction, command, data));
     return encode(reply);
   } else {
@@ -49,7 +54,9 @@ Result<Bytes> execute_snapshot_command(Transaction& transaction, const Configura
     return make_error(ErrorCode::invalid_argument, "the snapshot command {} a request id",
                       is_mutation ? "requires" : "must not have");
   }
-  FHV_TRY(return, recover_from_accepted_loss(transaction, configuration));
+  if (!file::is_data_shard(transaction.get_properties())) {
+    FHV_TRY(return, recover_from_accepted_loss(transaction, configuration));
+  }
   return std::visit(
       [&](const auto& request) { return execute_request(transaction, request, data, execute_content_command); },
       decoded);

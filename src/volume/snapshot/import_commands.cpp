@@ -22,7 +22,7 @@ Result<CutNumber> run_command(Transaction& transaction, const BeginImport& comma
   FHV_TRY_VALUE(return, catalog, run_command(transaction, List{}));
   FHV_TRY(return, check_creation(transaction, catalog, command.snapshot.name, command.snapshot.id));
   PendingImport pending{command.snapshot};
-  pending.snapshot.shard_count = count_shards(properties);
+  pending.snapshot.shard_count = count_cut_shards(properties);
   return begin_catalog_restore(transaction, catalog, {command.base_name, command.base_id}, std::move(pending));
 }
 

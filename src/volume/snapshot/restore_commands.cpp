@@ -2,6 +2,7 @@
 // snapshots keep their content.
 
 #include "ownership/shards.h"
+#include "store/remote_extent.h"
 #include "volume/block/snapshot_support.h"
 #include "volume/file/snapshot_support.h"
 #include "volume/snapshot/executor.h"
@@ -61,14 +62,10 @@ class DifferenceBuilder {
     std::uint64_t position = change.offset;
     for (const ExtentRange& extent : extents) {
       add_hole(change, position, extent.offset);
-      const bool is_one_sector = max_bytes_ == kSectorSize;
-      const std::uint64_t length =
-          std::min(extent.length, max_bytes_ - (is_one_sector ? extent.offset % kSectorSize : byte_count_));
-      append_extent(Operation::Type::write_extent, {change.object, extent.offset, length});
-      byte_count_ += length;
-      position = extent.offset + length;
+      position = add_allocated_range(extent);
       // An empty extent marks where the listing stopped.
-      if (is_one_sector || length < extent.length || extent.length == 0) return make_address(position);
+      if (is_one_sector() || position < extent.offset + extent.length || extent.length == 0)
+        return make_address(position);
     }
     if (extents.size() == kMaxStepOperationCount) return make_address(position);
     add_hole(change, position, end);
@@ -79,6 +76,33 @@ class DifferenceBuilder {
 
  private:
   bool is_full() const { return byte_count_ >= max_bytes_ || lookup_count_ >= kMaxStepOperationCount; }
+
+  bool is_one_sector() const { return max_bytes_ == kSectorSize; }
+
+  // Returns the offset up to which it has taken `range`. A remote extent keeps its address, so no data is copied for
+  // it.
+  std::uint64_t add_allocated_range(const ExtentRange& range) {
+    std::uint64_t position = range.offset;
+    for (const RemoteExtent& remote : transaction_.list_remote_extents(range)) {
+      if (position < remote.range.offset) {
+        position = add_local_range(range.object, position, remote.range.offset);
+        if (position < remote.range.offset || is_one_sector()) return position;
+      }
+      if (operations_.size() >= kMaxStepOperationCount) return position;
+      operations_.push_back(make_remote_operation(remote, transaction_.get_sequence()));
+      position += remote.range.length;
+    }
+    return add_local_range(range.object, position, range.offset + range.length);
+  }
+
+  // The same for [start, end), which has no remote extent.
+  std::uint64_t add_local_range(std::uint64_t object, std::uint64_t start, std::uint64_t end) {
+    const std::uint64_t length =
+        std::min(end - start, max_bytes_ - (is_one_sector() ? start % kSectorSize : byte_count_));
+    append_extent(Operation::Type::write_extent, {object, start, length});
+    byte_count_ += length;
+    return start + length;
+  }
 
   void add_hole(const Operation& change, std::uint64_t start, std::uint64_t end) {
     if (change.type != Operation::Type::punch_extent)
@@ -260,6 +284,9 @@ Result<EmptyReply> run_command(Transaction& transaction, const WriteDifference& 
       transaction.punch_extent({operation.object, operation.offset, operation.length});
     } else if (operation.type == Operation::Type::lose_extent) {
       transaction.lose_extent({operation.object, operation.offset, operation.length});
+    } else if (is_remote_extent(operation) && has_valid_descriptor(operation) &&
+               file::has_data_shards(transaction.get_properties())) {
+      transaction.write_remote_extent(get_remote_extent(operation));
     } else if ((is_put || operation.type == Operation::Type::delete_key) &&
                is_restored_key(transaction, operation.key)) {
       FHV_TRY(

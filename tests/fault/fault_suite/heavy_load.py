@@ -16,6 +16,7 @@ from fault_suite.history import FAILED, OK, REFUSED, UNKNOWN, Operation
 from fault_suite.operator_load import start_operators
 from fault_suite.sharded_disks import list_sharded_specs
 from fault_suite.snapshot_load import start_snapshot_load
+from fault_suite.tree_space import check_tree_space
 from fault_suite.workload import RETRY_TIMEOUTS, Workload, list_volume_specs, log_progress, repeat_until_success
 
 LARGE_KEY_COUNT = 16
@@ -40,6 +41,8 @@ def add_load_options(parser):
                         help="implies --snapshots, and adds clones of those snapshots and imports of backup streams")
     parser.add_argument("--bucket-shard-size", help="give the buckets shards of this size, such as 2M, and values of "
                         "up to 3 MB; at the end, wait until the shards hold no more than the objects")
+    parser.add_argument("--tree-shard-size", help="give the file trees shards of this size, such as 256K; at the end, "
+                        "delete their files and snapshots, and wait until the data shards have freed them")
     parser.add_argument("--offline-probability", type=float, default=0.1,
                         help="with --heavy: the probability that an operator's move is offline")
     parser.add_argument("--all-operations", action="store_true",
@@ -147,6 +150,9 @@ def create_workload(cluster, specs, options, history, key_count, interval):
     bucket_specs = [spec for spec in specs if spec["kind"] == "bucket" and options.bucket_shard_size]
     for spec in bucket_specs:
         spec["shard_size"] = options.bucket_shard_size
+    for spec in specs:
+        if spec["kind"] == "file" and options.tree_shard_size:
+            spec["shard_size"] = options.tree_shard_size
     large_key_count = LARGE_KEY_COUNT if options.heavy or bucket_specs else 0
     specs = specs + list_sharded_specs(options, key_count, large_key_count)
     return Workload(cluster, specs + idle_specs, options.seed, key_count, interval, history=history,
@@ -176,3 +182,5 @@ def start_load(workload, options, operator_count, defers_snapshots=False):
                 workload.start_thread(AbandoningBlockTenant(workload, name).run_writes)
     if options.bucket_shard_size:  # It deletes objects, so it follows the other tenants' final reads.
         workload.final_steps.append(lambda: check_bucket_space(workload))
+    if options.tree_shard_size:
+        workload.final_steps.append(lambda: check_tree_space(workload))

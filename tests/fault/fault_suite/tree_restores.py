@@ -13,6 +13,7 @@ from harness.gateway import Mount
 
 MOUNT_FAILURE_STATUSES = (1, 3)
 FILE_SIZES = (100, 5000, 200_000)
+SHARD_SIZE = "768K"  # A quarter of the three snapshots.
 
 
 def make_files(value):
@@ -38,7 +39,8 @@ class TreeRestoreCycle:
     def __init__(self, workload):
         self.workload, self.name = workload, f"restored-tree{workload.seed}"
         self.generator = random.Random(f"{workload.seed}/tree_restores")
-        create_volumes(workload.cluster, [{"name": self.name, "kind": "file"}])
+        sharding = {"shard_size": SHARD_SIZE} if workload.has_sharded_trees else {}
+        create_volumes(workload.cluster, [{"name": self.name, "kind": "file", **sharding}])
         workload.transient_names.add(self.name)
         self.mount = Mount(workload.cluster, self.name, workload.cluster.root / self.name,
                            ["--retry-timeout", RETRY_TIMEOUTS[-1]])

@@ -120,6 +120,7 @@ class Workload:
         self.transient_names = set()  # Further volumes, which need not exist.
         self.retry_timeouts = retry_timeouts
         self.has_sharded_disks = any(spec["kind"] == "block" and "shard_size" in spec for spec in specs)
+        self.has_sharded_trees = any(spec["kind"] == "file" and "shard_size" in spec for spec in specs)
         self.final_steps = []  # Each runs during `check`, and returns a part of the report.
         create_volumes(cluster, specs)
         self.clients = {spec["name"]: self.create_clients(spec, retry_timeouts) for spec in specs}

@@ -1,0 +1,50 @@
+# Data shards of a file tree
+
+## Problem
+
+A tree was one volume. It could not outgrow a node, its reads used one link, and one large tree decided a drain: a rack in which a tree and a
+bucket held 70% of the bytes took 8 times the fleet's roofline. Appends, truncations and renames must stay one transaction, so only bulk
+data can leave the root. That includes the data of snapshots, and of trees that 0.4 stored.
+
+## Where the root records a location
+
+| option | verdict |
+|---|---|
+| Punch the range, and store a key with its location | No. The punch has a new stamp, so it hides an uncommitted write, and a snapshot keeps the bytes. The model's `converts_with_new_stamp` loses a write |
+| A marker in the extent index, and the location in a reserved key | No, on paper. A copy that missed the conversion gets the key but keeps its data, unless storing a key changes extents. Each read needs a key scan |
+| The address in the extent, with the write's stamp alone | No. A gap selects by stamp, so a returning copy never sees the conversion (`gap_ignores_offload_stamp`) |
+| The address in the extent, with a second stamp | Built. Transfers, comparisons and repairs select by the offload stamp, and need no other change. A cached extent grows from 40 to 48 bytes |
+
+The extent stores its address minus its offset, so that code which clips a range needs to know nothing about it.
+
+A conversion inserts its version, because a copy with a gap may lack the data. That can revive deleted bytes: the version is in a
+layer, the snapshot is deleted, and the head's old tombstone expires before the copy pulls that address. The conversion therefore renews the
+tombstone. The model finds the case after 129,280 states without that rule.
+
+## Blobs
+
+| option | verdict |
+|---|---|
+| A bucket's blobs: staged, opened, written, sealed, published and released (R23) | No, on paper. Five durable writes, and a record in the root for each blob. They exist because a stateless gateway writes, whereas here the root's owner does |
+| One mutation, at an address that follows from its sequence | Built. Two durable writes, and no record on either side |
+| Compaction by rewriting blobs and changing the references | No, on paper. It writes data a third time, and a reference could then change twice |
+| Punching the dead ranges | Built. The shard's store already compacts its segments, and a reference never changes |
+| Reference counts instead of a sweep | No, on paper. Layer merges and deferred punches drop references outside any mutation |
+
+The sweep's cost is a scan of the root's extent index, once per generation and after deletions, for each 4 million ranges. It is limited to 2% of the
+event loop, or 20% once a sixteenth of the data waits. A deposed owner's blob that arrives after its successor's sweep stays until the next one.
+
+## Clones
+
+Cutting the data shards with each snapshot does not work, since a snapshot's bytes are offloaded after its cut. A clone copies the root first, and then the
+head of each data shard. Offloads continue meanwhile, so two pulls can differ. Only one copy therefore pulls from the source, and the others from it.
+If the root refers to a shard that was added meanwhile, the clone starts again.
+
+## Clients of 0.4
+
+Requiring every gateway to be upgraded would let one old hypervisor keep all trees whole. So the root's owner reads for such a client, and only the nodes must be upgraded.
+
+## Wrong guesses
+
+- Tagging remote positions with the top bit seemed free, but a page may hold any position. The offload stamp is the tag.
+- A read of a snapshot that takes several steps assumed that its extents cannot change. An offload between two steps would have given zeros; it now fails with `busy`.

@@ -1,0 +1,145 @@
+#include "node/offload/data_shards.h"
+
+#include <ranges>
+
+#include "client/data_shard_client.h"
+#include "client/snapshot_client.h"
+#include "fleet/feature_level.h"
+#include "fleet/scan.h"
+#include "fleet/volumes.h"
+#include "io/scoped_amount.h"
+#include "node/volume.h"
+#include "ownership/shards.h"
+#include "store/cached_reads.h"
+
+namespace fhv {
+namespace {
+
+constexpr Duration kRetryDelay = 2s;
+constexpr std::size_t kMaxDescriptionCount = 32;
+// Consecutive blobs then go to as many shards, so even one file is read over several links.
+constexpr std::uint32_t kMinGrowthCount = 3;
+// Each growth adds a group to the root's configuration, so the shard count grows geometrically, by this fraction.
+constexpr std::uint32_t kGrowthDivisor = 8;
+// If this many shards are unavailable or on full nodes, further ones would be too. A growth step's worth is tolerated.
+constexpr std::size_t kMaxUnusableCount = 8;
+// A node with less room takes no blob. A smaller shard size replaces it.
+constexpr std::uint64_t kMinFreeBytes = 16 * kMiB;
+
+}  // namespace
+
+DataShards::DataShards(Volume& root)
+    : root_(root),
+      shard_size_(get_shard_size(root.get_configuration().properties)),
+      shards_(count_shards(root.get_configuration().properties)) {}
+
+bool DataShards::has_room(const Shard& shard) const {
+  return shard.status && shard.status->has_unused_addresses && shard.status->allocated_bytes < shard_size_;
+}
+
+std::uint32_t DataShards::choose_shard() const {
+  const auto get_rank = [&](std::uint32_t index) {
+    return std::pair(shards_[index].reservation_count, shards_[index].last_turn);
+  };
+  std::uint32_t best = 0;
+  for (std::uint32_t index = 1; index < shards_.size(); ++index) {
+    if (has_room(shards_[index]) && (best == 0 || get_rank(index) < get_rank(best))) best = index;
+  }
+  return best;
+}
+
+template <typename Command>
+Task<Result<typename Command::Reply>> DataShards::execute_on_shard(std::uint32_t index, Command command, Bytes data) {
+  Store& store = root_.get_node().store;
+  const auto load_blob_end = [&] {
+    return store.get_value(root_.get_configuration().volume, file::make_blob_end_key(index));
+  };
+  FHV_TRY_VALUE(co_return, blob_end, co_await run_cached_read(store, load_blob_end));
+  if (blob_end) command.min_offset = decode<std::uint64_t>(*blob_end).value_or(file::kShardOffsetLimit);
+  FHV_TRY_VALUE(co_return, shard, co_await file::open_data_shard(root_client_, index));
+  IoCall call = snapshot::make_call(command);
+  call.data = std::move(data);
+  FHV_TRY_VALUE(co_return, reply, co_await shard->execute(std::move(call)));
+  co_return decode<typename Command::Reply>(reply.result);
+}
+
+// The newest shards are the likeliest to have room.
+bool DataShards::start_descriptions() {
+  for (auto index = static_cast<std::uint32_t>(shards_.size() - 1);
+       index > 0 && description_count_ < kMaxDescriptionCount; --index) {
+    const Shard& shard = shards_[index];
+    if (!shard.status && !shard.is_describing && shard.retry_time <= get_time()) root_.spawn(describe_shard(index));
+  }
+  return description_count_ > 0;
+}
+
+Task<> DataShards::describe_shard(std::uint32_t index) {
+  Shard& shard = shards_[index];
+  const ScopedAmount description(description_count_, 1, changed_);
+  shard.is_describing = true;
+  const Result<file::DataShardStatus> status = co_await execute_on_shard(index, file::DescribeDataShard{});
+  shard.is_describing = false;
+  shard.retry_time = get_time() + kRetryDelay;
+  if (status) shard.status = *status;
+  if (has_room(shard) && shard.status->free_bytes < std::min(kMinFreeBytes, shard_size_)) shard.status.reset();
+}
+
+Task<Result<std::uint32_t>> DataShards::reserve_room(std::uint64_t byte_count) {
+  const auto is_undescribed = [](const Shard& shard) { return shard.retry_time == Instant::min(); };
+  start_descriptions();
+  // It awaits one description of each shard, and not the repetitions for those that fail.
+  while (choose_shard() == 0 && std::ranges::any_of(shards_ | std::views::drop(1), is_undescribed)) {
+    if (start_descriptions()) co_await changed_.wait();
+  }
+  const std::uint32_t index = choose_shard();
+  if (index == 0) {
+    FHV_TRY(co_return, co_await add_shards());
+    co_return root_.refuse_in_state("offload");
+  }
+  Shard& shard = shards_[index];
+  ++shard.reservation_count;
+  shard.last_turn = ++turn_;
+  shard.status->allocated_bytes += byte_count;
+  co_return index;
+}
+
+void DataShards::end_reservation(std::uint32_t index, std::uint64_t unused_bytes) {
+  --shards_[index].reservation_count;
+  record_freed_bytes(index, unused_bytes);
+}
+
+Task<Status> DataShards::add_shards() {
+  const auto shard_count = static_cast<std::uint32_t>(shards_.size());
+  const std::uint32_t growth_count = std::max(kMinGrowthCount, shard_count / kGrowthDivisor);
+  const std::size_t unusable_count =
+      std::ranges::count_if(shards_ | std::views::drop(1), [](const Shard& shard) { return !shard.status; });
+  if (unusable_count >= kMaxUnusableCount + growth_count || shard_count == kMaxShardCount) {
+    co_return make_error(ErrorCode::no_space,
+                         "{} of {} data shards are unavailable or on full nodes, and the others are full",
+                         unusable_count, shard_count - 1);
+  }
+  NodeContext& node = root_.get_node();
+  if (shard_count == 1) {
+    const NodeTable nodes = co_await query_nodes(node.transport, node.transport.list_nodes());
+    FHV_TRY(co_return, require_upgraded_nodes(nodes, FeatureLevel::release_0_5, "a file tree with data shards"));
+  }
+  const PropertyChange change{.min_shard_count = std::min(shard_count + growth_count, kMaxShardCount),
+                              .expected_id = root_.get_configuration().volume};
+  FHV_TRY(co_return, co_await update_volume(node.transport, root_.get_root_name(), change, node.self.name));
+  co_return Status();
+}
+
+Task<Result<std::uint64_t>> DataShards::append_blob(std::uint32_t index, Bytes data) {
+  Shard& shard = shards_[index];
+  const Result<std::uint64_t> offset = co_await execute_on_shard(index, file::AppendBlob{}, std::move(data));
+  if (offset) co_return file::make_address(index, *offset);
+  shard.status.reset();
+  shard.retry_time = get_time() + kRetryDelay;
+  co_return std::unexpected(offset.error());
+}
+
+void DataShards::record_freed_bytes(std::uint32_t index, std::uint64_t byte_count) {
+  if (auto& status = shards_[index].status) status->allocated_bytes -= std::min(status->allocated_bytes, byte_count);
+}
+
+}  // namespace fhv

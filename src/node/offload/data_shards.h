@@ -1,0 +1,55 @@
+#pragma once
+
+#include "node/owner_work.h"
+#include "volume/file/data_shard.h"
+
+namespace fhv {
+
+// What the owner of a file tree's root knows about the room on its data shards. Each growth starts a new generation, so
+// their number is constant.
+class DataShards {
+ public:
+  explicit DataShards(Volume& root);
+
+  // Yields the index of a shard with room. If none has any, it adds shards, which cancels the caller with the
+  // generation.
+  Task<Result<std::uint32_t>> reserve_room(std::uint64_t byte_count);
+  // Ends a reservation, of which `unused_bytes` have not been appended.
+  void end_reservation(std::uint32_t index, std::uint64_t unused_bytes);
+  // Yields the blob's address. After a failure, the shard may hold the blob anyway.
+  Task<Result<std::uint64_t>> append_blob(std::uint32_t index, Bytes data);
+  // For a shard of which `byte_count` bytes have been freed.
+  void record_freed_bytes(std::uint32_t index, std::uint64_t byte_count);
+
+  VolumeClient& get_root() { return root_client_; }
+
+ private:
+  struct Shard {
+    std::optional<file::DataShardStatus> status;  // Its allocated bytes include the reservations.
+    bool is_describing = false;
+    Instant retry_time = Instant::min();  // Of the next description, after a failure or on a full node.
+    std::size_t reservation_count = 0;
+    std::uint64_t last_turn = 0;
+  };
+
+  bool has_room(const Shard& shard) const;
+  // Returns 0 if no shard has room.
+  std::uint32_t choose_shard() const;
+  // Starts the due descriptions, and returns whether any is in progress.
+  bool start_descriptions();
+  Task<> describe_shard(std::uint32_t index);
+  // Sets the `min_offset` of `command`.
+  template <typename Command>
+  Task<Result<typename Command::Reply>> execute_on_shard(std::uint32_t index, Command command, Bytes data = {});
+  Task<Status> add_shards();
+
+  Volume& root_;
+  LocalVolume root_client_{root_};
+  const std::uint64_t shard_size_;
+  std::vector<Shard> shards_;  // By index. The first is unused.
+  std::size_t description_count_ = 0;
+  std::uint64_t turn_ = 0;
+  Signal changed_;
+};
+
+}  // namespace fhv

@@ -1,0 +1,155 @@
+// The pacing of a file tree's writers, and the races of its offloads and sweeps (R29, R30).
+
+#include <sys/stat.h>
+
+#include "../orchestrator/simulated_fleet.h"
+#include "client/data_shard_client.h"
+#include "client/file_client.h"
+#include "client/snapshot_client.h"
+#include "fleet/shards.h"
+#include "support/function_filter.h"
+#include "support/tree_space.h"
+
+namespace fhv::file {
+namespace {
+
+constexpr std::uint64_t kShardSize = 64 * kKiB, kBlockSize = 8 * kKiB;
+
+class ShardedTree : public SimulatedFleet {
+ protected:
+  void create_tree(std::uint64_t shard_size = kShardSize) {
+    start_cluster(6, 6, 0);
+    const VolumeSpec spec{{.name = "tree", .kind = VolumeKind::file, .shard_size = shard_size}};
+    ASSERT_TRUE(caller->run_task(create_volume(get_transport(), spec, "test")));
+    client = create_client(get_transport(), {60s});
+    root = caller->run_task(client->open_volume("tree")).value();
+    inode = execute(Create{.entry = {kRootInode, "file"}, .mode = S_IFREG}).value().attributes.inode;
+    cluster->network.set_call_filter(&filter);
+  }
+  void TearDown() override {
+    cluster->network.set_call_filter(nullptr);
+    const ProcessContext context(caller->get_process());
+    root.reset();
+    client.reset();
+  }
+
+  template <typename Command>
+  FileResult<typename Command::Reply> execute(Command command, Bytes data = {}) {
+    return caller->run_task(FileClient(root).execute({}, std::move(command), std::move(data)));
+  }
+  // Returns the most extent bytes that the root has had after a write.
+  std::uint64_t write_blocks(std::size_t first_index, std::size_t count) {
+    std::uint64_t max_bytes = 0;
+    for (std::size_t index = first_index; index < first_index + count; ++index) {
+      const std::string block(kBlockSize, static_cast<char>(++write_count_));
+      expected.resize(std::max(expected.size(), (index + 1) * kBlockSize));
+      expected.replace(index * kBlockSize, kBlockSize, block);
+      EXPECT_TRUE(execute(Write{inode, index * kBlockSize}, Bytes::copy_from(block)));
+      max_bytes = std::max(max_bytes, get_copy(root->get_configuration()).state.extent_bytes);
+    }
+    return max_bytes;
+  }
+  bool has_expected_content() { return execute(Read{inode, 0, kMaxTransferSize}).value().data.view() == expected; }
+
+  const MemoryCopy& get_copy(const Configuration& shard) {
+    return cluster->get_host(shard.owner.name).get_image().get_copy(shard.volume);
+  }
+  TreeSpace measure_settled_space() {
+    cluster->simulator.run_for(2min);
+    const LocatedVolume located = caller->run_task(find_volume(get_transport(), "tree")).value();
+    std::vector<const MemoryCopy*> copies;
+    for (const ShardSet set(located.view, located.get_volume()); const VolumeView* shard : set.get_shards())
+      copies.push_back(&get_copy(shard->configuration));
+    EXPECT_LE(copies.front()->state.extent_bytes, kShardSize);
+    return measure_tree_space(copies);
+  }
+
+  template <typename Command>
+  static bool has_command(const ReceivedCall& call) {
+    if (call.method != std::to_underlying(Method::io)) return false;
+    const auto command = snapshot::decode_command(decode<IoRequest>(call.body).value().snapshot_command);
+    return command && std::holds_alternative<Command>(*command);
+  }
+
+  FunctionFilter filter;
+  std::unique_ptr<Client> client;
+  std::shared_ptr<VolumeClient> root;
+  InodeNumber inode = 0;
+  std::string expected;
+
+ private:
+  std::size_t write_count_ = 0;
+};
+
+TEST_F(ShardedTree, WritersWaitForSlowOffloads) {
+  create_tree();
+  for (SimulatedHost& host : cluster->hosts) {
+    host.crash(false);
+    host.store_options.read_latency = 200ms;
+  }
+  cluster->start_hosts();
+  EXPECT_LE(write_blocks(0, 64), 2 * kShardSize);
+  EXPECT_TRUE(has_expected_content());
+}
+
+TEST_F(ShardedTree, WritersContinueWhileNoShardTakesBlobs) {
+  create_tree();
+  filter.is_rejected = has_command<AppendBlob>;
+  EXPECT_EQ(write_blocks(0, 32), 32 * kBlockSize);
+  filter.is_rejected = {};
+  EXPECT_EQ(measure_settled_space().unreferenced_bytes, 0);
+  EXPECT_TRUE(has_expected_content());
+}
+
+TEST_F(ShardedTree, LargeWholeTreeShrinksUnderLoad) {
+  create_tree(kGiB);
+  write_blocks(0, 64);
+  ASSERT_TRUE(caller->run_task(update_volume(get_transport(), "tree", {.shard_size = kShardSize}, "test")));
+  write_blocks(64, 128);
+  EXPECT_LE(write_blocks(192, 8), 2 * kShardSize);
+  EXPECT_TRUE(has_expected_content());
+}
+
+TEST_F(ShardedTree, PartlyOverwrittenBlobsReturnTheirSpaceWithinAGeneration) {
+  create_tree();
+  write_blocks(0, 24);
+  const std::uint64_t stored_bytes = measure_settled_space().stored_bytes;
+  for (std::size_t index = 0; index < 24; ++index) {
+    ASSERT_TRUE(execute(Allocate{inode, index * kBlockSize + 1, kBlockSize / 2, /*punches_hole=*/true}));
+    expected.replace(index * kBlockSize + 1, kBlockSize / 2, kBlockSize / 2, '\0');
+  }
+  const TreeSpace space = measure_settled_space();
+  EXPECT_EQ(space.unreferenced_bytes, 0);
+  EXPECT_LT(space.stored_bytes, stored_bytes / 2 + kBlockSize);  // The offloaded bytes can end within a block.
+  EXPECT_TRUE(has_expected_content());
+}
+
+TEST_F(ShardedTree, OwnerAssemblesTheReadOfAReleasedClient) {
+  create_tree();
+  write_blocks(0, 24);
+  const Bytes request = encode(FileRequest{.command = Read{inode, 0, kMaxTransferSize}});
+  EXPECT_TRUE(caller->run_task(root->execute({request})).value().data.at(0).view() == expected);
+}
+
+TEST_F(ShardedTree, BytesThatAShardLacksFailTheRead) {
+  create_tree();
+  write_blocks(0, 24);
+  const auto shard = caller->run_task(open_data_shard(*root, 1)).value();
+  ASSERT_TRUE(caller->run_task(snapshot::execute_command(*shard, FreeBlobRanges{{{0, kShardOffsetLimit}}})));
+  EXPECT_EQ(execute(Read{inode, 0, kMaxTransferSize}).error(), EIO);
+}
+
+TEST_F(ShardedTree, ShardRefusesABlobBelowTheRootsLastAddressAndAnyFileCommand) {
+  create_tree();
+  write_blocks(0, 24);
+  const auto shard = caller->run_task(open_data_shard(*root, 1)).value();
+  IoCall append = snapshot::make_call(AppendBlob{.min_offset = 1000 * kMaxBlobSize});
+  append.data = Bytes::copy_from("data");
+  EXPECT_EQ(caller->run_task(shard->execute(append)).error().code, ErrorCode::no_space);
+  EXPECT_EQ(caller->run_task(root->execute(append)).error().code, ErrorCode::invalid_argument);
+  const Bytes request = encode(FileRequest{.command = GetUsage{}});
+  EXPECT_EQ(caller->run_task(shard->execute({request})).error().code, ErrorCode::invalid_argument);
+}
+
+}  // namespace
+}  // namespace fhv::file
