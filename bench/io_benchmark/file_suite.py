@@ -12,7 +12,8 @@ import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
-from drain_benchmark.cluster import BenchmarkError, wait_until
+from drain_benchmark.cluster import BenchmarkError, LocalCluster, wait_until
+from drain_benchmark.options import ClusterOptions
 from io_benchmark.fio import format_duration_arguments, run_fio
 from io_benchmark.gluster import open_gluster
 from io_benchmark.suite import Context, Figures, Load, Suite, measure_servers
@@ -160,9 +161,8 @@ JOBS: dict[str, Callable[[Context, Path], Callable[[], Load]]] = {
 
 
 @contextlib.contextmanager
-def open_mount(context: Context, directory: Path, cache_timeout: str) -> Iterator[Path]:
-    cluster = context.cluster
-    cluster.run_command("volume", "create", directory.name, "--kind", "file")
+def mount_tree(cluster: LocalCluster[ClusterOptions], directory: Path, cache_timeout: str = "0") -> Iterator[Path]:
+    """Mounts the tree that has the name of `directory`."""
     process = cluster.spawn_command("mount", "mount", directory.name, str(directory), "--retry-timeout", "60s",
                                     "--cache-timeout", cache_timeout)
     try:
@@ -175,6 +175,14 @@ def open_mount(context: Context, directory: Path, cache_timeout: str) -> Iterato
         process.wait()
     cluster.run_command("verify", directory.name)
     cluster.run_command("volume", "delete", directory.name)
+
+
+@contextlib.contextmanager
+def open_mount(context: Context, directory: Path, cache_timeout: str) -> Iterator[Path]:
+    cluster = context.cluster
+    cluster.run_command("volume", "create", directory.name, "--kind", "file")
+    with mount_tree(cluster, directory, cache_timeout):
+        yield directory
 
 
 # Each pair has the same coherence: none of the first two caches, and the last two cache attributes for 1 s.
