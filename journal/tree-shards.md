@@ -44,7 +44,14 @@ If the root refers to a shard that was added meanwhile, the clone starts again.
 
 Requiring every gateway to be upgraded would let one old hypervisor keep all trees whole. So the root's owner reads for such a client, and only the nodes must be upgraded.
 
+## Cost
+
+The root's link carries each byte to the mirror and again to a data shard. Where that link is the limit, sustained writes fall from 39 to 22 MiB/s
+(`bench/trees links`), which is this design's floor of one half. Writing large sequential data straight to a blob would avoid that. It was neither built nor measured.
+
 ## Wrong guesses
 
 - Tagging remote positions with the top bit seemed free, but a page may hold any position. The offload stamp is the tag.
 - A read of a snapshot that takes several steps assumed that its extents cannot change. An offload between two steps would have given zeros; it now fails with `busy`.
+- The fault campaign first required empty data shards after all files were deleted, and a run that killed mounts failed that. A tree retains the unlinked
+  files of such mounts for an hour, which is the likely cause; that run did not record the bytes. The check now compares the shards with the bytes that the root still counts.
