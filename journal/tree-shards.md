@@ -49,6 +49,9 @@ Requiring every gateway to be upgraded would let one old hypervisor keep all tre
 The root's link carries each byte to the mirror and again to a data shard. Where that link is the limit, sustained writes fall from 39 to 22 MiB/s
 (`bench/trees links`), which is this design's floor of one half. Writing large sequential data straight to a blob would avoid that. It was neither built nor measured.
 
+One run of `bench/drain --shape skewed --nodes 20 --nodes-per-link 1 --link-rate 400mbit --copies 100 --data-size 3G` took 26.0 s, or 5.9 times the roofline.
+The tree had 16 shards, but the bucket was still whole, and its 1.1 GB alone need 22.7 s of one link.
+
 ## Wrong guesses
 
 - Tagging remote positions with the top bit seemed free, but a page may hold any position. The offload stamp is the tag.

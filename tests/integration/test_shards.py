@@ -55,7 +55,7 @@ def test_shard_count_follows_from_the_options(cluster, arguments, expected_count
 @pytest.mark.parametrize("arguments, expected_message", [
     ("--kind block --size 1G --shard-size 1000", "shard size 1000"),
     ("--kind block --size 1T --shard-size 1M", "1048576 shards"),
-    ("--kind file --shard-size 1M", "file tree")])
+    ("--kind file --shard-size 1000", "shard size 1000")])
 def test_invalid_shard_size_is_refused(cluster, arguments, expected_message):
     assert expected_message in cluster.run("volume", "create", "disk", *arguments.split(), expected_status=2).stderr
     assert count_roles(cluster) == 0
