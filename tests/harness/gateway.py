@@ -82,7 +82,7 @@ class UnixGateway(Server):
 
 class Mount(Server):
     def __init__(self, cluster, volume_name, path, arguments):
-        self.path = path
+        self.path, self.volume_name = path, volume_name
         super().__init__(cluster, path.name, ["mount", volume_name, path, *arguments])
 
     def get_binary(self):

@@ -20,7 +20,13 @@ constexpr std::size_t kSmallWindow = 2, kLargeWindow = 8;
 constexpr std::size_t kMaxConvertedVersionCount = 256;
 // Outlasts a failover of a data shard. The root then takes the writes, beyond its limit.
 constexpr Duration kStallTimeout = 5s;
-constexpr Duration kMinRetryDelay = 10ms, kMaxRetryDelay = 60s;
+constexpr Duration kMinRetryDelay = 10ms, kMinGrowthRetryDelay = 1s, kMaxRetryDelay = 60s;
+
+// True if the fleet cannot take further shards: it is full, not upgraded, or has too few responsive nodes.
+bool is_growth_impossible(const Error& error) {
+  return error.code == ErrorCode::no_space || error.code == ErrorCode::unsupported ||
+         error.code == ErrorCode::unreachable;
+}
 
 Task<Result<PackedChanges>> read_versions(Store& store, VolumeId volume, ChangeRange range) {
   const auto start_read = [&] { return store.read_packed_changes(volume, range, kMaxChunkBytes, IoClass::drain); };
@@ -65,10 +71,13 @@ void Offloader::update_write_limit(std::uint64_t converted_bytes) {
 Task<> Offloader::watch_progress() {
   while (true) {
     co_await (write_limit_ ? sleep_until(progress_time_ + kStallTimeout) : chunk_ended_.wait());
-    if (get_time() < progress_time_ + kStallTimeout) continue;
-    write_limit_.reset();
-    pipeline_.set_extent_limit(std::numeric_limits<std::uint64_t>::max());
+    if (get_time() >= progress_time_ + kStallTimeout) remove_write_limit();
   }
+}
+
+void Offloader::remove_write_limit() {
+  write_limit_.reset();
+  pipeline_.set_extent_limit(std::numeric_limits<std::uint64_t>::max());
 }
 
 void Offloader::observe_commit() {
@@ -88,6 +97,7 @@ Task<> Offloader::run_passes() {
       co_await start_pass();
     } else if (const Status status = co_await start_chunk(); !status) {
       record_failure(status.error());
+      if (is_growth_impossible(status.error())) postpone_growth();
     }
   }
   update_write_limit(0);
@@ -206,7 +216,13 @@ Task<> Offloader::wait_for_sent_blobs() {
   while (!running_chunks_.empty() && *running_chunks_.begin() <= last_number) co_await chunk_ended_.wait();
 }
 
-// The delay grows with the time since the last progress, since an attempt to add shards asks every node.
+// Writers would otherwise wait for kStallTimeout in every generation, and an attempt to add shards asks every node.
+void Offloader::postpone_growth() {
+  if (!running_chunks_.empty()) return;
+  remove_write_limit();
+  retry_time_ = get_time() + draw_jitter(std::clamp(get_time() - progress_time_, kMinGrowthRetryDelay, kMaxRetryDelay));
+}
+
 void Offloader::record_failure(const Error& error) {
   retry_time_ = get_time() + draw_jitter(std::clamp((get_time() - progress_time_) / 4, kMinRetryDelay, kMaxRetryDelay));
   if (pipeline_.is_serving() && std::exchange(last_failure_, error.message) != error.message)

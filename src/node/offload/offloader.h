@@ -40,6 +40,7 @@ class Offloader {
   bool has_excess() const { return get_movable_bytes() > shard_size_ + running_bytes_; }
   std::size_t get_window() const;
   void update_write_limit(std::uint64_t converted_bytes);
+  void remove_write_limit();
   Task<> watch_progress();
 
   Task<> run_passes();
@@ -49,6 +50,7 @@ class Offloader {
   Task<Status> offload_chunk(Chunk& chunk);
   Task<Status> convert_versions(Chunk& chunk, std::span<const OffloadedVersion> versions);
   void postpone_stamp(Sequence stamp) { postponed_stamp_ = std::min(postponed_stamp_.value_or(stamp), stamp); }
+  void postpone_growth();
   void record_failure(const Error& error);
 
   Volume& root_;

@@ -14,6 +14,10 @@ Result<Bytes> execute_request(Transaction& transaction, const Request& command, 
     return make_error(ErrorCode::invalid_argument, "volume '{}' is no data shard of a file tree",
                       get_display_name(transaction.get_properties()));
   }
+  if (std::is_same_v<Request, DescribeCut> && file::is_data_shard(transaction.get_properties())) {
+    return make_error(ErrorCode::unsupported, "a clone of file tree '{}' needs a creator of version 0.5",
+                      transaction.get_properties().name);
+  }
   if constexpr (std::is_same_v<Request, ReadAt>) {
     FHV_TRY_VALUE(return, sequence, load_cut_sequence(transaction, command.cut));
     transaction.select_snapshot(sequence);

@@ -101,6 +101,17 @@ TEST_F(ShardedTree, WritersContinueWhileNoShardTakesBlobs) {
   EXPECT_TRUE(has_expected_content());
 }
 
+TEST_F(ShardedTree, WritersDoNotWaitWhileNoShardCanBeAdded) {
+  create_tree();
+  filter.is_rejected = [](const ReceivedCall& call) { return call.method == std::to_underlying(Method::get_node); };
+  const Instant start_time = cluster->simulator.get_time();
+  EXPECT_EQ(write_blocks(0, 32), 32 * kBlockSize);
+  EXPECT_LT(cluster->simulator.get_time() - start_time, 1s);
+  filter.is_rejected = {};
+  EXPECT_EQ(measure_settled_space().unreferenced_bytes, 0);
+  EXPECT_TRUE(has_expected_content());
+}
+
 TEST_F(ShardedTree, LargeWholeTreeShrinksUnderLoad) {
   create_tree(kGiB);
   write_blocks(0, 64);
