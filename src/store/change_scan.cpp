@@ -134,7 +134,7 @@ class ChangeScan {
 
   std::optional<Address> visit_extent(Extent extent, ByteAddress start, ByteAddress end) {
     extent = select_stamps(extent, range_);
-    if (!is_selected(extent.get_change_stamp())) return std::nullopt;
+    if (!is_selected(extent.stamp) && !is_selected(extent.get_change_stamp())) return std::nullopt;
     budget_ -= Consumer::kExtentCost;
     const std::uint64_t object = extent.range.object;
     extent = extent.clip(object == start.object ? start.offset : 0, object == end.object ? end.offset : kMaxObjectSize);

@@ -7,8 +7,9 @@
 // - The offload stamp is that of the mutation that made the version remote. Between equal version stamps the higher
 //   offload stamp wins, so a remote extent replaces its own data, and never the reverse.
 //
-// A ChangeRange selects a remote extent by the offload stamp, which is also its Change::sequence. A copy that has
-// missed the offload therefore receives it with that gap. A flattened range uses the version stamp for both.
+// A ChangeRange selects a remote extent by either stamp, and its Change::sequence is the offload stamp. A copy that has
+// missed the offload receives it with that gap. One that has missed the write must receive it too: it would otherwise
+// remove the tombstones above the version before the offload inserts it. A flattened range uses only the version stamp.
 
 #include "store/store.h"
 

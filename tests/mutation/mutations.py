@@ -220,6 +220,8 @@ MUTATIONS = [
                 "std::ranges::any_of(tail_extents, overlaps_version)", "replication_test", "ExtentConversion.*"),
     Mutation("R29-tombstone-not-renewed", "replication/extent_conversion.cpp", "if (!has_tombstone) return {};",
              "return {};", "replication_test", "ExtentConversion.*"),
+    Mutation("R29-gap-omits-offloaded-version", "store/change_scan.cpp", "!is_selected(extent.stamp) && ", "",
+             "store_test", "RemoteExtentTest.*"),
     Mutation("R30-sweep-ignores-offloads", "node/offload/sweeper.cpp", "co_await offloader_.wait_for_sent_blobs();",
              ""),
     remove_store_safeguard("directory-not-synced", "directory.cpp", "if (status) status = segments_->sync();"),

@@ -429,7 +429,8 @@ ChangeBatch MemoryStore::select_layer_changes(const StampedContent& content, con
       batch.next = get_start_address(operation);
       return false;
     }
-    if (entry.change.sequence <= range.after || entry.change.sequence > range.through) return true;
+    const auto is_selected = [&](Sequence stamp) { return stamp > range.after && stamp <= range.through; };
+    if (!is_selected(entry.change.sequence) && !is_selected(get_version_stamp(entry.change))) return true;
     has_corruption |= entry.is_corrupt;
     if (operation.type == Operation::Type::write_extent && operation.data.size() > remaining_bytes) {
       batch.changes.push_back(clip_extent_change(entry.change, operation.offset, operation.offset + remaining_bytes));

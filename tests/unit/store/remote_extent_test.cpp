@@ -18,6 +18,22 @@ TEST_F(RemoteExtentTest, RepairWithTheSameStampDoesNotMakeItLocal) {
   EXPECT_EQ(store_->get_copy(kVolume).remote_bytes, 4096);
 }
 
+// A copy without the version would let the tombstone above it expire, and a later snapshot would then see the version.
+TEST_F(RemoteExtentTest, GapThatEndsBeforeTheOffloadSuppliesTheVersion) {
+  open_store();
+  commit({make_write(0, make_random_bytes(4096))});
+  commit({make_snapshot_set_operation({2})});
+  commit({{.type = Operation::Type::punch_extent, .length = 4096}});
+  commit({make_remote_operation({{0, 0, 4096}, kMiB}, 1)});
+  const auto count_remote_extents = [&](Sequence after, Sequence through) {
+    const ChangeBatch batch = store_->list_changes(kVolume, {after, through}, kMiB).value();
+    return std::ranges::count_if(batch.changes, is_remote_extent, &Change::operation);
+  };
+  EXPECT_EQ(count_remote_extents(0, 3), 1);
+  EXPECT_EQ(count_remote_extents(1, 3), 0);
+  EXPECT_EQ(count_remote_extents(3, 4), 1);
+}
+
 TEST_F(RemoteExtentTest, SteppedReadOfASnapshotYieldsNoZerosForWhatIsOffloadedMeanwhile) {
   constexpr std::uint64_t kExtentCount = 20'000;
   open_store();
