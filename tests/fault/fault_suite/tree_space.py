@@ -2,11 +2,13 @@
 
 import os
 import shutil
+import time
 
 from fault_suite.workload import RECOVERY_TIMEOUT_SECONDS, log_progress, repeat_until_success
 from harness import wait_until
 
 MAX_RECORD_BYTES = 32 << 10  # Of one data shard: the stored results of the requests that it has received.
+RETENTION_SECONDS = 20  # Far longer than a running mount holds an unlinked file.
 
 
 def count_unreferenced_bytes(workload, name, referenced_bytes=0):
@@ -20,6 +22,18 @@ def count_referenced_bytes(workload, name):
     usage = os.statvfs(workload.clients[name][-1].mount.path)
     root_bytes = workload.scan_volumes()[name]["shards"][0]["allocated_bytes"]
     return max((usage.f_blocks - usage.f_bfree) * usage.f_frsize - root_bytes, 0)
+
+
+def wait_for_sweep(workload, name):
+    """Returns once the data shards are empty, or hold only what the tree has counted for RETENTION_SECONDS."""
+    first_times = {}
+
+    def is_swept():
+        referenced_bytes = count_referenced_bytes(workload, name)
+        is_retained = time.monotonic() > first_times.setdefault(referenced_bytes, time.monotonic()) + RETENTION_SECONDS
+        return count_unreferenced_bytes(workload, name, referenced_bytes if is_retained else 0) == 0
+
+    wait_until(is_swept, f"the data shards of {name} to be swept", RECOVERY_TIMEOUT_SECONDS, 3)
 
 
 def release_retained_files(workload, name):
@@ -45,8 +59,7 @@ def check_tree_space(workload):
         for path in list(workload.clients[name][-1].mount.path.iterdir()):
             shutil.rmtree(path) if path.is_dir() and not path.is_symlink() else path.unlink()
     for name in names:
-        wait_until(lambda: count_unreferenced_bytes(workload, name, count_referenced_bytes(workload, name)) == 0,
-                   f"the data shards of {name} to be swept", RECOVERY_TIMEOUT_SECONDS, 3)
+        wait_for_sweep(workload, name)
         if count_unreferenced_bytes(workload, name) > 0:
             release_retained_files(workload, name)
         wait_until(lambda: count_unreferenced_bytes(workload, name) == 0, f"the data shards of {name} to be empty",
