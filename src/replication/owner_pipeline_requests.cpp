@@ -52,9 +52,8 @@ Task<Result<IoReply>> OwnerPipeline::execute(IoRequest request) {
     if (may_wait && start != Instant::min() && start > get_time()) {
       co_await progress_.wait_until(start);
     } else if (may_wait && (must_wait(is_mutation, priority) ||
-                            (is_mutation && priority != Priority::control && may_overfill_mirror(write.byte_count)))) {
-      co_await progress_.wait();
-    } else if (!request.data.empty() && get_copy().extent_bytes + uncommitted_bytes_ >= extent_limit_) {
+                            (is_mutation && priority != Priority::control && may_overfill_mirror(write.byte_count)) ||
+                            (!request.data.empty() && get_copy().extent_bytes + uncommitted_bytes_ >= extent_limit_))) {
       co_await progress_.wait();
     } else if (const auto stepped_read = store_.find_stepped_read(configuration_.volume);
                stepped_read && may_wait && !is_mutation && priority == Priority::tenant) {

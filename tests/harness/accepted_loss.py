@@ -7,9 +7,10 @@ from .environment import wait_until
 
 
 @contextlib.contextmanager
-def lose_writes(cluster, volume_name):
-    """Removes the writes of the `with` block from both copies, and accepts the loss."""
+def lose_writes(cluster, volume_name, shard_index=0):
+    """Removes the writes of the `with` block from both copies of a shard, and accepts the loss."""
     volume = cluster.get_volume(volume_name)
+    volume = volume["shards"][shard_index] if shard_index else volume
     directories = {name: cluster.get_process(name)["data_directory"] for name in (volume["owner"], volume["mirror"])}
     for name in directories:
         cluster.pause(name)

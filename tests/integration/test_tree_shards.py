@@ -199,3 +199,29 @@ def test_accepted_loss_of_the_root_frees_later_blobs_and_serves_no_other_bytes(c
     tree.wait_for_sweep(5 * MIB)
     new_data = tree.write_offloaded_file("new", 4 * MIB)
     assert [(tree.path / name).read_bytes() for name in ("kept", "new")] == [data, new_data]
+
+
+def test_bytes_that_a_data_shard_has_lost_fail_and_are_never_replaced_by_later_blobs(create_cluster):
+    cluster = create_cluster(8, orchestrator=True)
+    tree = ShardedTree(cluster, "lost", 2 * MIB)
+    tree.write_offloaded_file("first", MIB // 4)
+    shards = cluster.get_volume(tree.name)["shards"]
+    root_copies = {shards[0]["owner"], shards[0]["mirror"]}
+    index = next(shard["index"] for shard in shards if not root_copies & {shard["owner"], shard["mirror"]})
+    (tree.path / "filler").unlink()
+    tree.wait_for_sweep(MIB // 4)
+    with lose_writes(cluster, tree.name, index):
+        data = tree.write_offloaded_file("damaged", 3 * MIB)
+    wait_until(lambda: cluster.run("volume", "accept-loss", tree.name, expected_status=None)
+               and cluster.get_volume(tree.name)["state"] == "attached", "every shard to resume")
+    later_data = tree.write_offloaded_file("later", 3 * MIB)
+    failure_count = 0
+    with open(cluster.mount(tree.name, *RETRY_OPTIONS) / "damaged", "rb", 0) as file:
+        for offset in range(0, len(data), 1 << 16):
+            try:
+                assert os.pread(file.fileno(), 1 << 16, offset) == data[offset:offset + (1 << 16)]
+            except OSError as error:
+                assert error.errno == errno.EIO
+                failure_count += 1
+    assert 0 < failure_count < len(data) >> 16
+    assert (tree.path / "later").read_bytes() == later_data
