@@ -21,6 +21,18 @@ A conversion inserts its version, because a copy with a gap may lack the data. T
 layer, the snapshot is deleted, and the head's old tombstone expires before the copy pulls that address. The conversion therefore renews the
 tombstone. The model finds the case after 129,280 states without that rule.
 
+Selecting by the offload stamp alone was wrong too, which the simulator found in seed 7755 after 400 clean ones. A seed's gap ends before
+a conversion, so the new copy gets the tombstone above the version, but not the version. The tombstone hides nothing there, and expires.
+The conversion then inserts the version and renews the head's tombstone, and a snapshot between the two tombstones shows deleted bytes.
+
+| option | verdict |
+|---|---|
+| The conversion repeats the tombstones of every layer | No, on paper. A punch would need a stamp of its own, in the log too |
+| A copy keeps its tombstones until it has applied its source's sequence | No, on paper. That is further durable state, since the copy can leave before that |
+| A gap selects a remote extent by either stamp | Built. One condition, and a copy again has every version that its source still has |
+
+The model has one snapshot and a copy that applies in step with the root, so it cannot show this case.
+
 ## Blobs
 
 | option | verdict |
@@ -44,6 +56,12 @@ If the root refers to a shard that was added meanwhile, the clone starts again.
 
 Requiring every gateway to be upgraded would let one old hypervisor keep all trees whole. So the root's owner reads for such a client, and only the nodes must be upgraded.
 
+A tree of 0.4 that was created with `--owner` was meant to stay whole, but that release stored nothing about it, not even in the history. Keeping all
+trees of 0.4 whole would leave the largest ones as they are, so they all offload, and the upgrade notes name the command that prevents it.
+
+The first version let writers wait for the stall timeout of 5 s while an old node prevented the first shard. That recurred in every generation of a rolling
+upgrade. An impossible growth now lifts the limit at once.
+
 ## Cost
 
 The root's link carries each byte to the mirror and again to a data shard. Where that link is the limit, sustained writes fall from 39 to 22 MiB/s
@@ -57,4 +75,5 @@ The tree had 16 shards, but the bucket was still whole, and its 1.1 GB alone nee
 - Tagging remote positions with the top bit seemed free, but a page may hold any position. The offload stamp is the tag.
 - A read of a snapshot that takes several steps assumed that its extents cannot change. An offload between two steps would have given zeros; it now fails with `busy`.
 - The fault campaign first required empty data shards after all files were deleted, and a run that killed mounts failed that. A tree retains the unlinked
-  files of such mounts for an hour, which is the likely cause; that run did not record the bytes. The check now compares the shards with the bytes that the root still counts.
+  files of such mounts for an hour, which is the likely cause; that run did not record the bytes. Comparing the shards with the bytes that the root still counts was weaker, since
+  a leaked reference would pass. The check requires empty shards again, and ends such a retention by a restore once it has seen the same count for 20 s.
