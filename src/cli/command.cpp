@@ -120,7 +120,7 @@ std::string get_group_summary(const std::string& group) {
 }
 
 Result<Arguments> parse_arguments(const Command& command, std::map<std::string, std::vector<std::string>> values) {
-  Arguments arguments{.values = std::move(values)};
+  Arguments arguments{.command_name = command.name, .values = std::move(values)};
   for (const Parameter& parameter : list_parameters(command)) {
     std::vector<std::string>& texts = arguments.values[parameter.name];
     if (texts.empty() && !parameter.default_value.empty()) texts.push_back(parameter.default_value);

@@ -40,6 +40,7 @@ struct Parameter {
 
 // A parsed command line. Every value has been validated against its Parameter, and `name` must be a declared one.
 struct Arguments {
+  std::string command_name;
   std::filesystem::path cluster_directory;  // Absolute.
   bool is_json = false;
   std::map<std::string, std::vector<std::string>> values;  // Includes defaults.
@@ -87,6 +88,9 @@ std::unexpected<Error> make_empty_value_error(std::string_view parameter_name);
 // Changes the code of a local error, such as a missing file, so that it gives exit status 1 and not a refusal.
 std::unexpected<Error> make_failure(Error error);
 
+// Runs `command`, and records it in the audit log unless it changes nothing.
+Task<Status> run_audited(const Arguments& arguments, Transport& transport, Task<Status> command);
+
 // Adapts a coroutine for Command::run. It gets a new EventLoop and a transport to the cluster.
 template <Task<Status> (*kFunction)(const Arguments&, Transport&), Identity::Role kRole = Identity::Role::administrator>
 Status run_with_transport(const Arguments& arguments) {
@@ -94,7 +98,7 @@ Status run_with_transport(const Arguments& arguments) {
   EventLoop loop;
   const Result<std::unique_ptr<Transport>> transport = open_transport(arguments.cluster_directory);
   if (!transport) return make_failure(transport.error());
-  return loop.run(kFunction(arguments, **transport));
+  return loop.run(run_audited(arguments, **transport, kFunction(arguments, **transport)));
 }
 
 // The same for a foreground server, which ends by awaiting EventLoop::wait_for_termination.

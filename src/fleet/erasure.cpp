@@ -5,6 +5,7 @@
 #include "base/try.h"
 #include "fleet/completeness.h"
 #include "fleet/drain_members.h"
+#include "fleet/entries.h"
 #include "fleet/intent.h"
 #include "fleet/name_index_builder.h"
 #include "fleet/names.h"
@@ -214,6 +215,7 @@ Task<Result<Handover>> plan_handover(Transport& transport, const FleetView& view
   FHV_TRY(co_return, co_await check_roles(transport, view, request));
   FHV_TRY_VALUE(co_return, copies, co_await list_needed_deletion_copies(transport, view.nodes, request.node_names));
   FHV_TRY_VALUE(co_return, is_index_needed, co_await needs_registrars(transport, request.node_names, view.nodes));
+  FHV_TRY(co_return, co_await hand_over_entries(transport, view.nodes, request.node_names));
   co_return Handover{std::move(copies), is_index_needed};
 }
 

@@ -33,13 +33,13 @@ struct ErasureRequest {
 };
 
 // The only decision that nodes are drained. Succeeds if they gain no role, and the fleet loses nothing by their
-// erasure, even together with every draining node. A retired node counts as erased already. It changes nothing. Fails
+// erasure, even together with every draining node. A retired node counts as erased already. It changes no role. Fails
 // like check_selection, or with:
 // - `wrong_state` if a volume depends on the nodes;
 // - `unreachable` if one does not answer, and may hold something that a volume needs or lack its drain;
 // - `unreachable` or `busy` if only a peer reaches one, and does not find it cordoned and without a role;
 // - `busy` if one answers without its drain, or has an incoming move, an unreleased copy of a damaged volume, or a
-//   deletion record or a part of the name index that the other nodes need.
+//   deletion record, an administrative entry or a part of the name index that the other nodes need.
 Task<Status> check_erasable(Transport& transport, const FleetView& view, ErasureRequest request);
 
 // Rebuilds the name index and copies the deletion records as far as check_erasable needs that, and yields its result.

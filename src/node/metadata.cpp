@@ -12,6 +12,7 @@ constexpr const char* kScrubKey = "scrub";
 constexpr const char* kNameIndexKey = "name_index";
 constexpr const char* kDiskKey = "disk";
 constexpr std::string_view kKeptPositionPrefix = "kept/";
+constexpr std::string_view kEntrySlotPrefix = "entry/";
 constexpr std::string_view kNamePagePrefix = "names/";
 
 std::string make_record_key(VolumeId volume) { return fmt::format("volume/{:016x}", volume.value); }
@@ -51,6 +52,9 @@ Result<LoadedMetadata> load_node_metadata(Store& store) {
     } else if (key.starts_with(kKeptPositionPrefix)) {
       FHV_TRY_VALUE(return, kept, decode_value<KeptPosition>(key, value));
       loaded.kept_positions.push_back(std::move(kept));
+    } else if (key.starts_with(kEntrySlotPrefix)) {
+      FHV_TRY_VALUE(return, slot, decode_value<EntrySlot>(key, value));
+      loaded.entry_slots.push_back(std::move(slot));
     } else {
       FHV_TRY_VALUE(return, record, decode_value<Record>(key, value));
       loaded.records.push_back(std::move(record));
@@ -85,6 +89,10 @@ void save_disk_record(Store& store, const DiskRecord& record) { store.put_metada
 
 void save_kept_position(Store& store, const KeptPosition& kept) {
   store.put_metadata(fmt::format("{}{:016x}", kKeptPositionPrefix, kept.node.value), encode(kept));
+}
+
+void save_entry_slot(Store& store, const EntrySlot& slot) {
+  store.put_metadata(fmt::format("{}{}", kEntrySlotPrefix, slot.index), encode(slot));
 }
 
 ScrubState load_scrub_state(Store& store) {

@@ -3,6 +3,7 @@
 // The node's values in the store's metadata.
 
 #include "node/disk_check.h"
+#include "node/entry_table.h"
 #include "node/keeper.h"
 #include "protocol/name_index_messages.h"
 #include "protocol/peer_messages.h"
@@ -49,6 +50,7 @@ struct LoadedMetadata {
   std::vector<NameEntry> name_entries;       // Each page is stored under "names/" and its number.
   DiskRecord disk;                           // Stored under "disk".
   std::vector<KeptPosition> kept_positions;  // Each stored under "kept/" and the node's id in hexadecimal.
+  std::vector<EntrySlot> entry_slots;        // Each stored under "entry/" and its index.
 };
 
 // An unreadable value is an error, never an absent record.
@@ -61,6 +63,7 @@ void save_name_index_record(Store& store, const NameIndexRecord& record);
 void save_name_page(Store& store, std::uint32_t page, const std::vector<NameEntry>& entries);
 void save_disk_record(Store& store, const DiskRecord& record);
 void save_kept_position(Store& store, const KeptPosition& kept);
+void save_entry_slot(Store& store, const EntrySlot& slot);
 ScrubState load_scrub_state(Store& store);
 void save_scrub_state(Store& store, const ScrubState& state);
 

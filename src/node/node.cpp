@@ -5,6 +5,7 @@
 #include "node/bans.h"
 #include "node/copy_watch.h"
 #include "node/drain_bids.h"
+#include "node/entry_service.h"
 #include "node/feature_gate.h"
 #include "node/handlers.h"
 #include "node/identity.h"
@@ -34,7 +35,8 @@ class StorageNode final : public Node {
                              [this](NodeId peer) { return context_.is_banned(peer); }},
                  .ban_fetcher = {transport, [this](const NodeStatus& status) { adopt_intent(status); }},
                  .transfers = {store, transport, metadata.node->name},
-                 .registrar = {store, metadata.name_index, metadata.name_entries}} {
+                 .registrar = {store, metadata.name_index, metadata.name_entries}},
+        entries_(context_, std::move(metadata.entry_slots)) {
     context_.known_peers = std::move(metadata.node->known_peers);
     context_.root_key_ids = std::move(metadata.node->root_key_ids);
     context_.disk_check.start(dispatcher_, std::move(metadata.disk), std::move(position_file));
@@ -48,6 +50,7 @@ class StorageNode final : public Node {
     add_claim_handlers(dispatcher_, handlers_);
     add_verb_handlers(dispatcher_, handlers_);
     add_drain_bid_handler(dispatcher_);
+    entries_.start(dispatcher_);
     add_limit_handler(dispatcher_, handlers_);
     add_identity_handler(dispatcher_, context_);
     for (Record& record : metadata.records) volumes_.start_record(std::move(record));
@@ -83,6 +86,7 @@ class StorageNode final : public Node {
 
   std::optional<Instant> creation_time_;  // Set if this boot has drawn the node's id.
   NodeContext context_;
+  EntryService entries_;
   VolumeTable volumes_{context_};
   Scrubber scrubber_{context_, volumes_};
   HandlerContext handlers_{context_, volumes_, scrubber_};

@@ -22,6 +22,8 @@ struct NodeOptions {
   Duration tombstone_retention = 10min;
   // A record without a role, data or a move leaves memory and ordinary scans after one to two times this.
   Duration archive_delay = 10min;
+  // A node copies all its administrative entries to their holders this often.
+  Duration entry_repair_interval = 24h;
   // Only tests lower it. With 0 the node has no keepers, as among nodes of version 0.4, and relies on R13 alone.
   std::size_t max_keeper_count = 9;
   // Called with the step's name after each durable step of a move, and before its result is sent. For fault tests.

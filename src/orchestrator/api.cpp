@@ -95,6 +95,7 @@ std::span<const ApiHandler::Route> ApiHandler::list_routes() {
       {"GET", "/api/v1/scan", Access::read, &ApiHandler::get_scan, Tenancy::none, true},
       {"GET", "/api/v1/status", Access::read, &ApiHandler::get_scan, Tenancy::none, true},
       {"GET", "/api/v1/moves", Access::read, &ApiHandler::get_scan, Tenancy::none, true},
+      {"GET", "/api/v1/audit", Access::read, &ApiHandler::get_audit, Tenancy::none, true},
       {"GET", "/api/v1/nodes", Access::read, &ApiHandler::get_nodes},
       {"GET", "/api/v1/volumes", Access::read, &ApiHandler::get_volumes, Tenancy::filtered},
       {"POST", "/api/v1/volumes", Access::write, &ApiHandler::post_volume, Tenancy::filtered},
@@ -209,7 +210,12 @@ ApiHandler::Response ApiHandler::run_route(const Route& route, HttpExchange& exc
     } else {
       FHV_TRY(co_return, request.query.finish());
     }
+    co_return co_await run_audited(exchange.get_request(), request, call_handler(route, request));
   }
+  co_return co_await call_handler(route, request);
+}
+
+ApiHandler::Response ApiHandler::call_handler(const Route& route, ApiRequest& request) {
   if (route.tenancy == Tenancy::volume && !request.caller.tenant.empty()) {
     FHV_TRY_VALUE(co_return, located,
                   co_await find_tenant_volume(transport_, request.caller.tenant, request.parameters[0]));

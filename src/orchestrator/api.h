@@ -1,6 +1,7 @@
 #pragma once
 
 #include "client/client.h"
+#include "naming/entry_writer.h"
 #include "orchestrator/api_access.h"
 #include "orchestrator/api_request.h"
 #include "orchestrator/drain_confirmations.h"
@@ -29,6 +30,7 @@ class ApiHandler {
 
   static std::span<const Route> list_routes();
   Response run_route(const Route& route, HttpExchange& exchange, ApiRequest& request);
+  Response call_handler(const Route& route, ApiRequest& request);
   // The only client that a handler may use: it hides the volumes of other tenants than the caller's.
   std::unique_ptr<Client> create_caller_client(const ApiRequest& request);
 
@@ -70,6 +72,10 @@ class ApiHandler {
   Response get_quota(ApiRequest& request);
   Response put_quota(ApiRequest& request);
 
+  // In api_audit.cpp.
+  Response run_audited(const HttpRequest& http, const ApiRequest& request, Response change);
+  Response get_audit(ApiRequest& request);
+
   // In api_drains.cpp.
   Response put_maintenance(ApiRequest& request);
   Response delete_maintenance(ApiRequest& request);
@@ -89,6 +95,7 @@ class ApiHandler {
   bool is_local_listener_;
   std::size_t scan_count_ = 0;
   SharedScan shared_scan_{transport_};
+  EntryWriter entry_writer_{transport_};
   // By label, the drains that were requested here. Each runs as it would in `fhv drain`, so that it also covers the
   // nodes that are unreachable and cannot store an intent.
   struct RequestedDrain {

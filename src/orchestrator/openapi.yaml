@@ -46,6 +46,27 @@ paths:
                 properties:
                   moves: {type: array, items: {$ref: "#/components/schemas/Move"}}
         default: {$ref: "#/components/responses/Error"}
+  /audit:
+    get:
+      operationId: readAuditLog
+      summary: Lists the latest changes that were requested through the command line or this API, oldest first.
+      parameters:
+        - {name: name, in: query, schema: {type: string}, description: Only the events that mention this name.}
+        - {name: start_unix_ms, in: query, schema: {type: integer, minimum: 0}}
+        - {name: end_unix_ms, in: query, schema: {type: integer, minimum: 0}, description: Exclusive.}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 100000, default: 100}}
+      responses:
+        "200":
+          description: An event is missing only if all nodes that store it are unreachable.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [events, unreachable]
+                properties:
+                  events: {type: array, items: {$ref: "#/components/schemas/AuditEvent"}}
+                  unreachable: {$ref: "#/components/schemas/Names"}
+        default: {$ref: "#/components/responses/Error"}
   /nodes:
     get:
       operationId: listNodes
@@ -645,6 +666,21 @@ components:
         state: {enum: [creating, ready, restoring]}
         size: {type: integer, description: The volume's size or quota at the time; 0 while it is being created.}
         created_unix_ms: {type: integer}
+    AuditEvent:
+      type: object
+      required: [id, unix_ms, end_unix_ms, credential, user, token, tenant, action, arguments, outcome, message]
+      properties:
+        id: {type: string}
+        unix_ms: {type: integer}
+        end_unix_ms: {type: [integer, "null"]}
+        credential: {type: string, description: Of the command or of the orchestrator.}
+        user: {type: string, description: USER@HOST of a command; the address of an API client.}
+        token: {type: [string, "null"]}
+        tenant: {type: [string, "null"], description: To which the token is limited.}
+        action: {type: string}
+        arguments: {$ref: "#/components/schemas/Names"}
+        outcome: {type: string, description: "`started`, `done`, or the name of an error."}
+        message: {type: [string, "null"]}
     Problems:
       type: array
       items: {type: object, required: [name, cause], properties: {name: {type: string}, cause: {type: string}}}

@@ -63,6 +63,10 @@ enum class Method : std::uint16_t {
   count_echoes,
   bid_for_drain,
   sample_health,
+  store_entries,
+  read_entries,
+  hand_over_entries,
+  append_audit_event,
 };
 
 // Names what a request is meant for. The receiver checks all three fields.

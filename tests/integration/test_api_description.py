@@ -176,6 +176,7 @@ def test_provisioning_uses_every_described_operation(create_cluster):
     api.call("delete", VOLUME, name="large")
     assert api.call("get", "/scan")["volumes"] == []
     manage_keys_through_api(api)
+    assert api.call("get", "/audit", query="?name=large")["events"][-1]["action"] == "DELETE /api/v1/volumes/large"
     assert api.successful_operations == api.list_operations()
 
 
