@@ -112,13 +112,18 @@ def parse_kinds(text: str) -> list[str]:
     return kinds
 
 
-def add_path_arguments(parser: argparse.ArgumentParser) -> None:
+def add_directory_arguments(parser: argparse.ArgumentParser) -> None:
     add = parser.add_argument
     add("--fhv", type=Path, default=REPOSITORY / "build" / "fhv", help="the binary to measure")
-    add("--load-generator", type=Path, help="a built fhv-load; without it, this checkout's is built")
     add("--directory", type=parse_directory, default="/dev/shm",
         help="where to create the temporary cluster; tmpfs stands in for one fast disk per node")
     add("--log-directory", type=Path, help="where to keep the logs")
+
+
+def add_path_arguments(parser: argparse.ArgumentParser) -> None:
+    add_directory_arguments(parser)
+    parser.add_argument("--load-generator", type=Path,
+                        help="a built fhv-load; without it, this checkout's is built")
 
 
 def check_cluster_options(parser: argparse.ArgumentParser, options: ClusterOptions, min_rack_count: int) -> None:

@@ -23,7 +23,7 @@ bool is_audited(const Arguments& arguments) {
   };
   const bool is_server = name.starts_with("gateway ") || name == "node run" || name == "orchestrator run";
   const bool is_query = kLastWords.contains(name.substr(name.rfind(' ') + 1)) || has_option("--dry-run") ||
-                        (name == "tenant quota" && !has_option("--size")) ||
+                        (name == "tenant quota" && !has_option("--size") && !has_option("--total-size")) ||
                         (name == "move" && arguments.get_text("NAME") == "list" && !has_option("--to"));
   return !is_server && !is_query;
 }

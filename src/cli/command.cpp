@@ -109,7 +109,7 @@ std::string get_group_summary(const std::string& group) {
       {"generate", "Print the manual page or the bash completion"},
       {"key", "Create, list and revoke S3 access keys"},
       {"snapshot", "Create, list, delete and restore snapshots of disks and file trees"},
-      {"tenant", "Limit the space of a tenant's buckets"},
+      {"tenant", "List, limit, bill and suspend tenants"},
       {"node", "Run and list nodes, and take them out of service"},
       {"orchestrator", "Run an orchestrator, and manage the tokens of its HTTP API"},
       {"volume", "Create, inspect, change and delete volumes"},

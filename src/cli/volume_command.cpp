@@ -82,7 +82,7 @@ Task<Status> run_history(const Arguments& arguments, Transport& transport) {
 
 Task<Status> apply_change(const Arguments& arguments, Transport& transport, PropertyChange change) {
   const Result<VolumeStatus> status =
-      co_await update_volume(transport, arguments.get_text("NAME"), change, get_initiator());
+      co_await update_user_volume(transport, arguments.get_text("NAME"), change, get_initiator());
   if (!status) co_return std::unexpected(status.error());
   print_result(arguments.is_json, format_record(*status), "Updated " + describe_configuration(status->configuration));
   co_return Status();
@@ -92,6 +92,10 @@ Task<Status> run_resize(const Arguments& arguments, Transport& transport) {
   return apply_change(
       arguments, transport,
       {.size_bytes = arguments.get_number("--size"), .shard_size = arguments.find_number("--shard-size")});
+}
+
+Task<Status> run_set_tenant(const Arguments& arguments, Transport& transport) {
+  return apply_change(arguments, transport, {.tenant = arguments.get_text("TENANT")});
 }
 
 Task<Status> run_limit(const Arguments& arguments, Transport& transport) {
@@ -176,6 +180,13 @@ const CommandRegistration kResize({
                     .help = "For a volume without shards, the size of those that it gains; 0 keeps it whole",
                     .type = ValueType::size}},
     .run = run_with_transport<run_resize>,
+});
+
+const CommandRegistration kSetTenant({
+    .name = "volume set-tenant",
+    .summary = "Give a disk or a file tree to another tenant, or a bucket to its first one",
+    .parameters = {kVolumeParameter, {.name = "TENANT", .help = "The new tenant", .is_required = true}},
+    .run = run_with_transport<run_set_tenant>,
 });
 
 const CommandRegistration kLimit({

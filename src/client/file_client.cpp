@@ -90,6 +90,7 @@ int FileClient::convert_error(const VolumeClient& volume, const Error& error, bo
   if (is_retryable(error)) return kRefused;
   if (error.code == ErrorCode::not_found) return ESTALE;
   if (error.code == ErrorCode::no_space) return ENOSPC;
+  if (is_suspension(error)) return EACCES;
   log_message(LogLevel::error, "file tree {}: {}", volume.get_configuration().properties.name, error.message);
   return EIO;
 }

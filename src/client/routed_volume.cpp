@@ -96,7 +96,8 @@ Task<Result<IoReply>> RoutedVolume::execute(IoCall call) {
     }
     error = std::move(reply.error());
     if (error.code == ErrorCode::conflict) break;
-    is_access_denied_ |= error.code == ErrorCode::permission_denied && !is_handshake_refusal(error);
+    is_access_denied_ |=
+        error.code == ErrorCode::permission_denied && !is_handshake_refusal(error) && !is_suspension(error);
     if (is_handshake_refusal(error) && co_await tracker_.is_credential_accepted()) error.code = ErrorCode::unreachable;
     count_failure(error.code);
     const bool may_still_arrive = call.is_mutation && is_outcome_unknown(error.code);

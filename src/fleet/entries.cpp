@@ -28,8 +28,9 @@ Task<Status> read_node_entries(Transport& transport, std::string node_name, Read
 Task<Status> request_handover(Transport& transport, std::string node_name) {
   const Result<EmptyReply> reply = co_await transport.call(node_name, HandOverEntriesRequest{});
   if (reply || reply.error().code == ErrorCode::unsupported) co_return Status();
-  co_return make_error(ErrorCode::busy, "node {} has yet to copy its part of the audit log to other nodes: {}",
-                       node_name, reply.error().message);
+  co_return make_error(ErrorCode::busy,
+                       "node {} has yet to copy its audit events and usage counters to other nodes: {}", node_name,
+                       reply.error().message);
 }
 
 }  // namespace

@@ -4,6 +4,7 @@
 #include <string_view>
 
 #include "base/error.h"
+#include "ownership/configuration.h"
 
 namespace fhv {
 
@@ -12,6 +13,13 @@ namespace fhv {
 inline constexpr std::string_view kKeyVolumePrefix = "tenant_keys.";
 
 inline std::string get_key_volume_name(std::string_view tenant) { return std::string(kKeyVolumePrefix).append(tenant); }
+
+// True for the volumes and shards of `tenant`, and for its key volume.
+inline bool belongs_to_tenant(const VolumeProperties& properties, std::string_view tenant) {
+  const std::string_view name = properties.name;
+  return properties.tenant == tenant ||
+         (name.starts_with(kKeyVolumePrefix) && name.substr(kKeyVolumePrefix.size()) == tenant);
+}
 
 // Fails for a name with that prefix.
 inline Status check_unreserved_name(std::string_view name) {

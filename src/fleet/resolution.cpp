@@ -115,7 +115,10 @@ VolumeView resolve_volume(const Configuration& latest, const std::vector<VolumeS
 
   for (const MemberAnswer& copy : {owner, mirror}) {
     if (copy.report == nullptr) continue;
-    if (volume.complete_copies.empty()) volume.allocated_bytes = copy.report->allocated_bytes;
+    if (volume.complete_copies.empty()) {
+      volume.allocated_bytes = copy.report->allocated_bytes;
+      volume.snapshot_bytes = copy.report->snapshot_bytes;
+    }
     if (volume.damage.empty()) volume.damage = copy.report->damage;
     if (copy.report->is_complete) volume.complete_copies.push_back(copy.member->name);
   }

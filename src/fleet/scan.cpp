@@ -253,7 +253,8 @@ class RecordQuery {
     return {.confirms_authority = false,
             .includes_residual = options_.includes_residual,
             .includes_rack_shares = options_.includes_rack_shares,
-            .includes_archived = view_.includes_archived};
+            .includes_archived = view_.includes_archived,
+            .tenant = options_.tenant};
   }
 
   Task<> ask_answering_nodes(ScanRequest request) {

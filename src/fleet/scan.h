@@ -33,6 +33,7 @@ struct ScanOptions {
   // a large fleet have not answered. It restarts if the caller's process stalls.
   Duration timeout = 2500ms;
   ScanCaches* caches = nullptr;  // For a caller that repeats its scans. It must outlive them.
+  std::string tenant;  // Unless empty, the result is complete only for that tenant's volumes and its key volume.
 };
 
 // Asks every node in parallel, and asks again about the volumes on which the answers disagree.

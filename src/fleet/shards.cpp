@@ -53,6 +53,7 @@ VolumeView ShardSet::merge_shards() const {
   std::set<std::string> needed_nodes(total.needed_nodes.begin(), total.needed_nodes.end());
   for (const VolumeView* shard : std::span(shards_).subspan(1)) {
     total.allocated_bytes += shard->allocated_bytes;
+    total.snapshot_bytes += shard->snapshot_bytes;
     total.lost_mutation_count += shard->lost_mutation_count;
     needed_nodes.insert(shard->needed_nodes.begin(), shard->needed_nodes.end());
     if (!total.move) total.move = shard->move;
@@ -125,10 +126,14 @@ std::optional<VerbRequest> find_shard_correction(const FleetView& view, const Vo
   const RateLimits limits = get_limit_share(root.properties);
   const bool needs_name =
       is_displaced_name(root.properties.name) && configuration.properties.name != root.properties.name;
-  if (limits == get_limits(configuration.properties) && !needs_name) return std::nullopt;
+  const bool has_tenant_state = configuration.properties.tenant == root.properties.tenant &&
+                                configuration.properties.is_suspended == root.properties.is_suspended;
+  if (limits == get_limits(configuration.properties) && !needs_name && has_tenant_state) return std::nullopt;
   request.verb = Verb::update;
   request.properties = configuration.properties;
   request.properties.name = root.properties.name;
+  request.properties.tenant = root.properties.tenant;
+  request.properties.is_suspended = root.properties.is_suspended;
   request.properties.iops_limit = limits.iops;
   request.properties.bandwidth_limit = limits.bandwidth;
   return request;

@@ -26,8 +26,7 @@ class TenantClient final : public Client {
   Result<std::shared_ptr<VolumeClient>> check_tenant(Result<std::shared_ptr<VolumeClient>> volume,
                                                      const std::string& name) const {
     if (!volume) return volume.error().code == ErrorCode::not_found ? make_absence(tenant_, name) : volume;
-    const VolumeProperties& properties = (*volume)->get_configuration().properties;
-    if (properties.tenant == tenant_ || properties.name == get_key_volume_name(tenant_)) return volume;
+    if (belongs_to_tenant((*volume)->get_configuration().properties, tenant_)) return volume;
     return make_absence(tenant_, name);
   }
 

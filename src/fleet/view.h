@@ -45,6 +45,7 @@ struct VolumeView {
   std::vector<Interruption> interruptions;  // As its recent owners report them, by generation.
   std::string damage;                       // As the owner reports it, or else the mirror.
   std::string proposed_witness_name;        // As the owner reports it.
+  std::uint64_t snapshot_bytes = 0;         // From the same copy as allocated_bytes.
 };
 
 class NodeTable {

@@ -231,7 +231,11 @@ Task<Result<Configuration>> prepare_update(Transport& transport, const LocatedVo
   FHV_TRY(co_return, check_shard_count(properties, shard_count));
   if (shard_count > count_shards(properties))
     append_shard_group(next, static_cast<std::uint32_t>(shard_count), draw_random(), change.shard_type);
+  if (change.max_growth_bytes && size_bytes > properties.size_bytes + *change.max_growth_bytes)
+    co_return make_error(ErrorCode::busy, "another request has resized volume '{}'", properties.name);
   properties.size_bytes = size_bytes;
+  properties.tenant = change.tenant.value_or(properties.tenant);
+  properties.is_suspended = change.is_suspended.value_or(properties.is_suspended);
   properties.iops_limit = change.iops_limit.value_or(properties.iops_limit);
   properties.bandwidth_limit = change.bandwidth_limit.value_or(properties.bandwidth_limit);
   // The owner checks this too, but only after the shards have been created.
@@ -514,6 +518,15 @@ Task<Result<VolumeStatus>> update_volume(Transport& transport, std::string name,
   co_return reply;
 }
 
+Task<Result<VolumeStatus>> update_properties(Transport& transport, LocatedVolume located, std::string initiator,
+                                             std::function<void(VolumeProperties&)> edit) {
+  co_return co_await send_owner_verb(transport, std::move(located), [&](VerbRequest& request) {
+    request.verb = Verb::update;
+    request.initiator = initiator;
+    edit(request.properties);
+  });
+}
+
 Task<Status> correct_shards(Transport& transport, std::string name, std::string initiator,
                             std::set<VolumeId> abandoned_ids) {
   const ScanOptions options{.names = {std::move(name)}, .waits_for_all = true};
@@ -535,11 +548,8 @@ Task<Status> displace_bucket(Transport& transport, const FleetView& view, Volume
   const std::string name = make_displaced_name(get_original_name(properties.name));
   if (properties.name != name) {
     FHV_TRY_VALUE(co_return, status,
-                  co_await send_owner_verb(transport, select_volume(view, id), [&](VerbRequest& request) {
-                    request.verb = Verb::update;
-                    request.initiator = initiator;
-                    request.properties.name = name;
-                  }));
+                  co_await update_properties(transport, select_volume(view, id), initiator,
+                                             [&](VolumeProperties& next) { next.name = name; }));
     has_renamed = true;
     log_message(LogLevel::warning, "the bucket '{}' of tenant '{}' is now the volume '{}'; its name in S3 is unchanged",
                 properties.name, properties.tenant, name);

@@ -2,6 +2,7 @@
 
 // Operations on volumes by name. They need no orchestrator. `transport` must outlive each task.
 
+#include <functional>
 #include <set>
 
 #include "fleet/creation_tag.h"
@@ -99,10 +100,17 @@ struct PropertyChange {
   std::vector<RequestedNodes> shard_nodes;  // For the new shards, as in VolumeSpec.
   VolumeId expected_id;                     // As for delete_volume.
   ShardType shard_type = ShardType::data;   // Of the new shards.
+  std::optional<std::string> tenant;        // Like the next, it needs FeatureLevel::release_0_5.
+  std::optional<bool> is_suspended;
+  std::optional<std::uint64_t> max_growth_bytes;  // Fails with `busy` if the size would grow by more.
 };
 // Creates the shards that the change needs, which the root then adopts together with it (R22).
 Task<Result<VolumeStatus>> update_volume(Transport& transport, std::string name, PropertyChange change,
                                          std::string initiator);
+
+// Applies `edit` to the current properties of one root or shard. It must keep the shard map.
+Task<Result<VolumeStatus>> update_properties(Transport& transport, LocatedVolume located, std::string initiator,
+                                             std::function<void(VolumeProperties&)> edit);
 
 // Deletes the orphans with the root's `name`, and gives each other shard its share of the limits. Yields the first
 // failure.

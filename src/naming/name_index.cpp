@@ -62,6 +62,7 @@ bool may_have_name(const NameEntry& entry, std::string_view name) {
 void advance_entry(NameEntry& entry, const NameEntry& update) {
   entry.state = std::max(entry.state, update.state);
   entry.requires_activation |= update.requires_activation;
+  if (entry.tenant.empty()) entry.tenant = update.tenant;
   if (is_displaced_name(update.name)) entry.name = update.name;
 }
 

@@ -2,6 +2,7 @@
 
 #include "base/metrics.h"
 #include "base/try.h"
+#include "fleet/reserved_names.h"
 #include "node/bans.h"
 #include "node/destination.h"
 #include "node/evacuation.h"
@@ -144,7 +145,8 @@ Task<Result<ScanReply>> handle_scan(HandlerContext& context, ScanRequest request
   reply.volumes.reserve(entries.size());
   for (const Entry& entry : entries) {
     std::optional<VolumeStatus> status = context.volumes.find_status(entry.id);
-    if (!status) continue;
+    if (!status || !(request.tenant.empty() || belongs_to_tenant(status->configuration.properties, request.tenant)))
+      continue;
     status->is_authoritative = entry.confirmation.get_value() && entry.pipeline->is_active();
     reply.volumes.push_back(std::move(*status));
   }

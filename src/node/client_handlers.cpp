@@ -8,10 +8,12 @@
 #include "node/mirror_role.h"
 #include "node/owner_role.h"
 #include "node/recall_service.h"
+#include "node/usage_meter.h"
 #include "ownership/shards.h"
 #include "protocol/poll_messages.h"
 #include "store/cached_reads.h"
 #include "volume/file/capabilities.h"
+#include "volume/tenant_request.h"
 
 namespace fhv {
 namespace {
@@ -50,6 +52,12 @@ Task<Result<IoReply>> handle_io(HandlerContext& context, IoMonitor& monitor, IoR
   if (!found) co_return std::unexpected(found.error());
   FHV_TRY(co_return, authorize_snapshot_command(request, identity));
   Volume& volume = **found;
+  const std::string tenant = volume.get_configuration().properties.tenant;
+  const bool is_suspended = volume.get_configuration().properties.is_suspended;
+  const TenantRequest tenant_request = tenant.empty() && !is_suspended
+                                           ? TenantRequest{}
+                                           : inspect_tenant_request(volume.get_configuration().properties.kind, request,
+                                                                    identity.role == Identity::Role::administrator);
   Result<IoReply> reply;
   if (Status checked = volume.check_generation(request.target.generation); !checked) {
     reply = std::unexpected(std::move(checked.error()));
@@ -60,6 +68,13 @@ Task<Result<IoReply>> handle_io(HandlerContext& context, IoMonitor& monitor, IoR
     reply = volume.refuse(ErrorCode::wrong_state,
                           "volume '{}' has lost writes that this client has seen; run `fhv volume accept-loss`",
                           volume.get_name());
+  } else if (is_suspended && tenant_request.is_refused_if_suspended) {
+    // An owner that was replaced before the end of the suspension must not refuse for good (R8).
+    const std::shared_ptr<OwnerPipeline> pipeline = volume.get_owner()->get_pipeline();
+    if (co_await pipeline->confirm_generation() && pipeline->is_serving())
+      co_return volume.refuse(ErrorCode::permission_denied, "the tenant of volume '{}' is suspended",
+                              volume.get_name());
+    reply = volume.refuse(ErrorCode::wrong_state, "volume '{}' is changing its generation", volume.get_name());
   } else {
     const bool is_mutation = request.request_id.has_value();
     const std::shared_ptr<OwnerPipeline> pipeline = volume.get_owner()->get_pipeline();
@@ -75,6 +90,7 @@ Task<Result<IoReply>> handle_io(HandlerContext& context, IoMonitor& monitor, IoR
     }
     if (!reply && file::find_capability_conflict(reply.error())) co_return reply;
     measurement.record_completion(is_mutation, reply ? written_bytes + count_data_bytes(*reply) : 0);
+    if (reply) context.usage_meter.add_usage(tenant, measure_usage(tenant_request, *reply));
     // Not at its arrival: a write can wait for a limit longer than the reports continue.
     if (is_mutation && volume.get_owner() != nullptr) volume.get_owner()->schedule_commit_report();
     if (reply) reply->committed = pipeline->get_committed_sequence();

@@ -10,10 +10,6 @@ constexpr std::size_t kMaxBatchBytes = 64 * kKiB;
 // A tenant's event with a later time would outlast all others of its type.
 constexpr std::uint64_t kMaxClockSkewMs = 24ULL * 3600 * 1000;
 
-Task<Result<EntriesReply>> read_entries(const EntryTable& table, ReadEntriesRequest request) {
-  co_return table.read_entries(request);
-}
-
 }  // namespace
 
 EntryService::EntryService(NodeContext& node, std::vector<EntrySlot> slots)
@@ -24,14 +20,33 @@ void EntryService::start(Dispatcher& dispatcher) {
   dispatcher.add_handler<StoreEntriesRequest>(administrator, [this](StoreEntriesRequest request, const Identity&) {
     return store_entries(std::move(request.entries));
   });
-  dispatcher.add_handler<ReadEntriesRequest>(administrator, [this](ReadEntriesRequest request, const Identity&) {
-    return read_entries(table_, std::move(request));
-  });
+  dispatcher.add_handler<ReadEntriesRequest>(
+      administrator, [this](ReadEntriesRequest request, const Identity&) { return read_entries(std::move(request)); });
   dispatcher.add_handler<HandOverEntriesRequest>(
       administrator, [this](HandOverEntriesRequest, const Identity&) { return hand_over_entries(); });
   dispatcher.add_handler<AppendAuditEventRequest>(tenant, std::bind_front(&EntryService::append_audit_event, this));
   scope_.spawn(run_triggers());
   scope_.spawn(run_copies());
+}
+
+void EntryService::write_entry(AdminEntry entry) {
+  const std::string key = entry.key;
+  table_.merge_entry(std::move(entry));
+  last_write_ = node_.store.sync();
+  queue_entry(key);
+}
+
+void EntryService::queue_entry(const std::string& key) {
+  queued_keys_.emplace(table_.find_entry(key)->group, key);
+  queued_.notify_all();
+}
+
+// A crash must not take back what a reader has seen.
+Task<Result<EntriesReply>> EntryService::read_entries(ReadEntriesRequest request) {
+  if (flush_) flush_();
+  EntriesReply reply = table_.read_entries(request);
+  co_await last_write_;
+  co_return reply;
 }
 
 Task<Result<EntriesReply>> EntryService::store_entries(std::vector<AdminEntry> entries) {
@@ -70,6 +85,7 @@ Task<Result<EntriesReply>> EntryService::append_audit_event(AppendAuditEventRequ
 }
 
 Task<Result<EmptyReply>> EntryService::hand_over_entries() {
+  if (flush_) flush_();
   if (!std::exchange(has_queued_all_, true)) queue_all_entries();
   while (!queued_keys_.empty()) {
     queued_.notify_all();
@@ -82,8 +98,7 @@ Task<Result<EmptyReply>> EntryService::hand_over_entries() {
 }
 
 void EntryService::queue_all_entries() {
-  for (const std::string& key : table_.list_keys()) queued_keys_.emplace(table_.find_entry(key)->group, key);
-  queued_.notify_all();
+  for (const std::string& key : table_.list_keys()) queue_entry(key);
 }
 
 Task<> EntryService::run_triggers() {
@@ -120,6 +135,7 @@ Task<Status> EntryService::copy_batch() {
     if (entry != nullptr) byte_count += estimate_entry_size(request.entries.emplace_back(*entry));
   }
   if (request.entries.empty()) co_return Status();
+  co_await last_write_;
   FHV_TRY_VALUE(co_return, superseding_entries, co_await writer_.send_request(group, request));
   for (const AdminEntry& sent : request.entries) {
     const AdminEntry* entry = table_.find_entry(sent.key);

@@ -5,10 +5,13 @@
 
 namespace fhv {
 
+class UsageMeter;
+
 struct HandlerContext {
   NodeContext& node;
   VolumeTable& volumes;
   Scrubber& scrubber;
+  UsageMeter& usage_meter;
   // The moves off this node that share its drain rate limit, with the time of their last probe.
   std::map<MoveId, Instant> active_moves;
 };

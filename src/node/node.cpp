@@ -12,6 +12,7 @@
 #include "node/metadata.h"
 #include "node/scrubber.h"
 #include "node/shared_limits.h"
+#include "node/usage_meter.h"
 #include "protocol/peer_drain.h"
 
 namespace fhv {
@@ -87,9 +88,10 @@ class StorageNode final : public Node {
   std::optional<Instant> creation_time_;  // Set if this boot has drawn the node's id.
   NodeContext context_;
   EntryService entries_;
+  UsageMeter usage_meter_{entries_, context_.self.id};
   VolumeTable volumes_{context_};
   Scrubber scrubber_{context_, volumes_};
-  HandlerContext handlers_{context_, volumes_, scrubber_};
+  HandlerContext handlers_{context_, volumes_, scrubber_, usage_meter_};
   Dispatcher dispatcher_;
   TaskScope scope_;
 };

@@ -57,6 +57,7 @@ VolumeStatus Volume::get_status(bool includes_history) const {
   if (!includes_history && !(owner_ && owner_->is_active()) && needs_recorder(current))
     status.configuration.start_sequence = 0;
   status.damage = damage_;
+  status.snapshot_bytes = get_copy().snapshot_bytes + get_copy().remote_bytes - get_copy().remote_head_bytes;
   status.interruptions = interruption_log_.get_entries();
   if (includes_history) status.aborted_moves = record_.aborted_moves;
   if (includes_history) status.started_moves = record_.started_moves;

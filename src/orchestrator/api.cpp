@@ -12,6 +12,7 @@
 #include "orchestrator/dashboard/assets.h"
 #include "orchestrator/dashboard_data.h"
 #include "orchestrator/summary.h"
+#include "orchestrator/tenant_account.h"
 
 namespace fhv {
 namespace {
@@ -123,6 +124,11 @@ std::span<const ApiHandler::Route> ApiHandler::list_routes() {
       {"GET", "/api/v1/volumes/*/keys", Access::read, &ApiHandler::get_keys, Tenancy::volume},
       {"POST", "/api/v1/volumes/*/keys", Access::write, &ApiHandler::post_key, Tenancy::volume},
       {"DELETE", "/api/v1/volumes/*/keys/*", Access::write, &ApiHandler::delete_key, Tenancy::volume},
+      {"GET", "/api/v1/tenants", Access::read, &ApiHandler::get_tenants, Tenancy::none, true},
+      {"GET", "/api/v1/tenants/*", Access::read, &ApiHandler::get_tenants, Tenancy::tenant},
+      {"GET", "/api/v1/tenants/*/usage", Access::read, &ApiHandler::get_tenants, Tenancy::tenant},
+      {"POST", "/api/v1/tenants/*/suspend", Access::write, &ApiHandler::post_suspension},
+      {"POST", "/api/v1/tenants/*/resume", Access::write, &ApiHandler::post_suspension},
       {"GET", "/api/v1/tenants/*/keys", Access::read, &ApiHandler::get_keys, Tenancy::tenant},
       {"POST", "/api/v1/tenants/*/keys", Access::write, &ApiHandler::post_key, Tenancy::tenant},
       {"DELETE", "/api/v1/tenants/*/keys/*", Access::write, &ApiHandler::delete_key, Tenancy::tenant},
@@ -216,6 +222,10 @@ ApiHandler::Response ApiHandler::run_route(const Route& route, HttpExchange& exc
 }
 
 ApiHandler::Response ApiHandler::call_handler(const Route& route, ApiRequest& request) {
+  if (route.access == Access::write && !request.caller.tenant.empty()) {
+    FHV_TRY_VALUE(co_return, account, co_await TenantAccount::open_account(transport_, request.caller.tenant));
+    if (account->is_suspended()) co_return make_tenant_refusal(request.caller, "a change during its suspension");
+  }
   if (route.tenancy == Tenancy::volume && !request.caller.tenant.empty()) {
     FHV_TRY_VALUE(co_return, located,
                   co_await find_tenant_volume(transport_, request.caller.tenant, request.parameters[0]));

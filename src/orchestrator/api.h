@@ -69,6 +69,8 @@ class ApiHandler {
   Response delete_key(ApiRequest& request);
 
   // In api_tenants.cpp.
+  Response get_tenants(ApiRequest& request);
+  Response post_suspension(ApiRequest& request);
   Response get_quota(ApiRequest& request);
   Response put_quota(ApiRequest& request);
 

@@ -1,28 +1,39 @@
 // The routes under /api/v1/tenants, except the keys.
 
 #include "base/try.h"
-#include "gateway/s3/key_management.h"
 #include "orchestrator/api.h"
+#include "orchestrator/tenant_requests.h"
 
 namespace fhv {
 
+ApiHandler::Response ApiHandler::get_tenants(ApiRequest& request) {
+  const bool is_list = request.parameters.empty();
+  FHV_TRY_VALUE(co_return, report, co_await report_tenants(transport_, is_list ? "" : request.parameters[0]));
+  co_return ApiReply{dump_json(is_list ? format_tenants(report) : format_tenant(report))};
+}
+
+ApiHandler::Response ApiHandler::post_suspension(ApiRequest& request) {
+  FHV_TRY(co_return, FieldReader::from_body(request.body).finish());
+  const bool is_suspended = request.path.ends_with("/suspend");
+  FHV_TRY(co_return, co_await suspend_tenant(transport_, request.parameters[0], is_suspended, request.initiator));
+  co_return ApiReply{dump_json({{"tenant", request.parameters[0]}, {"suspended", is_suspended}})};
+}
+
 ApiHandler::Response ApiHandler::get_quota(ApiRequest& request) {
-  const std::string& tenant = request.parameters[0];
-  const std::unique_ptr<Client> client = create_caller_client(request);
-  FHV_TRY_VALUE(co_return, usage, co_await s3::fetch_tenant_usage(transport_, *client, tenant));
-  co_return ApiReply{dump_json({{"tenant", tenant}, {"quota", usage.quota}, {"used_bytes", usage.used_bytes}})};
+  FHV_TRY_VALUE(co_return, document,
+                co_await change_tenant_quota(transport_, request.parameters[0], {}, request.initiator));
+  co_return ApiReply{dump_json(document)};
 }
 
 ApiHandler::Response ApiHandler::put_quota(ApiRequest& request) {
   FieldReader body = FieldReader::from_body(request.body);
-  const std::optional<std::uint64_t> size = body.read_size("size");
+  const QuotaChange change{body.read_size("size"), body.read_size("total_size")};
   FHV_TRY(co_return, body.finish());
-  if (!size) co_return make_error(ErrorCode::invalid_argument, "the key size is required");
-  const std::unique_ptr<Client> client = create_caller_client(request);
-  FHV_TRY(co_return, co_await s3::set_tenant_quota(transport_, *client, request.parameters[0], *size));
-  Result<ApiReply> reply = co_await get_quota(request);
-  if (!reply) co_return make_error(ErrorCode::unknown, "the quota is set, but: {}", reply.error().message);
-  co_return reply;
+  if (!change.bucket_quota && !change.total_quota)
+    co_return make_error(ErrorCode::invalid_argument, "one of the keys total_size and size is required");
+  FHV_TRY_VALUE(co_return, document,
+                co_await change_tenant_quota(transport_, request.parameters[0], change, request.initiator));
+  co_return ApiReply{dump_json(document)};
 }
 
 }  // namespace fhv

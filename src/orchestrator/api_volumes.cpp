@@ -79,20 +79,22 @@ ApiHandler::Response ApiHandler::get_volume(ApiRequest& request) {
 
 ApiHandler::Response ApiHandler::patch_volume(ApiRequest& request) {
   FieldReader body = FieldReader::from_body(request.body);
-  const PropertyChange change{.size_bytes = body.read_size("size"),
-                              .iops_limit = body.read_integer("iops_limit"),
-                              .bandwidth_limit = body.read_size("bandwidth_limit"),
-                              .shard_size = body.read_size("shard_size"),
-                              .expected_id = request.volume_id};
+  PropertyChange change{.size_bytes = body.read_size("size"),
+                        .iops_limit = body.read_integer("iops_limit"),
+                        .bandwidth_limit = body.read_size("bandwidth_limit"),
+                        .shard_size = body.read_size("shard_size"),
+                        .expected_id = request.volume_id};
+  if (std::string tenant = body.read_text("tenant"); !tenant.empty()) change.tenant = std::move(tenant);
   FHV_TRY(co_return, body.finish());
-  if (!request.caller.tenant.empty() && (change.iops_limit || change.bandwidth_limit || change.shard_size))
-    co_return make_tenant_refusal(request.caller, "a change of the limits or of the shard size");
-  if (!change.size_bytes && !change.iops_limit && !change.bandwidth_limit) {
+  if (!request.caller.tenant.empty() &&
+      (change.iops_limit || change.bandwidth_limit || change.shard_size || change.tenant))
+    co_return make_tenant_refusal(request.caller, "a change of the limits, the shard size or the tenant");
+  if (!change.size_bytes && !change.iops_limit && !change.bandwidth_limit && !change.tenant) {
     co_return make_error(ErrorCode::invalid_argument,
-                         "one of the keys size, iops_limit and bandwidth_limit is required");
+                         "one of the keys size, iops_limit, bandwidth_limit and tenant is required");
   }
   FHV_TRY_VALUE(co_return, status,
-                co_await update_volume(transport_, request.parameters[0], change, request.initiator));
+                co_await update_user_volume(transport_, request.parameters[0], change, request.initiator));
   co_return ApiReply{dump_json(format_record(status))};
 }
 

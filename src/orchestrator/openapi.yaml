@@ -126,7 +126,7 @@ paths:
     patch:
       operationId: updateVolume
       tags: [tenant]
-      summary: Resizes a volume or changes its limits. A disk cannot shrink, and a limit of 0 is unlimited.
+      summary: Changes the size, limits or tenant. A disk cannot shrink, and a limit of 0 is unlimited.
       requestBody:
         required: true
         content:
@@ -139,6 +139,7 @@ paths:
                 shard_size: {$ref: "#/components/schemas/Size", description: Only with `size`; for a whole volume.}
                 iops_limit: {type: integer, minimum: 0}
                 bandwidth_limit: {$ref: "#/components/schemas/Size"}
+                tenant: {type: string, description: A bucket can get only its first one.}
       responses:
         "200": {$ref: "#/components/responses/Record"}
         default: {$ref: "#/components/responses/Error"}
@@ -350,6 +351,47 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/RevokedKey"}
         default: {$ref: "#/components/responses/Error"}
+  /tenants:
+    get:
+      operationId: listTenants
+      summary: Scans the fleet for every tenant's space and usage.
+      responses:
+        "200": {$ref: "#/components/responses/Tenants"}
+        default: {$ref: "#/components/responses/Error"}
+  /tenants/{tenant}:
+    parameters: [{$ref: "#/components/parameters/tenant"}]
+    get:
+      operationId: getTenant
+      tags: [tenant]
+      summary: The same for one tenant.
+      responses:
+        "200": {$ref: "#/components/responses/Tenant"}
+        default: {$ref: "#/components/responses/Error"}
+  /tenants/{tenant}/usage:
+    parameters: [{$ref: "#/components/parameters/tenant"}]
+    get:
+      operationId: getUsage
+      tags: [tenant]
+      summary: The same document, for billing.
+      responses:
+        "200": {$ref: "#/components/responses/Tenant"}
+        default: {$ref: "#/components/responses/Error"}
+  /tenants/{tenant}/suspend:
+    parameters: [{$ref: "#/components/parameters/tenant"}]
+    post:
+      operationId: suspendTenant
+      summary: Refuses the tenant's I/O and changes. Repeat it after a failure.
+      responses:
+        "200": {$ref: "#/components/responses/Suspension"}
+        default: {$ref: "#/components/responses/Error"}
+  /tenants/{tenant}/resume:
+    parameters: [{$ref: "#/components/parameters/tenant"}]
+    post:
+      operationId: resumeTenant
+      summary: Ends the suspension. Repeat it after a failure.
+      responses:
+        "200": {$ref: "#/components/responses/Suspension"}
+        default: {$ref: "#/components/responses/Error"}
   /tenants/{tenant}/keys:
     parameters: [{$ref: "#/components/parameters/tenant"}]
     get:
@@ -510,10 +552,11 @@ components:
         application/json:
           schema:
             type: object
-            required: [size]
+            oneOf: [{required: [total_size]}, {required: [size]}]
             additionalProperties: false
             properties:
-              size: {$ref: "#/components/schemas/Size", description: 0 is unlimited.}
+              total_size: {$ref: "#/components/schemas/Size", description: Over all kinds of volume; 0 is unlimited.}
+              size: {$ref: "#/components/schemas/Size", description: Over the buckets alone; 0 is unlimited.}
     Credential:
       required: true
       content:
@@ -605,7 +648,29 @@ components:
             properties:
               tenant: {type: string}
               quota: {type: integer, description: 0 is unlimited.}
+              provisioned_bytes: {type: integer, description: Only for a total quota; the disks' and trees' part.}
               used_bytes: {type: integer}
+    Tenants:
+      description: The tenants, sorted by name.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [tenants, unreachable]
+            properties:
+              tenants: {type: array, items: {$ref: "#/components/schemas/Tenant"}}
+              unreachable: {$ref: "#/components/schemas/Names"}
+    Tenant:
+      description: The tenant.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Tenant"}}}
+    Suspension:
+      description: Every volume of the tenant is in that state.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [tenant, suspended]
+            properties: {tenant: {type: string}, suspended: {type: boolean}}
     Credential:
       description: Store `files` in one directory, credential.toml with mode 0600, and pass that as --cluster.
       content:
@@ -666,6 +731,27 @@ components:
         state: {enum: [creating, ready, restoring]}
         size: {type: integer, description: The volume's size or quota at the time; 0 while it is being created.}
         created_unix_ms: {type: integer}
+    Tenant:
+      description: The three counters are totals since the tenant's first request.
+      type: object
+      required: [tenant, suspended, total_quota, bucket_quota, volume_counts, provisioned_bytes, allocated_bytes,
+                 snapshot_bytes, request_count, sent_bytes, received_bytes, complete]
+      properties:
+        tenant: {type: string}
+        suspended: {type: boolean}
+        total_quota: {type: [integer, "null"], description: 0 is none; null if the key volume did not answer.}
+        bucket_quota: {type: [integer, "null"], description: Likewise.}
+        volume_counts:
+          type: object
+          properties: {block: {type: integer}, file: {type: integer}, bucket: {type: integer}}
+        provisioned_bytes: {type: integer, description: The sizes of the disks and file trees.}
+        allocated_bytes: {type: integer, description: Of one copy. It includes snapshot_bytes.}
+        snapshot_bytes: {type: integer}
+        request_count: {type: integer}
+        sent_bytes: {type: integer}
+        received_bytes: {type: integer}
+        complete: {type: boolean, description: Otherwise the volumes and bytes can be understated.}
+        unreachable: {$ref: "#/components/schemas/Names", description: Not in the list of tenants.}
     AuditEvent:
       type: object
       required: [id, unix_ms, end_unix_ms, credential, user, token, tenant, action, arguments, outcome, message]

@@ -2,21 +2,30 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/log.h"
 #include "base/quantity.h"
 #include "base/try.h"
 #include "base/visible_text.h"
 #include "client/block_client.h"
+#include "client/snapshot_client.h"
+#include "fleet/feature_level.h"
 #include "fleet/names.h"
 #include "fleet/reserved_names.h"
 #include "fleet/scan.h"
+#include "fleet/suspension.h"
 #include "fleet/tenant_scope.h"
 #include "fleet/usage.h"
+#include "gateway/s3/key_management.h"
+#include "io/task_pool.h"
 #include "orchestrator/draining_peers.h"
 #include "orchestrator/json.h"
+#include "orchestrator/tenant_account.h"
 
 namespace fhv {
 namespace {
 
+constexpr std::size_t kMaxConcurrentTenantCount = 64;
+constexpr Duration kClientTimeout = 10s;
 constexpr std::array kSpecKeys = {"name", "kind", "size", "owner", "mirror", "tenant", "shard_size", "from_snapshot"};
 
 Result<VolumeKind> parse_kind(std::string_view text) {
@@ -41,6 +50,113 @@ Result<std::vector<RequestedNodes>> parse_shard_nodes(const Json& list) {
     shard_nodes.push_back({element.value("owner", ""), element.value("mirror", "")});
   }
   return shard_nodes;
+}
+
+Task<std::vector<Status>> create_admitted_volumes(Transport& transport, std::vector<CreateRequest> requests,
+                                                  std::string initiator, CloneObserver observer) {
+  if (requests.empty()) co_return {};
+  std::set<std::string> node_names;
+  for (const CreateRequest& request : requests)
+    node_names.insert({request.spec.volume.owner_name, request.spec.volume.mirror_name});
+  if (const Status status = co_await enable_requested_nodes(transport, std::move(node_names)); !status)
+    co_return std::vector(requests.size(), status);
+  std::map<std::string, std::vector<std::size_t>> indexes_by_source;
+  for (std::size_t index = 0; index < requests.size(); ++index) {
+    const std::optional<snapshot::SnapshotPath>& source = requests[index].source;
+    indexes_by_source[source ? format_snapshot_path(*source) : ""].push_back(index);
+  }
+  std::vector<Status> results(requests.size());
+  for (const auto& [text, indexes] : indexes_by_source) {
+    std::vector<Status> created;
+    if (const std::optional<snapshot::SnapshotPath>& source = requests[indexes.front()].source) {
+      std::vector<CloneSpec> specs;
+      for (const std::size_t index : indexes) specs.push_back(std::move(requests[index].spec));
+      created = co_await create_clones(transport, *source, std::move(specs), initiator, observer);
+    } else {
+      std::vector<VolumeSpec> specs;
+      for (const std::size_t index : indexes) specs.push_back(std::move(requests[index].spec.volume));
+      created = co_await create_volumes(transport, std::move(specs), initiator);
+    }
+    for (std::size_t position = 0; position < indexes.size(); ++position)
+      results[indexes[position]] = std::move(created[position]);
+  }
+  co_return results;
+}
+
+struct TenantCreation {
+  std::vector<std::size_t> indexes;        // Of the tenant's requests.
+  std::unique_ptr<TenantAccount> account;  // Set once they are admitted.
+};
+
+// Returns what the volume of `request` counts towards a total quota.
+Task<Result<std::uint64_t>> measure_creation(Transport& transport, const TenantAccount& account,
+                                             CreateRequest& request) {
+  VolumeProperties properties = request.spec.volume.properties;
+  if (account.get_quota().total_quota == 0) co_return 0;
+  if (request.source) {
+    const std::unique_ptr<Client> client = create_client(transport, {kClientTimeout});
+    FHV_TRY_VALUE(co_return, source, co_await client->open_volume(request.source->volume_name));
+    FHV_TRY(co_return, check_volume_id(*request.source, source->get_configuration().volume));
+    FHV_TRY_VALUE(co_return, info, co_await snapshot::find_snapshot(*source, request.source->snapshot_name));
+    // A replaced snapshot then cannot make the clone larger.
+    request.spec.expected_kind = request.spec.expected_kind.value_or(source->get_configuration().properties.kind);
+    properties.kind = *request.spec.expected_kind;
+    if (properties.size_bytes == 0) request.spec.volume.properties.size_bytes = properties.size_bytes = info.size_bytes;
+  }
+  FHV_TRY(co_return, account.check_bounded(properties));
+  co_return properties.kind == VolumeKind::bucket ? 0 : properties.size_bytes;
+}
+
+// Stores a refusal in `results` for each request of `creation` that is not admitted.
+Task<Status> admit_creation(Transport& transport, std::string tenant, TenantCreation& creation,
+                            std::vector<CreateRequest>& requests, std::vector<Status>& results) {
+  Result<std::unique_ptr<TenantAccount>> account = co_await TenantAccount::open_account(transport, std::move(tenant));
+  Status status = account ? (*account)->check_not_suspended() : std::unexpected(account.error());
+  std::uint64_t total_bytes = 0;
+  for (const std::size_t index : creation.indexes) {
+    if (!status) break;
+    const Result<std::uint64_t> byte_count = co_await measure_creation(transport, **account, requests[index]);
+    total_bytes += byte_count.value_or(0);
+    if (!byte_count) results[index] = std::unexpected(byte_count.error());
+  }
+  if (status) status = co_await (*account)->hold_bytes(total_bytes);
+  if (status) creation.account = std::move(*account);
+  for (const std::size_t index : creation.indexes) {
+    if (results[index]) results[index] = status;
+  }
+  co_return status;
+}
+
+// A suspension or a quota that has begun since the admission can have missed the new volumes.
+Task<Status> complete_creation(Transport& transport, std::string tenant, TenantCreation& creation,
+                               const std::vector<Status>& results, std::string initiator) {
+  const bool has_quota = creation.account->get_quota().total_quota != 0;
+  co_await creation.account->end_hold(
+      std::ranges::all_of(creation.indexes, [&](std::size_t index) { return results[index].has_value(); }));
+  FHV_TRY_VALUE(co_return, account, co_await TenantAccount::open_account(transport, tenant));
+  if (account->is_suspended())
+    FHV_TRY(co_return, co_await set_suspension(transport, tenant, std::nullopt, std::move(initiator)));
+  if (!has_quota) FHV_TRY(co_return, co_await account->recount_sizes());
+  co_return Status();
+}
+
+// Gives the buckets of `tenant` what its disks and trees no longer take.
+Task<> release_quota(Transport& transport, std::string tenant) {
+  if (const auto account = co_await TenantAccount::open_account(transport, std::move(tenant)))
+    co_await (*account)->end_hold(/*is_fully_used=*/false);
+}
+
+Task<Status> check_tenant_change(Transport& transport, VolumeProperties current, std::string tenant) {
+  FHV_TRY(co_return, check_unreserved_name(current.name));
+  FHV_TRY(co_return, validate_visible_text("tenant", tenant));
+  if (current.kind == VolumeKind::bucket && !current.tenant.empty() && current.tenant != tenant) {
+    co_return make_error(ErrorCode::unsupported,
+                         "bucket '{}' has learned the keys of tenant '{}', so it cannot change its tenant; copy its "
+                         "objects to a new bucket",
+                         current.name, current.tenant);
+  }
+  co_return require_upgraded_nodes(co_await query_nodes(transport, transport.list_nodes()), FeatureLevel::release_0_5,
+                                   "a change of the tenant");
 }
 
 }  // namespace
@@ -106,49 +222,89 @@ Result<CreateRequest> parse_create_request(std::string_view text, SpecFields fie
 
 Task<std::vector<Status>> create_user_volumes(Transport& transport, std::vector<CreateRequest> requests,
                                               std::string initiator, CloneObserver observer) {
-  std::set<std::string> node_names;
-  for (const CreateRequest& request : requests)
-    node_names.insert({request.spec.volume.owner_name, request.spec.volume.mirror_name});
-  if (const Status status = co_await enable_requested_nodes(transport, std::move(node_names)); !status)
-    co_return std::vector(requests.size(), status);
-  std::map<std::string, std::vector<std::size_t>> indexes_by_source;
+  std::map<std::string, TenantCreation> creations;
   for (std::size_t index = 0; index < requests.size(); ++index) {
-    const std::optional<snapshot::SnapshotPath>& source = requests[index].source;
-    indexes_by_source[source ? format_snapshot_path(*source) : ""].push_back(index);
+    if (const std::string& tenant = requests[index].spec.volume.properties.tenant; !tenant.empty())
+      creations[tenant].indexes.push_back(index);
   }
   std::vector<Status> results(requests.size());
-  for (const auto& [text, indexes] : indexes_by_source) {
-    std::vector<Status> created;
-    if (const std::optional<snapshot::SnapshotPath>& source = requests[indexes.front()].source) {
-      std::vector<CloneSpec> specs;
-      for (const std::size_t index : indexes) specs.push_back(std::move(requests[index].spec));
-      created = co_await create_clones(transport, *source, std::move(specs), initiator, observer);
-    } else {
-      std::vector<VolumeSpec> specs;
-      for (const std::size_t index : indexes) specs.push_back(std::move(requests[index].spec.volume));
-      created = co_await create_volumes(transport, std::move(specs), initiator);
-    }
-    for (std::size_t position = 0; position < indexes.size(); ++position)
-      results[indexes[position]] = std::move(created[position]);
+  std::vector<Task<Status>> admissions;
+  for (auto& [tenant, creation] : creations)
+    admissions.push_back(admit_creation(transport, tenant, creation, requests, results));
+  std::ignore = co_await await_first_failure(std::move(admissions), kMaxConcurrentTenantCount);
+
+  std::vector<CreateRequest> admitted_requests;
+  for (std::size_t index = 0; index < requests.size(); ++index) {
+    if (results[index]) admitted_requests.push_back(std::move(requests[index]));
   }
+  std::vector<Status> created =
+      co_await create_admitted_volumes(transport, std::move(admitted_requests), initiator, std::move(observer));
+  for (auto next = created.begin(); Status & result : results) {
+    if (result) result = std::move(*next++);
+  }
+
+  std::vector<Task<Status>> completions;
+  for (auto& [tenant, creation] : creations) {
+    if (creation.account) completions.push_back(complete_creation(transport, tenant, creation, results, initiator));
+  }
+  if (const Status status = co_await await_first_failure(std::move(completions), kMaxConcurrentTenantCount); !status)
+    log_message(LogLevel::warning, "a new volume may have missed a concurrent suspension or quota: {}",
+                status.error().message);
   co_return results;
+}
+
+Task<Result<VolumeStatus>> update_user_volume(Transport& transport, std::string name, PropertyChange change,
+                                              std::string initiator) {
+  if (!change.size_bytes && !change.tenant) co_return co_await update_volume(transport, name, change, initiator);
+  FHV_TRY_VALUE(co_return, located, co_await find_volume(transport, name));
+  if (!change.expected_id) change.expected_id = located.id;
+  if (located.id != change.expected_id) co_return make_error(ErrorCode::not_found, "volume '{}' was deleted", name);
+  const VolumeProperties current = located.get_configuration().properties;
+  const bool is_bucket = current.kind == VolumeKind::bucket;
+  if (is_bucket && !change.tenant) co_return co_await update_volume(transport, name, change, initiator);
+  VolumeProperties next = current;
+  next.size_bytes = change.size_bytes.value_or(current.size_bytes);
+  next.tenant = change.tenant.value_or(current.tenant);
+  if (change.tenant) FHV_TRY(co_return, co_await check_tenant_change(transport, current, next.tenant));
+  FHV_TRY_VALUE(co_return, account, co_await TenantAccount::open_account(transport, next.tenant));
+  FHV_TRY(co_return, account->check_bounded(next));
+  if (change.tenant) change.is_suspended = account->is_suspended();
+  const std::uint64_t counted_bytes = next.tenant == current.tenant ? current.size_bytes : 0;
+  const std::uint64_t growth_bytes = next.size_bytes - std::min(next.size_bytes, counted_bytes);
+  if (!is_bucket) FHV_TRY(co_return, co_await account->hold_bytes(growth_bytes));
+  if (account->get_quota().total_quota != 0) change.max_growth_bytes = growth_bytes;
+  if (is_bucket) {
+    // A revocation or a quota must find the bucket once the tenant's keys open it.
+    Configuration adopted = located.get_configuration();
+    adopted.properties.tenant = next.tenant;
+    FHV_TRY(co_return, co_await activate_name_entry(transport, adopted));
+  }
+  Result<VolumeStatus> status = co_await update_volume(transport, name, change, initiator);
+  // After an unknown outcome the hold expires instead, since the update can still follow a recount.
+  if (status || !is_outcome_unknown(status.error().code)) co_await account->end_hold(status && growth_bytes > 0);
+  if (!is_bucket && next.tenant != current.tenant) co_await release_quota(transport, current.tenant);
+  if (!is_bucket || !status || account->get_quota().bucket_quota == 0) co_return status;
+  const std::unique_ptr<Client> client = create_client(transport, {kClientTimeout});
+  FHV_TRY(co_return, co_await s3::collect_allowances(transport, *client, next.tenant));
+  co_return status;
 }
 
 Task<Status> delete_user_volume(Transport& transport, std::string name, bool is_forced, std::string initiator,
                                 VolumeId id) {
   const Status name_check = check_unreserved_name(name);
-  if (!is_forced || !name_check) {
-    Result<LocatedVolume> located = co_await find_unique_volume(transport, name, id);
-    if (!located && located.error().code == ErrorCode::not_found && !id)
-      co_return co_await delete_unreported_volume(transport, name, initiator,
-                                                  name_check ? located.error() : name_check.error());
-    if (!located) co_return std::unexpected(std::move(located.error()));
-    if (!is_lost(*located)) FHV_TRY(co_return, name_check);
-    if (!is_forced) FHV_TRY(co_return, co_await check_volume_unused(transport, *located));
-    id = located->id;
-  }
-  co_return co_await delete_volume(transport, std::move(name), std::move(initiator), id,
-                                   /*deletes_snapshots=*/is_forced);
+  Result<LocatedVolume> located = co_await find_unique_volume(transport, name, id);
+  if (!located && located.error().code == ErrorCode::not_found && !id)
+    co_return co_await delete_unreported_volume(transport, name, initiator,
+                                                name_check ? located.error() : name_check.error());
+  if (!located) co_return std::unexpected(std::move(located.error()));
+  if (!is_lost(*located)) FHV_TRY(co_return, name_check);
+  if (!is_forced) FHV_TRY(co_return, co_await check_volume_unused(transport, *located));
+  FHV_TRY(co_return, co_await delete_volume(transport, std::move(name), std::move(initiator), located->id,
+                                            /*deletes_snapshots=*/is_forced));
+  if (const VolumeProperties& properties = located->get_configuration().properties;
+      properties.kind != VolumeKind::bucket)
+    co_await release_quota(transport, properties.tenant);
+  co_return Status();
 }
 
 Task<Result<std::optional<block::Attachment>>> reset_disk_clients(Transport& transport, std::string name,

@@ -21,9 +21,16 @@ Result<CreateRequest> make_create_request(SpecFields fields, std::vector<Request
 // `text` is a JSON object with those keys and shard_nodes. `fields` has the defaults.
 Result<CreateRequest> parse_create_request(std::string_view text, SpecFields fields = {});
 
-// Yields one result per request. The clones of one snapshot are made together.
+// These three apply the tenants' quotas and suspensions.
+
+// Yields one result per request. The clones of one snapshot are made together, and the volumes of one tenant must fit
+// its quota together.
 Task<std::vector<Status>> create_user_volumes(Transport& transport, std::vector<CreateRequest> requests,
                                               std::string initiator, CloneObserver observer = {});
+
+// Like update_volume. A bucket's tenant can be set only once.
+Task<Result<VolumeStatus>> update_user_volume(Transport& transport, std::string name, PropertyChange change,
+                                              std::string initiator);
 
 // Refuses a reserved name and, unless `is_forced`, a volume that a client has open. `id` is as for find_unique_volume.
 Task<Status> delete_user_volume(Transport& transport, std::string name, bool is_forced, std::string initiator,

@@ -65,6 +65,7 @@ struct VolumeProperties {
   std::uint64_t root_size = 0;   // The length of the range that the root of a sharded disk holds itself.
   std::vector<ShardGroup> shard_groups;
   std::optional<ShardParent> parent;  // `name` is then the root's, and serves only for authorization.
+  bool is_suspended = false;          // The owner refuses its tenant's requests. It needs FeatureLevel::release_0_5.
   bool operator==(const VolumeProperties&) const = default;
 };
 

@@ -68,7 +68,8 @@ VolumeProperties make_shard_properties(VolumeId root_id, const VolumeProperties&
           .iops_limit = limits.iops,
           .bandwidth_limit = limits.bandwidth,
           .shard_size = group.type == ShardType::range ? get_shard_size(root) : 0,
-          .parent = ShardParent{root_id, group.root_generation, index, group.type}};
+          .parent = ShardParent{root_id, group.root_generation, index, group.type},
+          .is_suspended = root.is_suspended};
 }
 
 std::uint64_t get_local_size(const VolumeProperties& properties) {
@@ -180,6 +181,8 @@ Result<VolumeProperties> apply_update(const Configuration& current, const Volume
       requested.name == make_displaced_name(stored.name))
     properties.name = requested.name;
   properties.size_bytes = requested.size_bytes;
+  properties.tenant = requested.tenant;
+  properties.is_suspended = requested.is_suspended;
   properties.iops_limit = requested.iops_limit;
   properties.bandwidth_limit = requested.bandwidth_limit;
   FHV_TRY(return, validate_properties(properties));

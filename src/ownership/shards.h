@@ -98,8 +98,9 @@ Adoption get_adoption(const Configuration& shard, const Configuration& root);
 
 // Part of validate_properties.
 Status validate_shard_map(const VolumeProperties& properties);
-// Returns the properties of `current` with the size, the limits and the shard map of `requested`. Fails if a disk would
-// shrink, if a shard would leave the map, or if another generation than `current` created a new one.
+// Returns the properties of `current` with the size, the tenant, the suspension, the limits and the shard map of
+// `requested`. Fails if a disk would shrink, if a shard would leave the map, or if another generation than `current`
+// created a new one.
 Result<VolumeProperties> apply_update(const Configuration& current, const VolumeProperties& requested);
 
 }  // namespace fhv

@@ -67,6 +67,8 @@ struct ScanRequest {
   bool includes_only_residual = false;
   ScanPage page;
   std::vector<StatusDigest> known_digests;  // See protocol/scan_cache.h.
+  std::string
+      tenant;  // Unless empty, selects the records of its volumes and of its key volume. Version 0.4 ignores it.
 };
 
 // Returns every record, including claims and residual ones, with one of `names` (R16).

@@ -56,6 +56,7 @@ struct IoReply {
   bool checks_bases = false;    // False from a node of release 0.2 or earlier, which ignores IoRequest::base.
   Sequence next_base = 0;       // If not 0, a valid base for the request's connection, even if that is closed.
   PositionMac committed_mac;    // Set if `committed` is beyond IoRequest::observed.
+  bool is_repeat = false;       // The mutation had run before, or had no effect.
 };
 
 // Sent to the owner on Channel::data, or as a RequestClass::renewal on Channel::control. Refused at once with

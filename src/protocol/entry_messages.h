@@ -12,7 +12,7 @@
 namespace fhv {
 
 // The first character of a key. The values are stored.
-enum class EntryType : char { operator_audit = 'a', tenant_audit = 't' };
+enum class EntryType : char { operator_audit = 'a', tenant_audit = 't', usage = 'u' };
 
 // Entries of one group have the same holders, so they share messages.
 using EntryGroup = std::uint8_t;

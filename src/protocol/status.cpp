@@ -41,6 +41,11 @@ std::optional<VolumeStatus> get_refusal_status(const Error& error) {
   return status ? std::optional(std::move(*status)) : std::nullopt;
 }
 
+bool is_suspension(const Error& error) {
+  const auto status = error.code == ErrorCode::permission_denied ? get_refusal_status(error) : std::nullopt;
+  return status && status->configuration.properties.is_suspended;
+}
+
 bool are_copies_retired(const Configuration& configuration, const NodeIntent& intent) {
   return std::ranges::count(intent.retired_nodes, configuration.owner.id) > 0 &&
          std::ranges::count(intent.retired_nodes, configuration.mirror.id) > 0;

@@ -60,6 +60,7 @@ struct VolumeStatus {
   std::string damage;  // What the scrub could not repair in this node's copy, for an operator. Empty if nothing.
   std::vector<MoveId> started_moves;  // As in Record. Set only together with the history.
   std::string proposed_witness_name;  // Reported by the owner, while its operation may give that node the role.
+  std::uint64_t snapshot_bytes = 0;   // What only snapshots hold, here or in remote extents.
 };
 
 // What other nodes store about the drain of a node that could not store its own intent.
@@ -194,6 +195,9 @@ std::size_t estimate_lost_records(bool may_lack_records, std::size_t retired_cou
 
 // Returns the status that a node attached to its refusal (R5), if any.
 std::optional<VolumeStatus> get_refusal_status(const Error& error);
+
+// True if `error` is an owner's refusal of a request of a suspended tenant.
+bool is_suspension(const Error& error);
 
 // True if the node that stores `intent` knows that neither copy of `configuration` will return.
 bool are_copies_retired(const Configuration& configuration, const NodeIntent& intent);

@@ -198,7 +198,8 @@ Task<std::optional<Result<IoReply>>> OwnerPipeline::execute_mutation(const IoReq
   }
   const bool has_punch = std::ranges::count(mutation.operations, Operation::Type::punch_extent, &Operation::type) > 0;
   // A refusal by the export rules logs nothing, so it is confirmed like a read.
-  const bool needs_confirmation = mutation.operations.empty() && !request.request_id->is_ordered;
+  const bool is_repeat = mutation.operations.empty();
+  const bool needs_confirmation = is_repeat && !request.request_id->is_ordered;
   if (!mutation.operations.empty()) {
     if (priority == Priority::tenant) charge_limits(request.data.size());
     append_mutation(std::move(mutation));
@@ -213,7 +214,8 @@ Task<std::optional<Result<IoReply>>> OwnerPipeline::execute_mutation(const IoReq
   // The reply waits for the store's background work, so that a client cannot send punches faster than they complete.
   while (has_punch && is_active() && get_copy().is_punching) co_await sleep_for(kPunchPollInterval);
   co_return IoReply{.result = std::move(*result),
-                    .next_base = request.base ? recent_writes_.advance_base(*request.base, committed_) : 0};
+                    .next_base = request.base ? recent_writes_.advance_base(*request.base, committed_) : 0,
+                    .is_repeat = is_repeat};
 }
 
 Task<Status> OwnerPipeline::commit_operations(std::function<Result<std::vector<Operation>>(Transaction&)> plan) {

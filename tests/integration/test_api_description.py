@@ -105,6 +105,14 @@ def manage_keys_through_api(api):
     assert reader.get_object(Bucket="photos", Key="a")["Body"].read() == b"content"
     with expect_s3_error("AccessDenied"):
         reader.delete_object(Bucket="photos", Key="a")
+    api.call("post", TENANT + "/suspend", tenant="acme")
+    with expect_s3_error("AccountProblem"):
+        reader.get_object(Bucket="photos", Key="a")
+    assert api.call("get", TENANT, tenant="acme")["suspended"]
+    api.call("post", TENANT + "/resume", tenant="acme")
+    [listed] = api.call("get", "/tenants")["tenants"]
+    assert (listed["bucket_quota"], listed["sent_bytes"]) == (1024, len(b"content"))
+    assert api.call("get", TENANT + "/usage", tenant="acme") == api.cluster.run_json("tenant", "usage", "acme")
     assert api.call("get", VOLUME + "/keys", name="photos") == api.cluster.run_json("key", "list", "--volume", "photos")
     api.call("delete", VOLUME + "/keys/{access_key}", name="photos", access_key=reader_key["access_key"])
     api.call("delete", TENANT + "/keys/{access_key}", tenant="acme", access_key=writer_key["access_key"])

@@ -46,7 +46,7 @@ def read_foreign_state(api):
               for volume in api.call("get", "/scan")["volumes"] if volume["tenant"] != "acme"
               and volume["name"] != "tenant_keys.acme"],
              [node["state"] for node in api.call("get", "/nodes")["nodes"]],
-             api.call("get", TENANT + "/keys", tenant="other"), api.call("get", TENANT + "/quota", tenant="other")]
+             api.call("get", TENANT + "/keys", tenant="other"), api.call("get", TENANT, tenant="other")]
     for prefix in ("other", "unowned"):
         state += [api.call("get", VOLUME + suffix, name=f"{prefix}-{kind}") for kind, suffix in (
             ("block", "/attachment"), ("block", "/snapshots"), ("file", "/export"), ("file", "/snapshots"),
@@ -112,6 +112,7 @@ def test_tenant_manages_its_own_volumes(acme):
 
 @pytest.mark.parametrize("method, template, body", [
     ("patch", VOLUME, {"iops_limit": 0}),
+    ("patch", VOLUME, {"tenant": "other"}),
     ("patch", VOLUME, {"size": "1G", "shard_size": "1M"}),
     ("post", "/volumes", {"name": "new", "kind": "file", "owner": "n0"}),
     ("post", "/volumes", {"name": "new", "kind": "block", "size": "1G", "shard_size": "1M"}),

@@ -300,6 +300,11 @@ Task<Status> set_tenant_quota(Transport& transport, Client& client, std::string 
   // From here on, a bucket is subjected to the quota before it learns its first key.
   FHV_TRY(co_return, co_await bucket::execute_operation(*key_volume, bucket::SetTenantQuota{quota}));
   if (quota == 0) co_return Status();
+  co_return co_await collect_allowances(transport, client, std::move(tenant));
+}
+
+Task<Status> collect_allowances(Transport& transport, Client& client, std::string tenant) {
+  FHV_TRY_VALUE(co_return, key_volume, co_await open_tenant(client, tenant));
   const auto visited = co_await visit_buckets<bucket::NoReply>(transport, tenant, [&](const BucketAddress& address) {
     return return_named_allowance(client, *key_volume, address);
   });

@@ -28,6 +28,8 @@ struct TenantUsage {
 
 // Sets the quota of all buckets of `tenant`, which must have had a key. After a failure, call it again.
 Task<Status> set_tenant_quota(Transport& transport, Client& client, std::string tenant, std::uint64_t quota);
+// Subjects every bucket of `tenant` to its quota, and returns their unused allowances. Fails with `unknown`.
+Task<Status> collect_allowances(Transport& transport, Client& client, std::string tenant);
 Task<Result<TenantUsage>> fetch_tenant_usage(Transport& transport, Client& client, std::string tenant);
 
 }  // namespace fhv::s3

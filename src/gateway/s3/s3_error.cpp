@@ -9,6 +9,8 @@ std::unexpected<S3Error> translate_error(const Error& error, std::string_view bu
   if (is_mutation && is_outcome_unknown(error.code)) {
     return make_s3_error(kInternalError, "The request may or may not have taken effect: {}", error.message);
   }
+  if (is_suspension(error))
+    return make_s3_error(kAccountProblem, "The owner of the bucket or of the key is suspended.");
   const ErrorKind kind = error.code == ErrorCode::no_space           ? kInsufficientStorage
                          : error.code == ErrorCode::invalid_argument ? kInvalidArgument
                          : is_retryable(error)                       ? kSlowDown

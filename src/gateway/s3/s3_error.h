@@ -15,6 +15,7 @@ struct ErrorKind {
 };
 
 inline constexpr ErrorKind kAccessDenied{"AccessDenied", 403};
+inline constexpr ErrorKind kAccountProblem{"AccountProblem", 403};
 inline constexpr ErrorKind kAuthorizationHeaderMalformed{"AuthorizationHeaderMalformed", 400};
 inline constexpr ErrorKind kAuthorizationQueryParametersError{"AuthorizationQueryParametersError", 400};
 inline constexpr ErrorKind kBadDigest{"BadDigest", 400};

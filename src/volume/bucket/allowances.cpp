@@ -29,11 +29,6 @@ Handled<SettleAllowance::Reply> handle_command(Bucket& bucket, SettleAllowance& 
   return SettleAllowance::Reply{allowance.granted_bytes, allowance.returned_bytes, state.used_bytes, overhead_bytes};
 }
 
-Handled<NoReply> handle_command(Bucket& bucket, SetTenantQuota& command) {
-  bucket.get_state().tenant_quota = command.quota;
-  return {};
-}
-
 Handled<RequestAllowance::Reply> handle_command(Bucket& bucket, RequestAllowance& command) {
   StateRecord& state = bucket.get_state();
   const std::string key = make_key(Table::allowances, command.volume.value);

@@ -202,6 +202,8 @@ Handled<SettleAllowance::Reply> handle_command(Bucket& bucket, SettleAllowance& 
 Handled<NoReply> handle_command(Bucket& bucket, SetTenantQuota& command);
 Handled<RequestAllowance::Reply> handle_command(Bucket& bucket, RequestAllowance& command);
 Handled<ListAllowances::Reply> handle_command(Bucket& bucket, ListAllowances& command);
+Handled<TenantQuota> handle_command(Bucket& bucket, GetTenantQuota& command);
+Handled<TenantQuota> handle_command(Bucket& bucket, UpdateTenantQuota& command);
 Handled<AdmitCreation::Reply> handle_command(Bucket& bucket, AdmitCreation& command);
 
 // access_keys.cpp

@@ -20,6 +20,7 @@
 #include "base/bytes.h"
 #include "base/ids.h"
 #include "ownership/configuration.h"
+#include "volume/bucket/tenant_commands.h"
 
 namespace fhv::bucket {
 
@@ -251,6 +252,7 @@ struct CheckVersions {
   };
   struct Reply {
     std::vector<std::uint8_t> is_current;  // One boolean per object. A missing element is false.
+    std::uint64_t current_bytes = 0;       // The sizes of the current ones, which the caller sends from its cache.
   };
   std::vector<Object> objects;
 };
@@ -605,7 +607,8 @@ struct Command {
                ReadChunk, RenewBlob, DiscardBlob, ReclaimSpace, CreateUpload, PutPart, ListParts, CompleteUpload,
                AbortUpload, PutKey, ListKeys, CheckVersions, AdmitChunk, ListReleases, ConfirmReleases, OpenShardBlob,
                WriteShardChunk, SealShardBlob, ReadShardChunk, FreeShardBlobs, SettleAllowance, SetTenantQuota,
-               RequestAllowance, ListAllowances, ListShardBlobs, AdmitCreation, RecordCopy>
+               RequestAllowance, ListAllowances, ListShardBlobs, AdmitCreation, RecordCopy, GetTenantQuota,
+               UpdateTenantQuota>
       operation;
   bool supports_shards = true;  // Only an owner of release 0.4 reads it.
 };

@@ -45,7 +45,8 @@ Handled<typename Operation::Reply> authorize_and_handle(Bucket& bucket, std::opt
   }
   if (key) {
     if (kManagesKeys) return bucket.reject("access key {:016X} cannot manage keys", key->value);
-    if (kIsOneOf<Operation, SettleAllowance, SetTenantQuota, RequestAllowance, ListAllowances, AdmitCreation>) {
+    if (kIsOneOf<Operation, SettleAllowance, SetTenantQuota, RequestAllowance, ListAllowances, AdmitCreation,
+                 GetTenantQuota, UpdateTenantQuota>) {
       return bucket.reject("access key {:016X} cannot manage quotas", key->value);
     }
     if (kIsForDataShard || kIsOneOf<Operation, ListReleases, ConfirmReleases, ListShardBlobs>)

@@ -274,6 +274,7 @@ Handled<CheckVersions::Reply> handle_command(Bucket& bucket, CheckVersions& comm
     if (auto valid = check_object_key(bucket, key); !valid) return std::unexpected(valid.error());
     const auto record = bucket.load<ObjectRecord>(make_key(Table::objects, key));
     reply.is_current.push_back(record && is_current_version(bucket.get_transaction(), version, record->info) ? 1 : 0);
+    if (reply.is_current.back() != 0) reply.current_bytes += record->info.size;
   }
   return reply;
 }

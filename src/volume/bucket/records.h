@@ -28,6 +28,7 @@ enum class Table : char {
   releases = 'r',          // shard index, generation, sequence -> LocationRecord
   state = 's',             // -> StateRecord
   uploads = 'u',           // object key, NUL, upload id -> UploadRecord
+  tenant = 'z',            // In a key volume: -> TenantRecord
 };
 
 inline std::string format_number(std::uint64_t number) {

@@ -1,0 +1,79 @@
+#include "fleet/suspension.h"
+
+#include "base/try.h"
+#include "fleet/reserved_names.h"
+#include "fleet/tenant_scan.h"
+#include "fleet/volumes.h"
+#include "io/partial_effect.h"
+#include "io/task_pool.h"
+#include "ownership/shards.h"
+
+namespace fhv {
+namespace {
+
+// A later round finds new volumes and shards, and repeats the updates that a move or another verb has refused.
+constexpr int kMaxRoundCount = 8;
+constexpr Duration kRetryTimeout = 10s;
+constexpr Duration kRetryDelay = 200ms;
+
+// The key volume admits creations and keys, so it changes first: a creation that follows then sees the new state, and
+// one that precedes it checks again. Shards follow their roots, since an orchestrator corrects them to match.
+int get_update_rank(const VolumeProperties& properties) {
+  if (properties.tenant.empty()) return 0;
+  return has_parent(properties) ? 2 : 1;
+}
+
+Task<Status> send_suspension(Transport& transport, const FleetView& view, VolumeId id, bool is_suspended,
+                             std::string initiator) {
+  LocatedVolume located{.view = {.nodes = view.nodes}, .id = id};
+  located.view.volumes.emplace(id, view.volumes.at(id));
+  FHV_TRY(co_return,
+          co_await update_properties(transport, std::move(located), std::move(initiator),
+                                     [&](VolumeProperties& properties) { properties.is_suspended = is_suspended; }));
+  co_return Status();
+}
+
+}  // namespace
+
+Task<Status> set_suspension(Transport& transport, std::string tenant, std::optional<bool> requested_state,
+                            std::string initiator) {
+  const std::string effect =
+      fmt::format("only some volumes of tenant '{}' may have changed, so repeat the command", tenant);
+  const Instant deadline = get_time() + kRetryTimeout;
+  for (int round = 0;;) {
+    const Result<FleetView> view = co_await scan_tenant(transport, tenant);
+    if (!view) co_return make_partial_failure(view.error(), effect);
+    const std::vector<const VolumeView*> volumes = list_live_volumes(*view);
+    const bool is_suspended = requested_state.value_or(std::ranges::any_of(volumes, [&](const VolumeView* volume) {
+      const VolumeProperties& properties = volume->configuration.properties;
+      return properties.is_suspended && properties.name == get_key_volume_name(tenant);
+    }));
+    std::map<int, std::vector<Task<Status>>> updates_by_rank;
+    Status status;
+    for (const VolumeView* volume : volumes) {
+      const VolumeProperties& properties = volume->configuration.properties;
+      if (!belongs_to_tenant(properties, tenant)) continue;
+      if (properties.is_suspended != is_suspended) {
+        updates_by_rank[get_update_rank(properties)].push_back(
+            send_suspension(transport, *view, volume->configuration.volume, is_suspended, initiator));
+      } else if (volume->state == VolumeState::unknown) {
+        status = make_error(ErrorCode::unreachable, "volume '{}' is unavailable", get_display_name(properties));
+      }
+    }
+    if (view->nodes.can_hide_all_members())
+      status = make_error(ErrorCode::unreachable, "unreachable nodes may hide volumes");
+    if (updates_by_rank.empty()) co_return status ? status : make_partial_failure(status.error(), effect);
+    if (round == kMaxRoundCount) co_return make_error(ErrorCode::unknown, "{}: another request reverses it", effect);
+    // An unavailable volume must not keep the others from changing.
+    status = {};
+    for (auto& [rank, updates] : updates_by_rank) {
+      const Status updated = co_await await_first_failure(std::move(updates), kMaxConcurrentShardCount);
+      if (!updated && updated.error().code != ErrorCode::not_found) status = updated;
+    }
+    if (!status && get_time() >= deadline) co_return make_partial_failure(status.error(), effect);
+    if (status) ++round;
+    if (!status) co_await sleep_for(kRetryDelay);
+  }
+}
+
+}  // namespace fhv
