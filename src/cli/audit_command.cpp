@@ -15,17 +15,16 @@ namespace {
 
 // A command is recorded unless it is known to change nothing, so a new one needs no entry here.
 bool is_audited(const Arguments& arguments) {
-  static const std::set<std::string_view> kLastWords = {"audit", "check", "history", "list", "metrics", "mount",
-                                                        "scan",  "show",  "status",  "top",  "usage",   "verify"};
+  static const std::set<std::string_view> kLastWords = {"audit", "check",  "history", "list",  "metrics", "scan",
+                                                        "show",  "status", "top",     "usage", "verify"};
   const std::string_view name = arguments.command_name;
   const auto has_option = [&](const std::string& option) {
     return arguments.values.contains(option) && arguments.has_value(option);
   };
-  const bool is_server = name.starts_with("gateway ") || name == "node run" || name == "orchestrator run";
   const bool is_query = kLastWords.contains(name.substr(name.rfind(' ') + 1)) || has_option("--dry-run") ||
                         (name == "tenant quota" && !has_option("--size") && !has_option("--total-size")) ||
                         (name == "move" && arguments.get_text("NAME") == "list" && !has_option("--to"));
-  return !is_server && !is_query;
+  return !is_query;
 }
 
 std::string describe_actor(const AuditEvent& event) {

@@ -7,6 +7,7 @@
 #include <cstdlib>
 
 #include "base/log.h"
+#include "base/try.h"
 #include "cli/units.h"
 
 namespace fhv {
@@ -152,6 +153,15 @@ std::unexpected<Error> make_empty_value_error(std::string_view parameter_name) {
 std::unexpected<Error> make_failure(Error error) {
   error.code = ErrorCode::io_error;
   return std::unexpected(std::move(error));
+}
+
+Status run_on_cluster(const Arguments& arguments, Identity::Role role,
+                      const std::function<Task<Status>(Transport&)>& run) {
+  FHV_TRY(return, check_cluster_directory(arguments.cluster_directory, role));
+  EventLoop loop;
+  const Result<std::unique_ptr<Transport>> transport = open_transport(arguments.cluster_directory);
+  if (!transport) return make_failure(transport.error());
+  return loop.run(run(**transport));
 }
 
 }  // namespace fhv

@@ -14,6 +14,7 @@
 // Every command also takes --cluster and --json. The error that it returns selects the exit status: see report_error.
 
 #include <filesystem>
+#include <functional>
 #include <map>
 #include <optional>
 #include <string>
@@ -91,21 +92,23 @@ std::unexpected<Error> make_failure(Error error);
 // Runs `command`, and records it in the audit log unless it changes nothing.
 Task<Status> run_audited(const Arguments& arguments, Transport& transport, Task<Status> command);
 
-// Adapts a coroutine for Command::run. It gets a new EventLoop and a transport to the cluster.
+// Runs `run` on a new EventLoop, with a transport to the cluster.
+Status run_on_cluster(const Arguments& arguments, Identity::Role role,
+                      const std::function<Task<Status>(Transport&)>& run);
+
+// Adapts a coroutine for Command::run.
 template <Task<Status> (*kFunction)(const Arguments&, Transport&), Identity::Role kRole = Identity::Role::administrator>
 Status run_with_transport(const Arguments& arguments) {
-  if (Status status = check_cluster_directory(arguments.cluster_directory, kRole); !status) return status;
-  EventLoop loop;
-  const Result<std::unique_ptr<Transport>> transport = open_transport(arguments.cluster_directory);
-  if (!transport) return make_failure(transport.error());
-  return loop.run(run_audited(arguments, **transport, kFunction(arguments, **transport)));
+  return run_on_cluster(arguments, kRole, [&](Transport& transport) {
+    return run_audited(arguments, transport, kFunction(arguments, transport));
+  });
 }
 
 // The same for a foreground server, which ends by awaiting EventLoop::wait_for_termination.
 template <Task<Status> (*kFunction)(const Arguments&, Transport&)>
 Status run_server(const Arguments& arguments) {
   block_termination_signals();
-  return run_with_transport<kFunction, Identity::Role::tenant>(arguments);
+  return run_on_cluster(arguments, Identity::Role::tenant, std::bind_front(kFunction, std::cref(arguments)));
 }
 
 }  // namespace fhv

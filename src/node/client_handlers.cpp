@@ -54,10 +54,10 @@ Task<Result<IoReply>> handle_io(HandlerContext& context, IoMonitor& monitor, IoR
   Volume& volume = **found;
   const std::string tenant = volume.get_configuration().properties.tenant;
   const bool is_suspended = volume.get_configuration().properties.is_suspended;
-  const TenantRequest tenant_request = tenant.empty() && !is_suspended
-                                           ? TenantRequest{}
-                                           : inspect_tenant_request(volume.get_configuration().properties.kind, request,
-                                                                    identity.role == Identity::Role::administrator);
+  TenantRequest tenant_request = tenant.empty() && !is_suspended
+                                     ? TenantRequest{}
+                                     : inspect_tenant_request(volume.get_configuration().properties.kind, request,
+                                                              identity.role == Identity::Role::administrator);
   Result<IoReply> reply;
   if (Status checked = volume.check_generation(request.target.generation); !checked) {
     reply = std::unexpected(std::move(checked.error()));
@@ -86,6 +86,7 @@ Task<Result<IoReply>> handle_io(HandlerContext& context, IoMonitor& monitor, IoR
       reply = co_await pipeline->execute(std::move(request));
     } else if (reply = co_await pipeline->execute(request); !reply && reply.error().code == ErrorCode::unsupported) {
       reply = volume.refuse_in_state("serve");
+      tenant_request.reply_type = TenantRequest::ReplyType::unbilled;  // The data shards count what they send.
       if (pipeline->is_serving()) reply = co_await volume.get_owner()->get_tree_offload().read_for_client(request);
     }
     if (!reply && file::find_capability_conflict(reply.error())) co_return reply;

@@ -65,7 +65,12 @@ TenantRequest inspect_tenant_request(VolumeKind kind, const IoRequest& request, 
     return inspected;
   }
   if (classify_request(kind, request) != RequestClass::data) return {};
-  if (!request.snapshot_command.empty()) return {!is_operator, ReplyType::data, usage};
+  if (!request.snapshot_command.empty()) {
+    // The root has counted the request whose remote data this reads.
+    const Result<snapshot::Command> command = snapshot::decode_command(request.snapshot_command);
+    const bool is_continuation = command && holds_any<file::ReadBlobRanges>(*command);
+    return {!is_operator, ReplyType::data, is_continuation ? UsageCounters{} : usage};
+  }
   if (kind == VolumeKind::file && is_tree_maintenance(request)) return {};
   return {true, ReplyType::data, usage};
 }

@@ -3,6 +3,7 @@
 import os
 import time
 
+from harness import wait_until
 from harness.api import SNAPSHOTS, TENANT, VOLUME, DescribedApi
 from harness.block_writer import connect_nbd
 from harness.nfs_client import FILE_SYNC, OK, WRITE, NfsClient
@@ -162,6 +163,17 @@ def test_sharded_bucket_counts_its_bytes_once(cluster):
     assert len(cluster.get_volume("photos")["shards"]) > 1
     assert read_counters(cluster) == (24, 24 * MIB, 24 * MIB)
     assert cluster.run_json("tenant", "usage", "acme")["allocated_bytes"] // MIB == 24
+
+
+def test_offloaded_tree_counts_its_bytes_once(cluster):
+    cluster.run("volume", "create", "tree", "--kind", "file", "--shard-size", "4M", "--tenant", "acme")
+    (cluster.mount("tree", "--retry-timeout", "60s") / "file").write_bytes(os.urandom(24 * MIB))
+    wait_until(lambda: cluster.get_volume("tree")["shards"][0]["allocated_bytes"] < 8 * MIB, "the offloading")
+    assert len((cluster.mount("tree", "--retry-timeout", "60s") / "file").read_bytes()) == 24 * MIB
+    assert read_counters(cluster)[1:] == (24 * MIB, 24 * MIB)
+    cluster.run("snapshot", "create", "tree@daily")
+    (cluster.mount("tree", "--retry-timeout", "60s") / "file").write_bytes(b"")
+    wait_until(lambda: cluster.run_json("tenant", "usage", "acme")["snapshot_bytes"] // MIB == 24, "the truncation")
 
 
 def test_unavailable_volume_makes_the_report_incomplete(cluster):
