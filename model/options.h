@@ -31,8 +31,9 @@ struct Options {
   int is_plain_retirement =
       0;                  // Its operator does not pass --powered-off. Otherwise that assertion is made, and false.
   int builder_count = 0;  // Unless 0, searches NameIndexProtocol instead.
-  int table_bits = 26;    // The table of visited states has 2^table_bits slots.
-  int depth_first = 0;    // Needs less memory, but gives no trace.
+  int inventory_ballot_limit = 0;  // Unless 0, searches InventoryProtocol instead.
+  int table_bits = 26;             // The table of visited states has 2^table_bits slots.
+  int depth_first = 0;             // Needs less memory, but gives no trace.
 
   // Each switch removes one rule, to show that the search then finds a violation. docs/testing.md lists them.
   int no_witness = 0;
@@ -58,6 +59,10 @@ struct Options {
   int acknowledges_after_discard = 0;
   int no_query_after_claim = 0;
   int no_audit = 0;
+  int quorums_share_one_voter = 0;
+  int votes_for_earlier_version = 0;
+  int spreads_accepted_edit = 0;
+  int ignores_accepted_edit = 0;
   int audit_ignores_missing_records = 0;
   int audit_confirms_later_boot = 0;
   int no_own_claim_check = 0;

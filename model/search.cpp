@@ -4,6 +4,7 @@
 #include <deque>
 #include <ranges>
 
+#include "inventory_protocol.h"
 #include "lineage_protocol.h"
 #include "name_index_protocol.h"
 #include "name_protocol.h"
@@ -107,6 +108,7 @@ SearchResult search_protocol(const Options& options) {
 SearchResult search_states(const Options& options) {
   if (options.rack_count != 0) return search_protocol<RackProtocol>(options);
   if (options.retired_count != 0) return search_protocol<RetirementProtocol>(options);
+  if (options.inventory_ballot_limit != 0) return search_protocol<InventoryProtocol>(options);
   if (options.builder_count != 0) return search_protocol<NameIndexProtocol>(options);
   if (options.offload_limit != 0) return search_protocol<OffloadProtocol>(options);
   if (options.revival) return search_protocol<RevivalProtocol>(options);
