@@ -1,7 +1,7 @@
 #include "fleet/snapshots.h"
 
 #include "client/snapshot_client.h"
-#include "fleet/scan.h"
+#include "fleet/restore_space.h"
 #include "fleet/usage.h"
 #include "io/task_pool.h"
 #include "ownership/shards.h"
@@ -14,11 +14,6 @@ constexpr Duration kRetryTimeout = 10s;
 constexpr Duration kMaxPollInterval = 100ms;
 // A restore that reports a failure for this long is left to the background.
 constexpr Duration kRestoreFailureTimeout = 3s;
-// A store adds about this fraction to the content, for checksums and parity.
-constexpr std::int64_t kStoreOverheadDivisor = 32;
-// RestoreDemand::index_bytes for a tree of empty files, and for a disk of single sectors, relative to their content.
-constexpr std::uint64_t kTreeIndexFactor = 16;
-constexpr std::uint64_t kDiskIndexDivisor = 2;
 
 // A root, with the client that its handle needs.
 struct OpenRoot {
@@ -75,122 +70,16 @@ Task<Status> check_shards_restorable(VolumeClient& root, const SnapshotInfo& sou
   return await_first_failure(std::move(checks), kMaxConcurrentShardCount);
 }
 
-// Adds to `total` what the restore of `source` demands of each complete copy of shard `index`.
-Task<Status> measure_shard_growth(VolumeClient& root, std::uint32_t index, const SnapshotInfo& source,
-                                  RestoreDemand& total) {
-  const Configuration& configuration = root.get_configuration();
-  std::shared_ptr<VolumeClient> shard;
-  if (index != 0) {
-    FHV_TRY_VALUE(co_return, opened,
-                  co_await root.open_shard(get_shard_id(configuration.volume, configuration.properties, index)));
-    shard = std::move(opened);
-  }
-  for (MeasureRestore command{index < source.shard_count ? source.cut : 0};
-       command.start.space != Address::Space::end;) {
-    FHV_TRY_VALUE(co_return, demand, co_await execute_command(shard ? *shard : root, command));
-    total.written_bytes += demand.written_bytes;
-    total.freed_bytes += demand.freed_bytes;
-    total.added_bytes += demand.added_bytes;
-    total.index_bytes += demand.index_bytes;
-    command.start = std::move(demand.next);
-  }
-  co_return Status();
-}
-
-// Fails unless each step of a restore can pass check_space on `node`. `demands` has one element per copy there, and the
-// backfill of those copies takes `backfill_bytes` more.
-Status check_node_space(const NodeStatus& node, const std::vector<RestoreDemand>& demands,
-                        std::uint64_t backfill_bytes) {
-  auto growth = static_cast<std::int64_t>(backfill_bytes);
-  std::uint64_t step_bytes = 0;
-  bool adds_content = false;
-  for (const RestoreDemand& demand : demands) {
-    growth += static_cast<std::int64_t>(demand.written_bytes + demand.index_bytes - demand.freed_bytes);
-    step_bytes = std::max(step_bytes, std::min(demand.written_bytes, ReadDifference::kMaxBytes));
-    adds_content |= demand.added_bytes > 0;
-  }
-  growth += growth / kStoreOverheadDivisor;
-  step_bytes += step_bytes / kStoreOverheadDivisor;
-  if (node.free_bytes == 0 && node.write_limit) {
-    if (step_bytes > *node.write_limit) {
-      return make_error(ErrorCode::no_space,
-                        "the restore writes {} bytes at a time on node {}, which can reclaim only {} bytes: free "
-                        "space there, or move the volume",
-                        step_bytes, node.node.name, *node.write_limit);
-    }
-    // What the restore frees first refills the node's room for garbage.
-    const std::uint64_t margin_bytes = node.capacity_bytes / kGrowthMarginDivisor;
-    growth += static_cast<std::int64_t>(margin_bytes - std::min(margin_bytes, *node.write_limit));
-  }
-  if (!adds_content || std::cmp_less_equal(growth, node.free_bytes)) return {};
-  return make_error(ErrorCode::no_space,
-                    "the restore needs {} bytes{} on node {}, which has {} bytes free: free space there, move the "
-                    "volume, or delete other snapshots",
-                    growth, backfill_bytes > 0 ? ", with the volume's backfill," : "", node.node.name, node.free_bytes);
-}
-
-// Fails with `no_space` if a node that answers lacks the space to finish the restore of `source`.
-Task<Status> check_restore_space(Transport& transport, VolumeClient& root, const SnapshotInfo& source) {
-  const Configuration configuration = root.get_configuration();
-  FHV_TRY_VALUE(co_return, located, co_await find_volume(transport, configuration.properties.name));
-  std::vector<const VolumeView*> shards;
-  for (std::uint32_t index = 0; index < count_cut_shards(configuration.properties); ++index) {
-    const auto shard = located.view.volumes.find(get_shard_id(configuration.volume, configuration.properties, index));
-    if (shard == located.view.volumes.end())
-      co_return make_error(ErrorCode::unreachable, "no node reported shard {}", index);
-    shards.push_back(&shard->second);
-  }
-  std::vector<RestoreDemand> demands;
-  demands.reserve(shards.size());
-  for (const VolumeView* shard : shards) {
-    const std::uint64_t byte_count = shard->allocated_bytes;
-    const bool is_disk = configuration.properties.kind == VolumeKind::block;
-    demands.push_back({.written_bytes = byte_count,
-                       .added_bytes = byte_count,
-                       .index_bytes = is_disk ? byte_count / kDiskIndexDivisor : byte_count * kTreeIndexFactor});
-  }
-  const auto check_growths = [&]() -> Status {
-    std::map<const NodeStatus*, std::vector<RestoreDemand>> node_demands;
-    std::map<const NodeStatus*, std::uint64_t> backfill_bytes;
-    for (std::size_t index = 0; index < shards.size(); ++index) {
-      for (const Member& copy : {shards[index]->configuration.owner, shards[index]->configuration.mirror}) {
-        const NodeStatus* node = located.view.nodes.find_status(copy);
-        if (node == nullptr) continue;
-        RestoreDemand& demand = node_demands[node].emplace_back(demands[index]);
-        if (std::ranges::count(shards[index]->complete_copies, copy.name) > 0) continue;
-        // An incomplete copy can lack the replaced data, and receives the rest while the restore runs.
-        const std::uint64_t missing_bytes =
-            copy == shards[index]->configuration.mirror ? get_backfill_bytes(*shards[index]) : 0;
-        backfill_bytes[node] += missing_bytes - std::min(missing_bytes, demand.freed_bytes);
-        demand.freed_bytes = 0;
-        demand.added_bytes = demand.written_bytes;
-      }
-    }
-    for (const auto& [node, copy_demands] : node_demands)
-      FHV_TRY(return, check_node_space(*node, copy_demands, backfill_bytes[node]));
-    return {};
-  };
-  // A restore writes at most what the shards hold, so nodes with that much space need no measurement.
-  if (check_growths()) co_return Status();
-  std::ranges::fill(demands, RestoreDemand{});
-  std::vector<Task<Status>> measurements;
-  measurements.reserve(shards.size());
-  for (std::uint32_t index = 0; index < shards.size(); ++index)
-    measurements.push_back(measure_shard_growth(root, index, source, demands[index]));
-  FHV_TRY(co_return, co_await await_first_failure(std::move(measurements), kMaxConcurrentShardCount));
-  co_return check_growths();
-}
-
 // Fails if `source` does not fit although the blocked `restore` does. One that lacks space can always be replaced,
 // since its snapshot can be deleted only then.
 Task<Status> check_replacement_space(Transport& transport, VolumeClient& root, const PendingRestore& restore,
                                      const SnapshotInfo& source) {
   if (restore.failure->code == ErrorCode::no_space) co_return Status();
-  const Status space = co_await check_restore_space(transport, root, source);
-  if (space || space.error().code != ErrorCode::no_space) co_return Status();
+  const Result<RestorePlan> plan = co_await plan_restore(transport, root, source);
+  if (plan || plan.error().code != ErrorCode::no_space) co_return Status();
   // Only the first failure is stored, and a lack of space can have followed it.
-  if (!co_await check_restore_space(transport, root, restore.source)) co_return Status();
-  co_return space;
+  if (!co_await plan_restore(transport, root, restore.source)) co_return Status();
+  co_return std::unexpected(plan.error());
 }
 
 Task<Result<CutNumber>> send_restore(Transport& transport, VolumeClient& root, const SnapshotPath& path,
@@ -204,9 +93,10 @@ Task<Result<CutNumber>> send_restore(Transport& transport, VolumeClient& root, c
     // An idle shard replaces a dead copy only at its next request, and the space check must see the successor.
     FHV_TRY(co_return, co_await check_shards_restorable(root, source));
     // The measurement can take long, so the search for clients follows it. That search also explains its failures.
-    const Status space = co_await check_restore_space(transport, root, source);
+    const Result<RestorePlan> plan = co_await plan_restore(transport, root, source);
     FHV_TRY(co_return, co_await check_restorable(transport, root, source));
-    FHV_TRY(co_return, space);
+    FHV_TRY(co_return, plan);
+    FHV_TRY(co_return, co_await reserve_restore_space(transport, *plan));
     if (step_observer) step_observer("checked");
     co_return co_await execute_command(root, Restore{source.name, source.id, shard.last_restore});
   }

@@ -16,6 +16,7 @@
 #include "placement/topology.h"
 #include "protocol/peer_drain.h"
 #include "protocol/scan_cache.h"
+#include "protocol/space_messages.h"
 #include "replication/verify.h"
 #include "rpc/node_directory.h"
 
@@ -30,6 +31,17 @@ constexpr std::uint64_t kRelapseWindowMs = 24h / 1ms;
 // Each volume that needs a new member sends this request, so thousands can arrive together.
 Task<Result<NodeStatus>> handle_get_node(HandlerContext& context, GetNodeRequest) {
   co_return co_await context.volumes.fetch_node_status();
+}
+
+Task<Result<NodeSpace>> handle_reserve_space(HandlerContext& context, ReserveSpaceRequest request) {
+  Store& store = context.node.store;
+  SpaceLedger other_promises = store.get_ledger();
+  for (const auto& [volume, target_bytes] : request.reservations) {
+    other_promises.set_reservation(volume, 0);
+    if (!request.is_dry_run) store.get_ledger().set_reservation(volume, target_bytes);
+  }
+  const StoreUsage usage = other_promises.subtract_promises(store.measure_usage(), store, {});
+  co_return NodeSpace{usage.capacity_bytes, usage.free_bytes, usage.get_write_limit()};
 }
 
 void update_slowness(Slowness& slowness, SlowCause cause) {
@@ -328,6 +340,7 @@ void add_scan_handler(Dispatcher& dispatcher, HandlerContext& context, RequestHa
 void add_admin_handlers(Dispatcher& dispatcher, HandlerContext& context) {
   add_directory_handler(dispatcher, context.node.transport);
   add_administrator_handler<GetNodeRequest>(dispatcher, context, handle_get_node);
+  add_administrator_handler<ReserveSpaceRequest>(dispatcher, context, handle_reserve_space);
   add_administrator_handler<SetIntentRequest>(dispatcher, context, handle_set_intent);
   add_scan_handler<ScanRequest>(dispatcher, context, handle_scan);
   add_scan_handler<FindNamesRequest>(dispatcher, context, handle_find_names);

@@ -1,7 +1,6 @@
 #include "node/mirror_role.h"
 
 #include "base/log.h"
-#include "io/scoped_amount.h"
 #include "node/lost_tail.h"
 #include "node/proposer.h"
 #include "replication/copy.h"
@@ -15,22 +14,8 @@ constexpr int kOwnerCheckCount = 7;
 constexpr Duration kOwnerCheckDelay = 3s;
 constexpr int kStallCheckCount = 4;
 constexpr Duration kMaxReportInterval = 2s;  // Of a client that waits.
-// Three quarters of the room that a full node has for garbage.
-constexpr double kProtectedCapacityFraction = 0.75 / kGrowthMarginDivisor;
 
 bool lacks_old_data(const CopyState& copy) { return !copy.gaps.empty() && copy.gaps.front().after == 0; }
-
-// What the owner counts as an overwrite allocates on a copy without the old data. All such copies of a node share the
-// room for garbage down to a protected part, which stays for the overwrites of its complete copies. Their owners can
-// write concurrently, and a mirror cannot refuse a write, so each is offered an equal part.
-std::uint64_t get_overwrite_bytes(const StoreUsage& usage, const CopyState& copy, std::size_t new_mirror_count) {
-  if (!lacks_old_data(copy)) return usage.overwrite_bytes;
-  const auto protected_bytes = static_cast<std::uint64_t>(kProtectedCapacityFraction * usage.capacity_bytes);
-  std::uint64_t byte_count = (usage.overwrite_bytes - std::min(usage.overwrite_bytes, protected_bytes)) /
-                             std::max<std::size_t>(new_mirror_count, 1);
-  for (const Mutation& mutation : copy.tail) byte_count -= std::min(byte_count, get_payload_size(mutation.operations));
-  return byte_count;
-}
 
 }  // namespace
 
@@ -46,7 +31,7 @@ Result<ReplicateReply> MirrorRole::handle_start(const StartGenerationRequest& re
     if (!volume_.get_copy().gaps.empty()) volume_.spawn(run_backfill());
     volume_.get_change_signal().notify_all();
   }
-  ReplicateReply reply = make_reply();
+  ReplicateReply reply = make_reply(request.credit);
   reply.limit_debt_us = volume_.get_limit_debt().get_microseconds();
   reply.volume_time_ms = volume_.get_clock().get_time_ms();
   return reply;
@@ -67,20 +52,15 @@ Result<ReplicateReply> MirrorRole::handle_replicate(ReplicateRequest request) {
   if (request.tombstone_horizon > volume_.get_copy().tombstone_horizon) {
     node_.store.raise_tombstone_horizon(volume, request.tombstone_horizon);
   }
-  return make_reply();
+  return make_reply(request.credit);
 }
 
-ReplicateReply MirrorRole::make_reply() const {
-  const StoreUsage usage = node_.store.get_usage();
-  const std::uint64_t overwrite_bytes = get_overwrite_bytes(usage, volume_.get_copy(), node_.new_mirror_count);
-  // Dividing ample free bytes would refuse large writes that fit.
-  const bool divides_free_bytes = lacks_old_data(volume_.get_copy()) && node_.new_mirror_count > 1 &&
-                                  usage.free_bytes < usage.capacity_bytes / kGrowthMarginDivisor;
-  return {.is_complete = volume_.is_complete(),
-          .free_bytes = divides_free_bytes ? std::min(usage.free_bytes, overwrite_bytes) : usage.free_bytes,
-          .has_active_neighbour = node_.neighbours.has_active_neighbour(volume_.get_configuration().volume),
-          .overwrite_bytes = overwrite_bytes,
-          .is_reserve_exhausted = usage.is_reserve_exhausted};
+ReplicateReply MirrorRole::make_reply(const std::optional<CreditRequest>& credit) {
+  ReplicateReply reply{
+      .is_complete = volume_.is_complete(),
+      .has_active_neighbour = node_.neighbours.has_active_neighbour(volume_.get_configuration().volume)};
+  credit_.grant_credit(credit, lacks_old_data(volume_.get_copy()), reply);
+  return reply;
 }
 
 // The node that declared this generation can have failed before it told the owner, or the owner can be gone.
@@ -145,8 +125,6 @@ Task<> MirrorRole::run_owner_check() {
 }
 
 Task<> MirrorRole::fill_copy() {
-  const ScopedAmount counted(node_.new_mirror_count, lacks_old_data(volume_.get_copy()) ? 1 : 0,
-                             volume_.get_change_signal());
   // A gap that does not start at 0 is a resynchronization, which is cheap enough to start at once.
   Backfill& backfill = volume_.get_backfill();
   co_await (lacks_old_data(volume_.get_copy()) ? backfill.fill_new_mirror() : backfill.fill_gaps());

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "node/volume.h"
+#include "replication/space_credit.h"
 
 namespace fhv {
 
@@ -20,7 +21,7 @@ class MirrorRole {
   Result<ReplicateReply> handle_replicate(ReplicateRequest request);
 
  private:
-  ReplicateReply make_reply() const;
+  ReplicateReply make_reply(const std::optional<CreditRequest>& credit);
   Task<> run_owner_watch();
   Task<> run_owner_check();
   Task<> fill_copy();
@@ -31,6 +32,7 @@ class MirrorRole {
 
   Volume& volume_;
   NodeContext& node_;
+  MirrorCredit credit_{node_.store, volume_.get_configuration().volume, node_.mirror_count};
   bool is_started_ = false;
   bool is_checking_owner_ = false;
   bool is_checking_packet_size_ = false;

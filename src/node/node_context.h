@@ -37,7 +37,7 @@ struct NodeContext {
   SuccessorSearch successor_search{transport, [this](NodeId node) { return is_banned(node); }};
   Admission admission;
   std::uint64_t failover_count = 0;
-  std::size_t new_mirror_count = 0;  // The mirrors whose backfill started from an empty copy, and has not ended.
+  std::size_t mirror_count = 0;  // Of the instances of MirrorCredit.
   NeighbourTracker neighbours;
   WriteQueue write_queue;  // For the mutations that other nodes send.
   bool may_lack_records = true;

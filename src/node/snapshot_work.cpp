@@ -1,5 +1,6 @@
 #include "node/snapshot_work.h"
 
+#include "fleet/restore_space.h"
 #include "node/former_copies.h"
 #include "node/owner_role.h"
 #include "node/owner_work.h"
@@ -78,6 +79,40 @@ Task<Status> remove_later_content(VolumeClient& shard) {
   co_return Status();
 }
 
+Task<> set_reservations(Volume& volume, std::uint64_t target_bytes) {
+  const Configuration& configuration = volume.get_configuration();
+  volume.get_node().store.get_ledger().set_reservation(configuration.volume, target_bytes);
+  const ReserveSpaceRequest request{{{configuration.volume, target_bytes}}};
+  co_await volume.get_node().transport.call(configuration.mirror.name, request);
+}
+
+Task<> renew_reservations(Volume& volume, std::uint64_t target_bytes) {
+  while (true) {
+    co_await sleep_for(SpaceLedger::kLifetime / 4);
+    co_await set_reservations(volume, target_bytes);
+  }
+}
+
+// Runs copy_difference while both copies reserve its space. The command has reserved that on the copies of its time. It
+// is measured again after a move or a restart, for an import's rollback, and if `restore` replaces `reserved_restore`.
+Task<Status> copy_with_reservation(Volume& volume, VolumeClient& shard, const ShardRestore& restore,
+                                   CutNumber& reserved_restore) {
+  const CutNumber previous_restore = std::exchange(reserved_restore, restore.number);
+  std::uint64_t target_bytes = volume.get_node().store.get_ledger().get_reservation(shard.get_configuration().volume);
+  if (target_bytes == 0 || (previous_restore != 0 && previous_restore != restore.number)) {
+    const Result<RestoreDemand> demand = co_await measure_restore(shard, {restore.source_cut, restore.cursor});
+    if (demand) target_bytes = compute_target_bytes(volume.get_copy().allocated_bytes, *demand);
+  }
+  co_await set_reservations(volume, target_bytes);
+  TaskScope renewals;
+  renewals.spawn(renew_reservations(volume, target_bytes));
+  FHV_TRY(co_return, co_await copy_difference(volume, shard, restore.number));
+  renewals.cancel();
+  reserved_restore = 0;
+  co_await set_reservations(volume, 0);
+  co_return Status();
+}
+
 bool has_accepted_loss(const Configuration& configuration) {
   return configuration.reported_loss.accepted_generation != 0;
 }
@@ -102,8 +137,12 @@ Task<Result<Progress>> end_orphaned_restore(VolumeClient& shard, CutNumber numbe
   co_return Progress::advanced;
 }
 
-// `freed_restore` is the last restore for which remove_later_content has finished.
-Task<Result<Progress>> run_restore_step(Volume& volume, VolumeClient& shard, CutNumber& freed_restore) {
+struct RestoreHistory {
+  CutNumber freed_restore = 0;     // The last one for which remove_later_content has finished.
+  CutNumber reserved_restore = 0;  // The unfinished one for which this generation has reserved space.
+};
+
+Task<Result<Progress>> run_restore_step(Volume& volume, VolumeClient& shard, RestoreHistory& history) {
   const Configuration& configuration = shard.get_configuration();
   const Result<ShardStatus> shard_status = co_await execute_command(shard, DescribeShard{});
   if (!shard_status && shard_status.error().code == ErrorCode::busy && has_accepted_loss(configuration)) {
@@ -118,10 +157,10 @@ Task<Result<Progress>> run_restore_step(Volume& volume, VolumeClient& shard, Cut
     if (!has_accepted_loss(configuration) || !has_parent(configuration.properties)) co_return Progress::idle;
     co_return co_await end_orphaned_restore(shard, restore->number);
   }
-  Status status = co_await copy_difference(volume, shard, restore->number);
-  if (!status && status.error().code == ErrorCode::no_space && freed_restore != restore->number) {
+  Status status = co_await copy_with_reservation(volume, shard, *restore, history.reserved_restore);
+  if (!status && status.error().code == ErrorCode::no_space && history.freed_restore != restore->number) {
     status = co_await remove_later_content(shard);
-    if (status) freed_restore = restore->number;
+    if (status) history.freed_restore = restore->number;
   }
   if (status) co_return Progress::advanced;
   if (has_accepted_loss(configuration)) {
@@ -150,9 +189,9 @@ class SnapshotWork::Workers {
   LocalVolume restored_shard_{volume_};
   LocalVolume root_{volume_};
   Coordinator coordinator_{root_};
-  CutNumber freed_restore_ = 0;
+  RestoreHistory restore_history_;
   StepLoop restore_loop_{volume_, "snapshot work",
-                         [this] { return run_restore_step(volume_, restored_shard_, freed_restore_); }};
+                         [this] { return run_restore_step(volume_, restored_shard_, restore_history_); }};
   StepLoop coordinator_loop_{volume_, "snapshot work", [this] { return coordinator_.run_step(); }};
 };
 

@@ -136,6 +136,7 @@ NodeStatus VolumeTable::get_node_status() const {
                     .version = node_.options.version,
                     .feature_level = kFeatureLevel};
   status.provisioned_bytes = 0;
+  status.reserved_bytes = usage.promised_bytes;
   status.write_limit = usage.get_write_limit();
   status.name_index = node_.registrar.get_status();
   status.outdated_caller = node_.transport.find_outdated_caller();

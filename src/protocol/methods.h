@@ -67,6 +67,7 @@ enum class Method : std::uint16_t {
   read_entries,
   hand_over_entries,
   append_audit_event,
+  reserve_space,
 };
 
 // Names what a request is meant for. The receiver checks all three fields.

@@ -109,6 +109,18 @@ struct StreamStart {
   std::optional<SnapshotSet> snapshots;  // As of `base`. A version that keeps no layers cannot decode it.
 };
 
+// The counts of consumed and granted bytes are totals of the generation, so a message may be repeated or overtaken.
+struct CreditRequest {
+  std::uint64_t consumed_bytes = 0;  // Spent on the mutations sent so far, or given back.
+  std::uint64_t awaited_bytes = 0;   // The balance that the waiting mutations need.
+};
+
+struct CreditGrant {
+  std::uint64_t granted_bytes = 0;
+  std::uint64_t allowance_bytes = 0;  // Uncommitted mutations need no credit up to this size in all.
+  bool charges_overwrites = false;    // The mirror lacks the old data.
+};
+
 struct ReplicateReply {
   bool is_complete = false;
   std::uint64_t free_bytes = 0;
@@ -118,6 +130,7 @@ struct ReplicateReply {
   bool is_reserve_exhausted = false;
   std::uint64_t limit_debt_us = 0;   // What the mirror knows from earlier generations. Only for StartGenerationRequest.
   std::uint64_t volume_time_ms = 0;  // The same for its VolumeClock.
+  std::optional<CreditGrant> credit;
 };
 
 // The owner's first request to the mirror in a generation, on Channel::data.
@@ -128,6 +141,7 @@ struct StartGenerationRequest {
   Configuration configuration;
   StreamStart start;
   std::uint64_t volume_time_ms = 0;  // As in ReplicateRequest.
+  std::optional<CreditRequest> credit;
 };
 
 // Replies once `mutations` and all earlier ones are on the mirror's stable storage (R7).
@@ -140,6 +154,7 @@ struct ReplicateRequest {
   std::vector<Mutation> mutations;
   std::uint64_t limit_debt_us = 0;   // Until the volume's rate limits let its next request start.
   std::uint64_t volume_time_ms = 0;  // Of the VolumeClock; 0 if it is not known, and from release 0.4.
+  std::optional<CreditRequest> credit;
 };
 
 // Succeeds if the receiver is the unsealed mirror of the generation, in its listed boot (R8).

@@ -138,7 +138,7 @@ struct NodeStatus {
   Member node;
   NodeIntent intent;
   std::uint64_t capacity_bytes = 0;
-  std::uint64_t free_bytes = 0;  // Less the space reserved for incoming moves.
+  std::uint64_t free_bytes = 0;  // Less reserved_bytes.
   std::uint64_t allocated_bytes = 0;
   std::uint64_t transfer_bytes_sent = 0;  // In this boot, without live writes.
   std::uint64_t transfer_bytes_received = 0;
@@ -155,7 +155,7 @@ struct NodeStatus {
   std::string version;                       // Of the program. Read it with get_version.
   FeatureLevel feature_level = FeatureLevel::base;
   std::uint64_t disk_stall_ms = 0;   // The age of the oldest durable write that has not completed.
-  std::uint64_t reserved_bytes = 0;  // For the rest of the incoming moves.
+  std::uint64_t reserved_bytes = 0;  // For the rest of the incoming moves, and in the SpaceLedger.
   // As in CopyLoad, of its copies and incoming moves. Absent up to version 0.2.0.
   std::optional<std::uint64_t> provisioned_bytes;
   std::optional<OutdatedCaller> outdated_caller;   // The one with the lowest level.

@@ -55,7 +55,7 @@ void OwnerPipeline::start_stream() {
   sent_ = committed_;
   if (!is_active_) {
     const StartGenerationRequest request{configuration_.mirror.id, configuration_, make_stream_start(get_copy()),
-                                         clock_.get_time_ms()};
+                                         clock_.get_time_ms(), CreditRequest()};
     const auto reply = transport_.start_request(configuration_.mirror.name, request, kReplicateOptions);
     scope_.spawn(track_replication(reply, committed_, !follows_handoff(configuration_)));
     if (get_copy().tail.empty()) return;
@@ -207,6 +207,7 @@ void OwnerPipeline::send_mutations() {
     announced_commit_ = committed_;
     request.limit_debt_us = get_limit_debt().get_microseconds();
     request.volume_time_ms = clock_.get_time_ms();
+    request.credit = sent_ == copy.get_last_sequence() ? credit_.make_request(awaited_credit_bytes_) : CreditRequest();
     const auto reply = transport_.start_request(configuration_.mirror.name, request, kReplicateOptions);
     scope_.spawn(track_replication(reply, request.mutations.empty() ? committed_ : sent_,
                                    !request.mutations.empty() || !is_active_));
@@ -232,6 +233,8 @@ Task<> OwnerPipeline::track_replication(Future<Result<Bytes>> reply, Sequence th
                    .overwrite_bytes = mirror->overwrite_bytes,
                    .is_reserve_exhausted = mirror->is_reserve_exhausted};
   mirror_usage_time_ = get_time();
+  credit_.handle_grant(mirror->credit);
+  if (credit_.get_balance() > awaited_credit_bytes_) schedule_flush();
   progress_.notify_all();
   has_mirror_neighbour_ = mirror->has_active_neighbour;
   if (through > committed_) {

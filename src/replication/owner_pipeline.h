@@ -14,6 +14,7 @@
 #include "replication/rate_limiter.h"
 #include "replication/recent_writes.h"
 #include "replication/seed_stream.h"
+#include "replication/space_credit.h"
 #include "replication/tombstone_schedule.h"
 #include "replication/write_queue.h"
 
@@ -128,12 +129,18 @@ class OwnerPipeline {
   bool is_mirror_usage_outdated(Instant arrival_time, std::uint64_t byte_count) const;
   // True if a write fits an incomplete mirror, where even overwrites allocate, only without the uncommitted ones.
   bool may_overfill_mirror(std::uint64_t byte_count) const;
+  // The most credit that the mirror could grant at its last reply.
+  std::uint64_t get_credit_limit() const;
+  // Returns the credit that `operations` need, which have passed check_space.
+  Result<std::uint64_t> measure_credit(const std::vector<Operation>& operations);
+  // Yields once the mirror has granted `byte_count`, or has reported less space.
+  Task<> wait_for_credit(std::uint64_t byte_count);
   // Charges the time since `start_time` to the volume's share of a pass of the event loop.
   void charge_loop_time(Instant start_time);
   Task<> renew_time_slice();
   Status check_admission(const IoRequest& request);
-  // Yields nullopt after it has waited for the index or another connection's reservation. The request must then be
-  // admitted again.
+  // Yields nullopt after it has waited for the index, for credit or for another connection's reservation. The request
+  // must then be admitted again.
   Task<std::optional<Result<IoReply>>> execute_mutation(const IoRequest& request, Priority priority,
                                                         CachedReads& index_reads);
   void append_mutation(Mutation mutation);
@@ -191,6 +198,8 @@ class OwnerPipeline {
   bool is_mirror_complete_ = false;
   StoreUsage mirror_usage_;
   Instant mirror_usage_time_;
+  OwnerCredit credit_;
+  std::size_t awaited_credit_bytes_ = 0;
   Instant last_renewal_time_;  // Or that of the activation.
   Instant pause_time_ = Instant::max();
   MirrorChannel stream_channel_;

@@ -127,6 +127,27 @@ bool OwnerPipeline::may_overfill_mirror(std::uint64_t byte_count) const {
          uncommitted_bytes_ + byte_count > mirror_usage_.get_write_limit();
 }
 
+std::uint64_t OwnerPipeline::get_credit_limit() const {
+  return credit_.charges_overwrites() ? mirror_usage_.get_write_limit() : mirror_usage_.free_bytes;
+}
+
+Result<std::uint64_t> OwnerPipeline::measure_credit(const std::vector<Operation>& operations) {
+  if (credit_.is_within_allowance(uncommitted_bytes_ + get_payload_size(operations)) || get_credit_limit() == 0)
+    return 0;
+  FHV_TRY_VALUE(return, byte_count,
+                      measure_allocation(store_, configuration_, operations, credit_.charges_overwrites()));
+  // Only what check_space exempts can exceed the limit.
+  return byte_count <= get_credit_limit() ? byte_count : 0;
+}
+
+Task<> OwnerPipeline::wait_for_credit(std::uint64_t byte_count) {
+  const ScopedAmount awaited(awaited_credit_bytes_, byte_count, progress_);
+  schedule_flush();
+  while (is_serving() && credit_.get_balance() < byte_count && byte_count <= get_credit_limit())
+    co_await progress_.wait();
+  if (!is_stopped_) schedule_flush();  // Gives the credit back unless the caller spends it at once.
+}
+
 void OwnerPipeline::charge_loop_time(Instant start_time) {
   const bool was_expired = used_loop_time_ >= kTimeSlice;
   used_loop_time_ += get_time() - start_time;
@@ -156,13 +177,14 @@ Task<std::optional<Result<IoReply>>> OwnerPipeline::execute_mutation(const IoReq
   OwnerTransaction transaction(store_, configuration_, &pending_keys_, usage.free_bytes, &clock_);
   Mutation mutation{transaction.get_sequence()};
   const Instant start_time = get_time();
-  Result<Bytes> result = index_reads.try_read([&] {
-    Result<Bytes> outcome = run_command(transaction, configuration_, request);
+  std::uint64_t credit_bytes = 0;
+  Result<Bytes> result = index_reads.try_read([&]() -> Result<Bytes> {
+    FHV_TRY_VALUE(return, outcome, run_command(transaction, configuration_, request));
     mutation.operations = transaction.take_operations();
-    if (Status space = outcome ? check_space(store_, configuration_, mutation.operations, usage) : Status(); !space) {
-      outcome = std::unexpected(std::move(space.error()));
-    }
-    return outcome;
+    FHV_TRY(return, check_space(store_, configuration_, mutation.operations, usage));
+    FHV_TRY_VALUE(return, byte_count, measure_credit(mutation.operations));
+    credit_bytes = priority == Priority::cut ? 0 : byte_count;
+    return std::move(outcome);
   });
   charge_loop_time(start_time);
   if (index_reads.has_missed()) {
@@ -177,6 +199,10 @@ Task<std::optional<Result<IoReply>>> OwnerPipeline::execute_mutation(const IoReq
     const Future<bool> committed = wait_for_commit(mutation.sequence - 1);
     if (!co_await confirm_generation() || !co_await committed) co_return make_detached_error(configuration_);
     co_return std::unexpected(std::move(result.error()));
+  }
+  if (credit_bytes > credit_.get_balance()) {
+    co_await wait_for_credit(credit_bytes);
+    co_return std::nullopt;
   }
   const Footprint footprint = compute_footprint(configuration_.properties.kind, request.command, mutation.operations);
   // A reserved resend would recall the new grant, whose release would await a write that awaits the reservation.
@@ -202,6 +228,7 @@ Task<std::optional<Result<IoReply>>> OwnerPipeline::execute_mutation(const IoReq
   const bool needs_confirmation = is_repeat && !request.request_id->is_ordered;
   if (!mutation.operations.empty()) {
     if (priority == Priority::tenant) charge_limits(request.data.size());
+    credit_.spend_credit(credit_bytes);
     append_mutation(std::move(mutation));
     if (priority == Priority::maintenance && snapshot::starts_work(*snapshot::decode_command(request.snapshot_command)))
       scope_.spawn(report_snapshot_work(get_copy().get_last_sequence()));
@@ -321,7 +348,7 @@ Task<Result<IoReply>> OwnerPipeline::execute_read(const IoRequest& request, Prio
 }
 
 StoreUsage OwnerPipeline::get_usage() {
-  StoreUsage usage = intersect_usage(store_.get_usage(), mirror_usage_);
+  StoreUsage usage = intersect_usage(store_.get_usage(configuration_.volume), mirror_usage_);
   usage.free_bytes -= std::min<std::uint64_t>(usage.free_bytes, uncommitted_bytes_);
   return usage;
 }

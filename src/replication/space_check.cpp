@@ -22,6 +22,11 @@ struct Demand {
   std::uint64_t value_bytes = 0;
   std::uint64_t added_key_bytes = 0;
   std::uint64_t key_allowance = kKeyAllowance;
+
+  std::uint64_t get_added_bytes() const {
+    return extent_bytes - replaced_extent_bytes + (added_key_bytes > key_allowance ? added_key_bytes : 0);
+  }
+  bool may_use_reserve() const { return extent_bytes == 0 && value_bytes <= key_allowance; }
 };
 
 // Returns 0 if there is none. It may also be an uncommitted deletion of one.
@@ -45,8 +50,12 @@ Result<std::uint64_t> measure_freed_bytes(Store& store, VolumeId volume, const O
 }
 
 // Uncommitted mutations are not considered, so what one of them allocates counts twice.
-Result<Demand> measure_demand(Store& store, VolumeId volume, const std::vector<Operation>& operations) {
+Result<Demand> measure_demand(Store& store, const Configuration& configuration,
+                              const std::vector<Operation>& operations) {
+  const VolumeId volume = configuration.volume;
   Demand demand;
+  // A writer attaches before it can overwrite or trim, which stores the attachment, and again as the request's result.
+  if (configuration.properties.kind == VolumeKind::block) demand.key_allowance += 2 * block::kMaxAttachmentSize;
   const Sequence snapshot = find_newest_snapshot(store.get_copy(volume));
   for (const Operation& operation : operations) {
     const std::uint64_t size = operation.data.size();
@@ -103,6 +112,12 @@ StoreUsage intersect_usage(const StoreUsage& left, const StoreUsage& right) {
           .is_reserve_exhausted = left.is_reserve_exhausted || right.is_reserve_exhausted};
 }
 
+Result<std::uint64_t> measure_allocation(Store& store, const Configuration& configuration,
+                                         const std::vector<Operation>& operations, bool charges_overwrites) {
+  FHV_TRY_VALUE(return, demand, measure_demand(store, configuration, operations));
+  return charges_overwrites && !demand.may_use_reserve() ? get_payload_size(operations) : demand.get_added_bytes();
+}
+
 Status check_space(Store& store, const Configuration& configuration, const std::vector<Operation>& operations,
                    const StoreUsage& usage) {
   const std::uint64_t payload_bytes = get_payload_size(operations);
@@ -110,19 +125,14 @@ Status check_space(Store& store, const Configuration& configuration, const std::
   if (changes_access_key(configuration.properties.kind, operations)) return {};
   FHV_TRY_VALUE(return, is_first_export, stores_first_export_rules(store, configuration, operations));
   if (is_first_export) return {};
-  FHV_TRY_VALUE(return, demand, measure_demand(store, configuration.volume, operations));
-  // A writer attaches before it can overwrite or trim, which stores the attachment, and again as the request's result.
-  if (configuration.properties.kind == VolumeKind::block) demand.key_allowance += 2 * block::kMaxAttachmentSize;
-  const std::uint64_t added_bytes = demand.extent_bytes - demand.replaced_extent_bytes +
-                                    (demand.added_key_bytes > demand.key_allowance ? demand.added_key_bytes : 0);
+  FHV_TRY_VALUE(return, demand, measure_demand(store, configuration, operations));
+  const std::uint64_t added_bytes = demand.get_added_bytes();
   if (added_bytes > usage.free_bytes) {
     return make_error(ErrorCode::no_space,
                       "a write that adds {} bytes to volume '{}' exceeds the {} bytes free on its copies", added_bytes,
                       configuration.properties.name, usage.free_bytes);
   }
-  const bool may_use_reserve =
-      !usage.is_reserve_exhausted && demand.extent_bytes == 0 && demand.value_bytes <= demand.key_allowance;
-  if (payload_bytes <= usage.get_write_limit() || may_use_reserve) return {};
+  if (payload_bytes <= usage.get_write_limit() || (demand.may_use_reserve() && !usage.is_reserve_exhausted)) return {};
   return make_error(ErrorCode::no_space,
                     "a write of {} bytes to volume '{}' exceeds the {} bytes that its copies can reclaim",
                     payload_bytes, configuration.properties.name, usage.get_write_limit());

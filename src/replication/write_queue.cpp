@@ -8,7 +8,7 @@ constexpr Duration kMaxPollInterval = 2ms;
 
 Duration offer_write(Store& store, const WriteQueue::Write& write) {
   const bool is_exempt = write.byte_count == 0 || (write.overflow == WriteQueue::Overflow::pass &&
-                                                   write.byte_count > store.get_usage().get_write_limit());
+                                                   write.byte_count > store.get_usage(write.volume).get_write_limit());
   return is_exempt ? Duration() : store.admit_write(write.volume, write.byte_count);
 }
 

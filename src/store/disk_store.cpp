@@ -78,7 +78,7 @@ class DiskStore final : public Store {
   void set_sync_observer(SyncObserver observer) override { streams_->get_log().set_sync_observer(std::move(observer)); }
   std::uint64_t get_recovered_log_offset() override { return recovered_log_offset_; }
   std::uint64_t get_modification_count() override { return modification_count_; }
-  StoreUsage get_usage() override { return admission_->get_usage(); }
+  StoreUsage measure_usage() override { return admission_->get_usage(); }
   Duration admit_write(VolumeId volume, std::uint64_t byte_count) override {
     return admission_->admit_write(volume, byte_count);
   }
@@ -287,7 +287,8 @@ class DiskStore final : public Store {
     const std::size_t size = get_total_size(payload.parts);
     while (size > 0 && !token->is_discarded) {
       // A merge that no longer fits waits for a deletion or a drop, and leaves the reserve alone.
-      const Duration delay = size > get_usage().get_write_limit() ? kFullMergeRetryInterval : admit_write(volume, size);
+      const Duration delay =
+          size > measure_usage().get_write_limit() ? kFullMergeRetryInterval : admit_write(volume, size);
       if (delay == Duration()) break;
       co_await sleep_for(delay);
     }

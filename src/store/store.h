@@ -12,6 +12,7 @@
 #include "base/error.h"
 #include "base/ids.h"
 #include "io/future.h"
+#include "store/space_ledger.h"
 
 namespace fhv {
 
@@ -186,6 +187,7 @@ struct StoreUsage {
   // The largest write that fits once the garbage is collected, if that is more than free_bytes.
   std::uint64_t overwrite_bytes = 0;
   bool is_reserve_exhausted = false;  // Not even a deletion within a volume fits. Metadata and drops still do.
+  std::uint64_t promised_bytes = 0;   // What the SpaceLedger has subtracted from free_bytes.
 
   std::uint64_t get_write_limit() const { return std::max(free_bytes, overwrite_bytes); }
 };
@@ -213,7 +215,10 @@ class Store {
   virtual std::uint64_t get_recovered_log_offset() = 0;
   // Since this store was opened.
   virtual std::uint64_t get_modification_count() = 0;
-  virtual StoreUsage get_usage() = 0;
+  // The space that `volume` may use, which excludes what the ledger has promised to others.
+  StoreUsage get_usage(VolumeId volume = {}) { return ledger_.subtract_promises(measure_usage(), *this, volume); }
+  virtual StoreUsage measure_usage() = 0;
+  SpaceLedger& get_ledger() { return ledger_; }
   // Paces the volumes' writes by the rate of garbage collection. Returns zero if `byte_count` bytes may be appended
   // now, and charges them to `volume`; otherwise the delay before the next attempt. A write above StoreUsage's write
   // limit takes the reserve or waits indefinitely, so a caller that can refuse it must do that instead.
@@ -311,6 +316,9 @@ class Store {
 
   // Calls `job`, which must own what it uses, on a low-priority thread if the store has any. For per-byte work.
   virtual Future<Done> run_background_job(std::move_only_function<void()> job);
+
+ private:
+  SpaceLedger ledger_;
 };
 
 // The bytes of keys, values and extents that `operations` carry.

@@ -6,6 +6,7 @@
 #include "base/log.h"
 #include "base/try.h"
 #include "store/snapshots.h"
+#include "store/space.h"
 
 namespace fhv {
 namespace {
@@ -172,13 +173,25 @@ Task<> MemoryStore::complete_syncs() {
   }
 }
 
-StoreUsage MemoryStore::get_usage() {
+// As on a disk, a logged mutation takes its space before it is applied.
+std::uint64_t MemoryStore::count_used_bytes() const {
   std::uint64_t used_bytes = 0;
-  for (const auto& [volume, copy] : image_.copies) used_bytes += copy.state.allocated_bytes;
+  for (const auto& [volume, copy] : image_.copies) {
+    used_bytes += copy.state.allocated_bytes;
+    for (const Mutation& mutation : copy.state.tail) used_bytes += get_payload_size(mutation.operations);
+  }
+  return used_bytes;
+}
+
+StoreUsage MemoryStore::measure_usage() {
+  const std::uint64_t used_bytes = count_used_bytes();
+  const std::uint64_t free_bytes = full_size_ ? 0 : store::subtract_saturating(options_.capacity_bytes, used_bytes);
+  const std::uint64_t excess_bytes =
+      store::subtract_saturating(used_bytes, full_size_.value_or(options_.capacity_bytes));
   return {.capacity_bytes = options_.capacity_bytes,
-          .free_bytes = is_full_ ? 0 : options_.capacity_bytes - std::min(used_bytes, options_.capacity_bytes),
+          .free_bytes = free_bytes,
           .sync_stall = pending_syncs_.empty() ? Duration::zero() : get_time() - pending_syncs_.front().start_time,
-          .overwrite_bytes = options_.overwrite_bytes,
+          .overwrite_bytes = free_bytes + store::subtract_saturating(options_.overwrite_bytes, excess_bytes),
           .is_reserve_exhausted = is_reserve_exhausted_};
 }
 

@@ -35,7 +35,7 @@ struct MemoryStoreOptions {
   std::uint64_t capacity_bytes = kTiB;
   std::size_t max_examined_entries = 4096;  // Per call of read_changes or split_changes.
   std::uint64_t index_miss_interval = 0;  // One of this many cached reads and prefetches takes read_latency; 0 is none.
-  std::uint64_t overwrite_bytes = 0;      // As in StoreUsage.
+  std::uint64_t overwrite_bytes = 0;      // The room for garbage, beyond the capacity.
 };
 
 // Lets a checker follow a MemoryStore. The methods must not modify the store.
@@ -60,7 +60,7 @@ class MemoryStore final : public Store {
   void set_sync_observer(SyncObserver observer) override { sync_observer_ = std::move(observer); }
   std::uint64_t get_recovered_log_offset() override { return durable_image_.log_offset - durable_count_; }
   std::uint64_t get_modification_count() override { return durable_count_ + unsynced_.size(); }
-  StoreUsage get_usage() override;
+  StoreUsage measure_usage() override;
   std::map<std::string, Bytes> load_metadata() override { return image_.metadata; }
   std::optional<Bytes> find_metadata(const std::string& key) override;
   void put_metadata(const std::string& key, Bytes value) override;
@@ -101,9 +101,9 @@ class MemoryStore final : public Store {
   // No sync completes while the log is stalled.
   void set_stalled(bool is_stalled);
   void set_sync_latency(Duration latency) { options_.sync_latency = latency; }
-  void set_full(bool is_full) { is_full_ = is_full; }
+  void set_full(bool is_full) { full_size_ = is_full ? std::optional(count_used_bytes()) : std::nullopt; }
   // As set_full, and even small changes of keys are refused.
-  void set_reserve_exhausted(bool is_exhausted) { is_full_ = is_reserve_exhausted_ = is_exhausted; }
+  void set_reserve_exhausted(bool is_exhausted) { set_full(is_reserve_exhausted_ = is_exhausted); }
   // Makes reads of the key or extent that starts at `address` fail, until it is overwritten.
   void inject_corruption(VolumeId volume, const Address& address, Sequence layer = kHead);
   // `observer` must outlive the store.
@@ -112,6 +112,7 @@ class MemoryStore final : public Store {
   std::size_t max_listed_range_count = SIZE_MAX;  // Beyond it, list_extents stops early with an empty range.
 
  private:
+  std::uint64_t count_used_bytes() const;
   using Modification = std::function<void(StoreImage&)>;
   struct PendingSync {
     Future<Done> result;
@@ -146,7 +147,7 @@ class MemoryStore final : public Store {
   StoreObserver* observer_ = nullptr;
   SyncObserver sync_observer_;
   bool is_stalled_ = false;
-  bool is_full_ = false;
+  std::optional<std::uint64_t> full_size_;  // The used bytes at set_full.
   bool is_reserve_exhausted_ = false;
   bool is_index_missing_ = false;
   Signal stall_ended_;

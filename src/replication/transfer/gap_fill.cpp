@@ -292,7 +292,7 @@ Task<Status> GapFill::pull_chunk(Worker& worker, std::shared_ptr<Chunk> chunk) {
 
 // A node that may not grow still takes what only overwrites.
 Status GapFill::check_merge_space(const PackedChanges& changes, std::size_t byte_count) const {
-  StoreUsage usage = store_.get_usage();
+  StoreUsage usage = store_.get_usage(job_.volume);
   usage.free_bytes -= std::min<std::uint64_t>(usage.free_bytes, engine_.merging_bytes_);
   if (byte_count <= usage.free_bytes) return {};
   FHV_TRY(return, check_payload_size(changes));

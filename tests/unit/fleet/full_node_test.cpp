@@ -126,6 +126,17 @@ class NewMirrors : public FullNode {
     cluster->simulator.run_for(10s);
   }
 
+  // Leaves the witness `free_bytes`.
+  void fill_witness(std::uint64_t free_bytes) {
+    VolumeSpec filler = make_spec("filler");
+    filler.properties.size_bytes = kCapacity;
+    filler.owner_name = configuration.witness.name;
+    filler.mirror_name = configuration.owner.name;
+    ASSERT_TRUE(caller->run_task(create_volume(get_transport(), filler, "test")));
+    ASSERT_TRUE(caller->run_task(write_volume("filler", kCapacity - free_bytes)));
+    cluster->simulator.run_for(10s);
+  }
+
   void expect_divided_room() {
     ASSERT_EQ(caller->run_task(count_concurrent_writes(kBlockSize)), kVolumeCount);
     ASSERT_EQ(get_view().configuration.mirror.id, configuration.witness.id);
@@ -142,15 +153,26 @@ TEST_F(NewMirrors, ConcurrentWritesShareTheLentRoom) {
 
 TEST_F(NewMirrors, ConcurrentWritesShareTheLastFreeBytes) {
   ASSERT_NO_FATAL_FAILURE(create_volumes());
-  VolumeSpec filler = make_spec("filler");
-  filler.properties.size_bytes = kCapacity;
-  filler.owner_name = configuration.witness.name;
-  filler.mirror_name = configuration.owner.name;
-  ASSERT_TRUE(caller->run_task(create_volume(get_transport(), filler, "test")));
-  ASSERT_TRUE(caller->run_task(write_volume("filler", kCapacity - kLentBytes)));
-  cluster->simulator.run_for(10s);
+  ASSERT_NO_FATAL_FAILURE(fill_witness(kLentBytes));
   stop_node(configuration.mirror);
-  expect_divided_room();
+  ASSERT_EQ(caller->run_task(count_concurrent_writes(kBlockSize)), kVolumeCount);
+  ASSERT_EQ(get_view().configuration.mirror.id, configuration.witness.id);
+  EXPECT_GT(caller->run_task(count_concurrent_writes(kLentBytes / 2)), 0);
+  EXPECT_GE(get_store(configuration.witness).get_usage().overwrite_bytes, kGarbageBytes - kLentBytes);
+}
+
+TEST_F(NewMirrors, ConcurrentWritesTakeExactlyTheFreeBytes) {
+  constexpr std::uint64_t kLength = kMiB;
+  ASSERT_NO_FATAL_FAILURE(create_volumes());
+  ASSERT_NO_FATAL_FAILURE(fill_witness(5 * kLength / 2));
+  stop_node(configuration.mirror);
+  ASSERT_EQ(caller->run_task(count_concurrent_writes(kBlockSize)), kVolumeCount);
+  ASSERT_EQ(get_view().configuration.mirror.id, configuration.witness.id);
+  EXPECT_EQ(caller->run_task(count_concurrent_writes(kLength)), 2);
+  cluster->simulator.run_for(500ms);
+  const StoreUsage usage = get_store(configuration.witness).get_usage();
+  EXPECT_GT(usage.free_bytes, 0);
+  EXPECT_EQ(usage.promised_bytes, 0);
 }
 
 TEST_F(FullNode, OwnerThatCannotRepairABlockHandsTheReadToTheMirror) {
