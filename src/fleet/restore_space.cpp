@@ -2,6 +2,7 @@
 
 #include "client/snapshot_client.h"
 #include "fleet/scan.h"
+#include "fleet/volumes.h"
 #include "io/task_pool.h"
 #include "ownership/shards.h"
 

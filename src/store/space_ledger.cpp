@@ -25,8 +25,10 @@ StoreUsage SpaceLedger::subtract_promises(StoreUsage usage, Store& store, Volume
   std::uint64_t credited_bytes = 0, reserved_bytes = 0, own_reserved_bytes = 0;
   for (const auto& [id, credit] : credits_) credited_bytes += id == volume ? 0 : credit.byte_count;
   for (const auto& [id, reservation] : reservations_) {
-    (id == volume ? own_reserved_bytes : reserved_bytes) +=
-        subtract_saturating(reservation.byte_count, store.get_copy(id).allocated_bytes);
+    const CopyState& copy = store.get_copy(id);
+    std::uint64_t used_bytes = copy.allocated_bytes;
+    for (const Mutation& mutation : copy.tail) used_bytes += get_payload_size(mutation.operations);
+    (id == volume ? own_reserved_bytes : reserved_bytes) += subtract_saturating(reservation.byte_count, used_bytes);
   }
   // Reservations that exceed the free bytes must not block each other, nor take the room for garbage.
   const std::uint64_t free_bytes = subtract_saturating(usage.free_bytes, credited_bytes);

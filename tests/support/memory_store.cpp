@@ -187,7 +187,9 @@ StoreUsage MemoryStore::measure_usage() {
   const std::uint64_t used_bytes = count_used_bytes();
   const std::uint64_t free_bytes = full_size_ ? 0 : store::subtract_saturating(options_.capacity_bytes, used_bytes);
   const std::uint64_t excess_bytes =
-      store::subtract_saturating(used_bytes, full_size_.value_or(options_.capacity_bytes));
+      options_.consumes_overwrite_bytes
+          ? store::subtract_saturating(used_bytes, full_size_.value_or(options_.capacity_bytes))
+          : 0;
   return {.capacity_bytes = options_.capacity_bytes,
           .free_bytes = free_bytes,
           .sync_stall = pending_syncs_.empty() ? Duration::zero() : get_time() - pending_syncs_.front().start_time,

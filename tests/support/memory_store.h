@@ -36,6 +36,7 @@ struct MemoryStoreOptions {
   std::size_t max_examined_entries = 4096;  // Per call of read_changes or split_changes.
   std::uint64_t index_miss_interval = 0;  // One of this many cached reads and prefetches takes read_latency; 0 is none.
   std::uint64_t overwrite_bytes = 0;      // The room for garbage, beyond the capacity.
+  bool consumes_overwrite_bytes = false;  // Content beyond the capacity, or after set_full, takes that room.
 };
 
 // Lets a checker follow a MemoryStore. The methods must not modify the store.

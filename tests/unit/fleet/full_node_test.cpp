@@ -110,6 +110,7 @@ class NewMirrors : public FullNode {
     MemoryStoreOptions& options = cluster->get_host(configuration.witness.name).store_options;
     options.capacity_bytes = kCapacity;
     options.overwrite_bytes = kGarbageBytes;
+    options.consumes_overwrite_bytes = true;
     start_node(configuration.witness);
     for (const SimulatedHost& host : cluster->hosts) {
       if (!has_copy_on(configuration, host.get_name()) && host.get_name() != configuration.witness.name)

@@ -1,5 +1,6 @@
 // A restore finishes despite a lost sector or a full node.
 
+#include "base/try.h"
 #include "replication/quarantine.h"
 #include "snapshot_fixture.h"
 #include "support/function_filter.h"
@@ -212,6 +213,89 @@ TEST_F(BlockedRestore, RestoreThatDoesNotFitIsRefusedBeforeItsFirstWrite) {
   const Status restored = restore("base");
   ASSERT_TRUE(restored) << restored.error().message;
   EXPECT_TRUE(read_text(open_disk(), 0, content.size()) == content);
+}
+
+// The copies have 8 MiB, of which the disk "disk" takes 3, and its restore 3 more. The disk "filler" has the same
+// nodes.
+class ReservedRestore : public BlockedRestore {
+ protected:
+  void SetUp() override {
+    BlockedRestore::SetUp();
+    ASSERT_TRUE(write_text(open_disk(), 0, std::string(3 * kMiB, 'a')));
+    ASSERT_TRUE(create("base"));
+    ASSERT_TRUE(caller->run_task(open_disk().zero_range(0, 3 * kMiB)));
+    close_clients();
+    const VolumeSpec filler{
+        {.name = "filler", .size_bytes = kDiskSize}, get_shard(0).owner.name, get_shard(0).mirror.name};
+    ASSERT_TRUE(caller->run_task(create_volume(get_transport(), filler, "test")));
+    for (SimulatedHost& host : cluster->hosts) host.store_options.capacity_bytes = 8 * kMiB;
+    restart_hosts();
+    cluster->simulator.run_for(2min);
+    cluster->network.set_call_filter(&filter);
+  }
+  void TearDown() override {
+    cluster->network.set_call_filter(nullptr);
+    BlockedRestore::TearDown();
+  }
+
+  void restart_hosts() {
+    for (SimulatedHost& host : cluster->hosts) host.crash(false);
+    cluster->start_hosts();
+  }
+  // The restore then takes several seconds.
+  void slow_down_owner() { cluster->get_host(get_shard(0).owner.name).get_store().set_sync_latency(1500ms); }
+
+  Task<Status> write_filler(std::size_t byte_count) {
+    const std::unique_ptr<Client> client = create_client(get_transport(), {1min});
+    FHV_TRY_VALUE(co_return, disk, co_await block::DiskClient::open_disk(*client, "filler", {}, 1min));
+    co_return co_await disk->write_range(0, Bytes::copy_from(std::string(byte_count, 'f')));
+  }
+
+  void expect_restore_to_keep_its_space() {
+    const Status refused = caller->run_task(write_filler(4 * kMiB));
+    ASSERT_FALSE(refused);
+    EXPECT_EQ(refused.error().code, ErrorCode::no_space) << refused.error().message;
+    EXPECT_TRUE(caller->run_task(write_filler(kMiB)));
+    cluster->simulator.run_for(2min);
+    EXPECT_TRUE(read_text(open_disk(), 0, 3 * kMiB) == std::string(3 * kMiB, 'a'));
+    visit_copies([](MemoryStore& store, VolumeId) { EXPECT_EQ(store.get_usage().promised_bytes, 0); });
+  }
+
+  bool is_checked = false;
+};
+
+TEST_F(ReservedRestore, AnotherVolumeCannotTakeItsSpace) {
+  slow_down_owner();
+  ASSERT_TRUE(caller->run_task(begin_restore(get_transport(), {"disk", "base"})));
+  expect_restore_to_keep_its_space();
+}
+
+TEST_F(ReservedRestore, SpaceIsReservedAgainAfterARestart) {
+  slow_down_owner();
+  ASSERT_TRUE(caller->run_task(begin_restore(get_transport(), {"disk", "base"})));
+  SimulatedHost& owner = cluster->get_host(get_shard(0).owner.name);
+  const VolumeId id = get_shard(0).volume;
+  restart_hosts();
+  owner.get_store().set_sync_latency(1500ms);
+  const auto has_reservation = [&] {
+    const ProcessContext context(owner.get_process());
+    return owner.get_store().get_ledger().get_reservation(id) > 0;
+  };
+  ASSERT_TRUE(cluster->simulator.run_until(has_reservation, 1min));
+  expect_restore_to_keep_its_space();
+}
+
+TEST_F(ReservedRestore, ReservationOfACommandThatDiesExpires) {
+  const auto killed_caller = cluster->create_caller("killed");
+  killed_caller->spawn([](Transport& transport, bool& is_checked) -> Task<> {
+    co_await restore_snapshot(transport, {"disk", "base"}, [&](std::string_view) { is_checked = true; });
+  }(killed_caller->get_transport(), is_checked));
+  filter.is_rejected = [&](const ReceivedCall& call) { return is_checked && call.client_name == "killed"; };
+  ASSERT_TRUE(cluster->simulator.run_until([&] { return is_checked; }, 1min));
+  killed_caller->cancel_tasks();
+  EXPECT_FALSE(caller->run_task(write_filler(4 * kMiB)));
+  cluster->simulator.run_for(SpaceLedger::kLifetime);
+  EXPECT_TRUE(caller->run_task(write_filler(4 * kMiB)));
 }
 
 TEST_F(BlockedRestore, RestoreIsRefusedIfACopyCannotOverwrite) {
