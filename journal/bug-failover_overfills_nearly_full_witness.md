@@ -1,22 +1,20 @@
 # Volumes that fail over to a nearly full witness overfill it
 
-**Status:** open. It is fixed for a node whose free bytes are below a twentieth of its capacity.
+**Status:** fixed in 0.5.0.
 
 **Found by:** model-run testing of the fixes in 0.4.0.
 
 **Symptom:** 30 disks fail over to a witness of 500 MiB with 40 MiB free, and write 4 MiB each at once. Seven of them
-hang, and overwrites of the node's own disk fail with `ENOSPC`. It was found with 8 MiB free.
+hang, and overwrites of the node's own disk fail with `ENOSPC`.
 
-**Cause:** A mirror offers all of its free bytes to every owner, and cannot refuse a write. The concurrent writes exceed
+**Cause:** A mirror offered all of its free bytes to every owner, and cannot refuse a write. The concurrent writes exceeded
 those and the room for garbage.
 
-**Fix:** Partial. Below a twentieth of the capacity, the free bytes are divided among the new mirrors, like the lent
-room in bug-new_mirrors_overfill_node.md.
+**Fix:** An owner obtains [credit](space-ledger.md#credits) before it logs a write.
 
-**Failed attempts:** Dividing any amount was rejected before any code: a large object would be refused on a node with
-ample space. A full fix needs owners to reserve space on the mirror before they log a write. That was not tried.
+**Failed attempts:** Version 0.4.0 divided the free bytes below a twentieth of the capacity. Dividing any amount would refuse a large object on a
+node with ample space.
 
-**Cost:** On such a node, a write above its volume's part fails with `ENOSPC` even if the others are idle.
+**Cost:** A round trip for a large write to a small or nearly full mirror.
 
-**Test:** `NewMirrors.ConcurrentWritesShareTheLastFreeBytes` for the fixed case, and
-`tests/known_bugs/scripts/failover_overfills_nearly_full_witness.py` for the open one.
+**Test:** `NewMirrors.ConcurrentWritesTakeExactlyTheFreeBytes`, and `test_disks_that_fail_over_to_a_nearly_full_witness_take_only_its_free_bytes`.

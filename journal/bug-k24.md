@@ -1,6 +1,6 @@
 # A restore that loses its space or a shard midway refuses I/O until an operator acts
 
-**Status:** open.
+**Status:** fixed in 0.5.0 for space that another volume takes. A shard without a majority stops I/O with or without a restore. Open for the rollback below.
 
 **Found by:** a model-run review of the documented limits.
 
@@ -11,13 +11,13 @@ likewise. So does a rollback without space for the discarded ranges, if an impor
 **Cause:** A restore overwrites the volume in place. Partly restored content must not be served, and the earlier content
 is gone.
 
-**Fix:** None. It needs a reservation that binds the owners of all other volumes on those nodes, or a restore that
-shares the snapshot's extents.
+**Fix:** Both copies [reserve the space](space-ledger.md#reservations) before the restore begins. A rollback reserves it only when it begins: reserving it
+before the punches would refuse an import that fits, because of a rollback that is almost never needed.
 
 **Failed attempts:** The [check before the first write](bug-restore_begins_without_space.md) reserves nothing, and counts
 the [backfill](bug-restore_space_check_omissions.md) of no other volume. A trial build let a restore also use the 5% of a node that is kept
-for overwrites. The restore of `k24.py` still stopped.
+for overwrites. The restore still stopped.
 
-**Cost:** None.
+**Cost:** The reservation of a command that is killed before the restore begins lasts 30 s.
 
-**Test:** `k24.py` in `tests/known_bugs`.
+**Test:** `ReservedRestore`.

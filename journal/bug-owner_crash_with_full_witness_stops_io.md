@@ -1,6 +1,6 @@
 # An owner's crash with a full witness stops all I/O
 
-**Status:** open.
+**Status:** fixed in 0.5.0.
 
 **Found by:** model-run testing of ownership and NBD.
 
@@ -10,15 +10,15 @@ witness's file system. The volume refuses even reads, until the witness has spac
 **Cause:** The surviving mirror serves only once the new one has logged its tail. That exceeds the witness's reserve,
 which has a sixty-fourth of the stored data, from 4 to 128 MiB.
 
-**Fix:** Partial. The witness learns of a commit from the owner within about 10 ms, or from a waiting client. In a failover to a
+**Fix:** While the witness may be full, a commit awaits the mirror's [confirmation](space-ledger.md#the-tail-of-a-failover), so a surviving mirror can discard the rest (R34).
+Version 0.4.0 had a part of this. The witness learns of a commit from the owner within about 10 ms, or from a waiting client. In a failover to a
 full witness, a mirror that has not restarted applies its tail up to that sequence, as after a commit notice (R9). The new
-mirror receives that part with the old data. A large tail that is uncommitted or unreported still stops I/O.
+mirror receives that part with the old data. A large tail that is uncommitted or unreported still stopped I/O.
 
-**Failed attempts:** The [discard by an owner](bug-failover_to_full_witness_stops_io.md) does not apply: a mirror cannot
+**Failed attempts:** The [discard by an owner](bug-failover_to_full_witness_stops_io.md) did not apply: a mirror could not
 tell which part of the remaining tail was acknowledged. Serving the tail from one disk would show writes that a single further
 fault can take back.
 
-**Cost:** None.
+**Cost:** A round trip per commit in that state.
 
-**Test:** `StalledFailover.MirrorServesACommittedTailThatAFullWitnessCannotLog`.
-`owner_crash_with_full_witness_stops_io.py` in `tests/known_bugs` shows the rest.
+**Test:** `StalledFailover.MirrorServesACommittedTailThatAFullWitnessCannotLog`, and `OwnerCrashWithFullWitness`.

@@ -14,6 +14,9 @@ a block only to the file system's reserved user or group, or with `CAP_SYS_RESOU
 capability, and a unit with that one has not been tried. The documents specify `mkfs.ext4 -m 0`, with which the node
 starts.
 
+**Failed attempts:** The unit was given `AmbientCapabilities=CAP_SYS_RESOURCE`, and that was taken back untested: the test machine lacks the capability, and
+on such a host the unit would not start at all. A refusal to format would refuse every developer's default file system. The [ledger](space-ledger.md) does not bind other programs.
+
 **Cost:** None.
 
 **Test:** `reserved_blocks_absorb_reserve.py` in `tests/known_bugs`.

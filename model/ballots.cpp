@@ -67,6 +67,7 @@ std::vector<Value> Protocol::list_recovery_values(int node, const Message& promi
                                : make_value(witness, node, other_copy, final_writes));
   if (const Value value = make_tail_discard_value(node, final_writes)) values.push_back(value);
   if (const Value value = make_uncommitted_discard_value(node, final_writes)) values.push_back(value);
+  if (const Value value = make_unconfirmed_discard_value(node, final_writes)) values.push_back(value);
   for (int spare = 0; spare < options_.node_count; ++spare) {
     if (find_role(state_, self.disk.generation, spare) != kNotMember) continue;
     values.push_back(is_complete ? make_value(node, spare, witness, final_writes)

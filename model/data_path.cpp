@@ -45,11 +45,24 @@ void Protocol::expand_replication(const Message& message) {
     send_message(next, {MessageType::replicated, message.generation, message.number});
     return;
   }
+  if (message.type == MessageType::confirm) {
+    const int mirror = configuration.member[kMirror];
+    if (!can_serve(state_, mirror, message.generation, kMirror)) return;
+    State& next = add_transition("confirm write", mirror, message.writes);
+    next.nodes[mirror].confirmed_writes |= message.writes;
+    send_message(next, {MessageType::confirmed, message.generation, message.number});
+    return;
+  }
   const int owner = configuration.member[kOwner];
   const Node& self = state_.nodes[owner];
   if (self.disk.generation != message.generation || self.pending_sequence != message.number ||
       (self.disk.writes & self.pending_write) == 0)
     return;
+  if (options_.confirms && message.type == MessageType::replicated) {
+    send_message(add_transition("request the confirmation of write", owner, self.pending_write),
+                 {MessageType::confirm, message.generation, message.number, self.pending_write});
+    if (!options_.commits_unconfirmed) return;
+  }
   State& next = add_transition("acknowledge write", owner, self.pending_write);
   next.acknowledged[message.generation] |= self.pending_write;
   if (options_.discards) next.nodes[owner].disk.committed_writes |= self.pending_write;

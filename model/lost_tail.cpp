@@ -33,7 +33,8 @@ WriteSet Protocol::get_recovery_commits(int node, const Message& promise, WriteS
   const WriteSet other_copy_writes =
       promise.type == MessageType::witness_promise ? self.adopted_writes : promise.writes;
   return (final_writes == current.final_writes ? current.committed_writes : current.final_writes) |
-         self.disk.committed_writes | promise.committed_writes | (self.disk.writes & other_copy_writes);
+         self.disk.committed_writes | self.confirmed_writes | promise.committed_writes |
+         (self.disk.writes & other_copy_writes);
 }
 
 // A failover without the writes that `node` would hold if they had been committed, as in draft_recovery_successor.
@@ -55,6 +56,19 @@ Value Protocol::make_uncommitted_discard_value(int node, WriteSet final_writes) 
   if (!options_.discards || (self.pending_write & self.disk.writes) == 0 || final_writes != self.disk.writes) return 0;
   Configuration successor = values_[make_rotation_value(node, final_writes)];
   successor.discarded_writes = self.pending_write;
+  return intern_configuration(successor);
+}
+
+// A failover without the writes of this generation that the mirror `node` has logged and not confirmed, as in
+// discard_unconfirmed_tail. Returns 0 if there are none.
+Value Protocol::make_unconfirmed_discard_value(int node, WriteSet final_writes) {
+  const Node& self = state_.nodes[node];
+  const WriteSet writes = self.disk.writes & ~get_own_configuration(node).final_writes & ~self.confirmed_writes;
+  if (!options_.confirms || get_role(state_, node) != kMirror || writes == 0 || final_writes != self.disk.writes)
+    return 0;
+  if (!is_in_listed_boot(state_, node) && !options_.discard_after_restart) return 0;
+  Configuration successor = values_[make_rotation_value(node, final_writes)];
+  successor.discarded_writes = writes;
   return intern_configuration(successor);
 }
 

@@ -14,7 +14,8 @@ struct Options {
   int ballot_limit = 2;   // Recovery ballots only.
   int restart_limit = 1;  // Without the restarts from an old disk.
   int old_disk_limit = 1;
-  int discards = 0;         // Adds backfill sources, committed writes and the discard of a lost tail (R18).
+  int discards = 0;  // Adds backfill sources, committed writes and the discard of a lost tail (R18).
+  int confirms = 0;  // With `discards`: a commit awaits the mirror's confirmation, and a mirror discards the rest.
   int data_loss_limit = 0;  // Restarts that lose a node's writes but not its votes. Two losses exceed the fault budget.
   int keepers = 0;          // Adds the catch-up without the witness, between copies whose keepers confirm them (R28).
   int skips = 0;            // Adds the catch-up without any one member, if neither of the others is reverted (R33).
@@ -51,6 +52,7 @@ struct Options {
   int catch_up_without_seal = 0;
   int ballot_zero_after_restart = 0;
   int r15_ignores_boot = 0;
+  int commits_unconfirmed = 0;
   int no_discard = 0;
   int discard_ignores_sources = 0;
   int discard_ignores_commits = 0;

@@ -121,14 +121,16 @@ bool Protocol::is_deliverable(const State& state, const Message& message) const 
         return node != get_proposer(state, message) &&
                std::pair(disk.generation, disk.promise) <= std::pair(message.generation, message.number);
       });
-    case MessageType::replicate: {
+    case MessageType::replicate:
+    case MessageType::confirm: {
       const int node = configuration.member[kMirror];
       const Node& mirror = state.nodes[node];
       return options_.generation_survives_restart ||
              (mirror.boot == configuration.boot[kMirror] &&
               (mirror.disk.generation < message.generation || can_serve(state, node, message.generation, kMirror)));
     }
-    case MessageType::replicated: {
+    case MessageType::replicated:
+    case MessageType::confirmed: {
       const Node& owner = state.nodes[configuration.member[kOwner]];
       return options_.generation_survives_restart ||
              (owner.disk.generation == message.generation && owner.pending_sequence == message.number);
@@ -173,7 +175,7 @@ const std::vector<Transition>& Protocol::expand_state(const State& state) {
     const Message& message = state.messages[index];
     if (message.type == MessageType::prepare || message.type == MessageType::accept) {
       expand_acceptor(message);
-    } else if (message.type == MessageType::replicate || message.type == MessageType::replicated) {
+    } else if (message.type >= MessageType::replicate) {
       expand_replication(message);
     } else {
       expand_reply(message);

@@ -78,6 +78,7 @@ class Protocol {
   void expand_discard(int owner);
   Value make_tail_discard_value(int node, WriteSet final_writes);
   Value make_uncommitted_discard_value(int node, WriteSet final_writes);
+  Value make_unconfirmed_discard_value(int node, WriteSet final_writes);
 
   const Options options_;
   std::vector<Configuration> values_{Configuration{}};

@@ -49,8 +49,10 @@ struct Node {
   std::uint8_t boot, heard_roles, active_ballot, in_phase_two;
   WriteSet pending_write;
   std::uint8_t pending_sequence;
-  WriteSet adopted_writes;   // The other copy's position at the catch-up. The data is not transferred.
-  WriteSet observed_writes;  // Those that cannot have been committed without this process.
+  WriteSet adopted_writes;    // The other copy's position at the catch-up. The data is not transferred.
+  WriteSet observed_writes;   // Those that cannot have been committed without this process.
+  WriteSet confirmed_writes;  // With Options::confirms, of a mirror: the owner has told it that both logs hold them.
+  std::uint8_t padding;
 };
 
 enum class MessageType : std::uint8_t {
@@ -61,7 +63,9 @@ enum class MessageType : std::uint8_t {
   accepted,
   witness_accepted,  // With Options::keepers only.
   replicate,
-  replicated
+  replicated,
+  confirm,  // With Options::confirms only.
+  confirmed
 };
 
 struct Message {

@@ -32,6 +32,7 @@ Task<> CommitReporter::run_reports() {
       if (reply) {
         reported_sequence_ = request.committed;
         backoff = initial_backoff;
+        volume_.get_owner()->get_pipeline()->observe_witness_space(reply->is_full);
       } else {
         if (is_connection_failure(reply.error().code)) co_await node.monitor.wait_for_answer(configuration.witness);
         delay = backoff.draw_delay();

@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "base/log.h"
+#include "node/mirror_role.h"
 #include "node/proposer.h"
 #include "replication/copy.h"
 #include "replication/quarantine.h"
@@ -117,6 +118,12 @@ bool has_unlisted_discard(Generation previous, const Configuration& next) {
   return next.discarded_ranges.size() >= kHistoryLimit && previous < next.discarded_ranges.front().generation;
 }
 
+// True if the mirror, in the boot that `current` lists, becomes the owner of a `successor` that can serve.
+bool is_takeover(const Configuration& current, const Configuration& successor) {
+  return successor.generation == current.generation + 1 && successor.owner == current.mirror &&
+         current.stopped_since == 0 && successor.stopped_since == 0;
+}
+
 }  // namespace
 
 Task<> fetch_tail(Volume& volume) {
@@ -187,9 +194,26 @@ void discard_uncommitted_tail(const Volume& volume, Configuration& successor) {
 
 void apply_committed_tail(Volume& volume, const Configuration& successor) {
   const Configuration& current = volume.get_configuration();
-  if (volume.get_role() != Role::mirror || !volume.is_in_listed_boot() || successor.owner != current.mirror) return;
-  if (current.stopped_since != 0 || successor.stopped_since != 0) return;
+  if (volume.get_role() != Role::mirror || !volume.is_in_listed_boot() || !is_takeover(current, successor)) return;
   apply_committed(volume.get_node().store, current.volume, successor.committed_sequence);
+}
+
+void discard_unconfirmed_tail(const Volume& volume, Configuration& successor) {
+  const MirrorRole* mirror = volume.get_mirror();
+  const CopyState& copy = volume.get_copy();
+  if (mirror == nullptr || !is_takeover(volume.get_configuration(), successor)) return;
+  if (!copy.gaps.empty() || copy.get_last_sequence() != successor.start_sequence) return;
+  const Sequence committed = std::max(successor.committed_sequence, mirror->get_confirmed_sequence());
+  successor.committed_sequence = committed;
+  // The owner of `successor` applies what precedes a discarded range, so all of that must be in both logs.
+  if (mirror->get_commit_limit() <= committed && committed < successor.start_sequence)
+    successor.discarded_ranges.push_back({successor.generation, committed, successor.start_sequence});
+}
+
+void apply_confirmed_tail(Store& store, const Configuration& previous, const Configuration& next,
+                          Sequence confirmed_sequence) {
+  if (is_takeover(previous, next))
+    apply_committed(store, next.volume, std::min(confirmed_sequence, next.committed_sequence));
 }
 
 Task<> propose_discard(Volume& volume, Gap range, std::string initiator) {

@@ -30,6 +30,14 @@ void discard_uncommitted_tail(const Volume& volume, Configuration& successor);
 // committed, as after the owner's commit notice (R9). The new mirror then receives that part with the old data.
 void apply_committed_tail(Volume& volume, const Configuration& successor);
 
+// For the same case, afterwards. That mirror counts what it has confirmed as committed, and lists the rest of its tail
+// as discarded if the owner could not commit it without a confirmation (R34).
+void discard_unconfirmed_tail(const Volume& volume, Configuration& successor);
+// Call it while a mirror installs `next`, after its tail is cut. Until `next` was chosen, the owner could still discard
+// a confirmed mutation. `confirmed_sequence` is that of the MirrorRole of `previous`.
+void apply_confirmed_tail(Store& store, const Configuration& previous, const Configuration& next,
+                          Sequence confirmed_sequence);
+
 // For a task spawned on an owner that lacks `range`. Resumes only if the successor is not chosen at once.
 Task<> propose_discard(Volume& volume, Gap range, std::string initiator);
 

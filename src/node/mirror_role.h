@@ -19,6 +19,14 @@ class MirrorRole {
 
   Result<ReplicateReply> handle_start(const StartGenerationRequest& request);
   Result<ReplicateReply> handle_replicate(ReplicateRequest request);
+  void confirm_sequence(Sequence logged) { confirmed_sequence_ = std::max(confirmed_sequence_, logged); }
+
+  // Both logs hold the mutations up to it.
+  Sequence get_confirmed_sequence() const { return confirmed_sequence_; }
+  // No generation can have committed a later mutation (R34).
+  Sequence get_commit_limit() const {
+    return std::max({volume_.get_configuration().start_sequence, acknowledged_sequence_, confirmed_sequence_});
+  }
 
  private:
   ReplicateReply make_reply(const std::optional<CreditRequest>& credit);
@@ -33,6 +41,8 @@ class MirrorRole {
   Volume& volume_;
   NodeContext& node_;
   MirrorCredit credit_{node_.store, volume_.get_configuration().volume, node_.mirror_count};
+  Sequence confirmed_sequence_ = 0;
+  Sequence acknowledged_sequence_ = 0;  // The last that the owner may commit without a confirmation.
   bool is_started_ = false;
   bool is_checking_owner_ = false;
   bool is_checking_packet_size_ = false;

@@ -102,7 +102,7 @@ Task<Result<ReportCommitReply>> handle_report_commit(HandlerContext& context, Re
   const Result<Volume*> volume = find_current_volume(context, request.target);
   if (!volume) co_return std::unexpected(volume.error());
   (*volume)->get_commit_receiver().handle_report(request.committed);
-  co_return ReportCommitReply{.defers_saves = true};
+  co_return ReportCommitReply{.defers_saves = true, .is_full = !context.node.has_space_for_copy()};
 }
 
 Task<Result<ReplicateReply>> handle_start_generation(HandlerContext& context, StartGenerationRequest request) {
@@ -165,6 +165,7 @@ Task<Result<EmptyReply>> handle_confirm(HandlerContext& context, ConfirmRequest 
   const Result<Volume*> volume = find_mirror(context, request.target);
   if (!volume) co_return std::unexpected(volume.error());
   (*volume)->get_limit_debt().merge_debt(LimitDebt::convert_microseconds(request.limit_debt_us));
+  (*volume)->get_mirror()->confirm_sequence(request.logged_sequence);
   co_return EmptyReply{};
 }
 

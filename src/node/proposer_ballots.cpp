@@ -208,6 +208,7 @@ Task<std::optional<Configuration>> Proposer::choose_successor(const Round& round
     if (!input.spare && round.witness_reply && !round.witness_reply->can_host_copy) {
       discard_uncommitted_tail(volume_, *successor);
       apply_committed_tail(volume_, *successor);
+      discard_unconfirmed_tail(volume_, *successor);
     }
   }
 

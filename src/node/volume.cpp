@@ -51,6 +51,7 @@ void Volume::install(const Configuration& next) {
   if (get_limits(next.properties) != get_limits(get_configuration().properties)) limit_debt_ = {};
   if (owner_) clock_.set_time_ms(owner_->get_pipeline()->get_clock().get_time_ms());
   if (!is_copy(get_role()) || next.generation != get_configuration().generation + 1) clock_ = {};
+  const Sequence confirmed_sequence = mirror_ ? mirror_->get_confirmed_sequence() : 0;
   owner_.reset();
   mirror_.reset();
   copy_watch_.reset();
@@ -64,6 +65,7 @@ void Volume::install(const Configuration& next) {
   const bool needs_rebuild =
       remove_discarded_mutations(node_.store, get_configuration().generation, next) || record_.needs_rebuild;
   settle_tail(next);
+  apply_confirmed_tail(node_.store, get_configuration(), next, confirmed_sequence);
   const Sequence last_valid = std::min({next.start_sequence, find_divergence_limit(get_configuration(), next),
                                         find_discard_limit(get_configuration().generation, next)});
   restrict_quarantined_copies(node_.store, next.volume, next.is_deleted ? 0 : last_valid);

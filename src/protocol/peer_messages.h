@@ -91,6 +91,7 @@ struct RelayRecordRequest {
 
 struct ReportCommitReply {
   bool defers_saves = false;  // Without it, an owner of version 0.4 reports only every 5 s.
+  bool is_full = false;       // The witness may be unable to log a tail as the new mirror.
 };
 
 // From the owner to the witness, which can then tell if both copies lose committed mutations (R18).
@@ -155,6 +156,8 @@ struct ReplicateRequest {
   std::uint64_t limit_debt_us = 0;   // Until the volume's rate limits let its next request start.
   std::uint64_t volume_time_ms = 0;  // Of the VolumeClock; 0 if it is not known, and from release 0.4.
   std::optional<CreditRequest> credit;
+  // The owner commits `mutations` on this reply only after a ConfirmRequest that covers them has succeeded (R34).
+  bool awaits_confirmation = false;
 };
 
 // Succeeds if the receiver is the unsealed mirror of the generation, in its listed boot (R8).
@@ -163,6 +166,7 @@ struct ConfirmRequest {
   using Reply = EmptyReply;
   Target target;
   std::uint64_t limit_debt_us = 0;  // As in ReplicateRequest.
+  Sequence logged_sequence = 0;     // Both logs hold the mutations up to it.
 };
 
 struct SubscribeReply {

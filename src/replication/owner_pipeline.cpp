@@ -19,6 +19,9 @@ constexpr Duration kMinResendDelay = 5ms, kMaxResendDelay = 1s;
 // An idle mirror learns the last commit after this delay, and can then release its tail's memory.
 constexpr Duration kMinCommitNoticeDelay = 1s, kMaxCommitNoticeDelay = 10s;
 constexpr std::size_t kMaxUnannouncedBytes = 128 * kKiB;
+// Without a recent report, the witness is only known to have the reserve of a full file system.
+constexpr Duration kWitnessReportLifetime = 1s;
+constexpr std::size_t kMaxUnconfirmedTailBytes = 128 * kKiB;
 constexpr Duration kEmptyBacklogTimeout = 200ms;
 // Behind this many disk reads, a read outlasts a round trip, so confirmations keep an interval and each covers more
 // reads.
@@ -152,7 +155,7 @@ Task<> OwnerPipeline::run_confirmation() {
   const Instant send_time = get_time();
   next_confirmation_time_ = send_time + kBusyConfirmationInterval;
   is_last_confirmation_unsent_ = false;
-  const ConfirmRequest request{get_mirror_target(), get_limit_debt().get_microseconds()};
+  const ConfirmRequest request{get_mirror_target(), get_limit_debt().get_microseconds(), logged_sequence_};
   while (!is_stopped_) {
     const auto reply = transport_.start_request(configuration_.mirror.name, request, kConfirmOptions);
     co_await wait_for_mirror(confirmation_channel_, reply);
@@ -196,6 +199,16 @@ Task<> OwnerPipeline::run_commit_notice() {
   if (announced_commit_ < committed_) send_mutations();
 }
 
+void OwnerPipeline::observe_witness_space(bool is_full) {
+  is_witness_full_ = is_full;
+  witness_report_time_ = get_time();
+}
+
+bool OwnerPipeline::must_confirm_commits() const {
+  return is_active_ && (is_witness_full_ || (uncommitted_bytes_ > kMaxUnconfirmedTailBytes &&
+                                             get_time() > witness_report_time_ + kWitnessReportLifetime));
+}
+
 // Sends at least one request, which also carries the committed sequence. An interrupted stream does when it resumes.
 void OwnerPipeline::send_mutations() {
   while (!is_stopped_ && !is_stream_interrupted_) {
@@ -207,21 +220,27 @@ void OwnerPipeline::send_mutations() {
     announced_commit_ = committed_;
     request.limit_debt_us = get_limit_debt().get_microseconds();
     request.volume_time_ms = clock_.get_time_ms();
+    request.awaits_confirmation = !request.mutations.empty() && must_confirm_commits();
     request.credit = sent_ == copy.get_last_sequence() ? credit_.make_request(awaited_credit_bytes_) : CreditRequest();
     const auto reply = transport_.start_request(configuration_.mirror.name, request, kReplicateOptions);
     scope_.spawn(track_replication(reply, request.mutations.empty() ? committed_ : sent_,
-                                   !request.mutations.empty() || !is_active_));
+                                   !request.mutations.empty() || !is_active_, request.awaits_confirmation));
     if (sent_ == get_copy().get_last_sequence()) return;
   }
 }
 
-Task<> OwnerPipeline::track_replication(Future<Result<Bytes>> reply, Sequence through, bool needs_sync) {
+Task<> OwnerPipeline::track_replication(Future<Result<Bytes>> reply, Sequence through, bool needs_sync,
+                                        bool awaits_confirmation) {
   const Instant send_time = get_time();
   const Future<Done> synced = needs_sync ? store_.sync() : Future<Done>::make_ready({});
   const Future<Done> prefetched = store_.prefetch_tail(configuration_.volume);
   if (!co_await wait_for_acknowledgement(reply)) co_return;
   co_await synced;
   co_await prefetched;
+  if (awaits_confirmation && through > committed_) {
+    logged_sequence_ = std::max(logged_sequence_, through);
+    if (!co_await confirm_generation()) co_return;
+  }
   if (through > committed_ && store_.find_stepped_read(configuration_.volume)) co_await wait_for_stepped_reads();
   if (is_stopped_) co_return;
   const Result<ReplicateReply> mirror = decode<ReplicateReply>(*reply.get_value());

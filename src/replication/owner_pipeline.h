@@ -59,6 +59,8 @@ class OwnerPipeline {
   bool has_waiting_request() const { return !commit_waiters_.empty() || !confirmations_.empty(); }
   bool is_mirror_complete() const { return is_mirror_complete_; }
   void mark_mirror_complete() { is_mirror_complete_ = true; }
+  // Reports what the witness has just said of its space.
+  void observe_witness_space(bool is_full);
   Sequence get_committed_sequence() const { return committed_; }
   std::uint64_t get_written_bytes() const { return written_bytes_; }
   // How long this generation has served since a request that may have opened or renewed a mount's session.
@@ -170,7 +172,10 @@ class OwnerPipeline {
   void start_stream();
   Task<> resume_stream();
   void send_mutations();
-  Task<> track_replication(Future<Result<Bytes>> reply, Sequence through, bool needs_sync);
+  // True if the witness may have no space for the uncommitted mutations, should it replace this node (R34).
+  bool must_confirm_commits() const;
+  Task<> track_replication(Future<Result<Bytes>> reply, Sequence through, bool needs_sync,
+                           bool awaits_confirmation = false);
   // For a request of the stream. Yields false if the pipeline has stopped, or the request has been resent.
   Task<bool> wait_for_acknowledgement(Future<Result<Bytes>> reply);
   // Yields once `reply` is ready or the pipeline has stopped.
@@ -198,6 +203,8 @@ class OwnerPipeline {
   bool is_mirror_complete_ = false;
   StoreUsage mirror_usage_;
   Instant mirror_usage_time_;
+  bool is_witness_full_ = false;
+  Instant witness_report_time_ = Instant::min();
   OwnerCredit credit_;
   std::size_t awaited_credit_bytes_ = 0;
   Instant last_renewal_time_;  // Or that of the activation.
@@ -214,6 +221,7 @@ class OwnerPipeline {
   Sequence committed_ = 0;
   Sequence sent_ = 0;
   Sequence announced_commit_ = 0;
+  Sequence logged_sequence_ = 0;  // The last in both logs that has awaited a confirmation.
   std::size_t uncommitted_bytes_ = 0;
   std::size_t reading_bytes_ = 0;
   std::size_t reading_count_ = 0;

@@ -38,7 +38,8 @@ void MirrorCredit::grant_credit(const std::optional<CreditRequest>& request, boo
   const std::uint64_t margin_bytes = usage.capacity_bytes / kGrowthMarginDivisor;
   const std::uint64_t lent_bytes = margin_bytes / kLentMarginDivisor;
   if (lacks_old_data) {
-    usage.overwrite_bytes = store::subtract_saturating(usage.overwrite_bytes, margin_bytes - lent_bytes);
+    usage.overwrite_bytes =
+        store::subtract_saturating(usage.overwrite_bytes, margin_bytes - lent_bytes + usage.tail_bytes);
     if (!request) usage.overwrite_bytes /= mirror_count_;
   }
   reply.free_bytes = usage.free_bytes;

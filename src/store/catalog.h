@@ -9,7 +9,7 @@ struct Copy {
   CopyState state;
   ContentSummary content;  // Of the head.
   Layers layers;
-  std::deque<SegmentUsage::Pin> tail_data;  // Where the extent data of each mutation of state.tail is.
+  std::deque<SegmentUsage::TailPin> tail_data;  // Where the extent data of each mutation of state.tail is.
   DeferredPunches punches;
   bool is_dirty = false;
   Sequence prefetched_sequence = 0;

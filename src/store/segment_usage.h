@@ -33,18 +33,27 @@ class SegmentUsage {
     SegmentUsage* usage_;
     StreamRange range_;
   };
-  // Also counts the range in get_deferred_bytes. It is for written data that has not all reached the extent index.
-  class DeferredPin {
+  // Also counts the range in one of the totals.
+  class CountedPin {
    public:
-    DeferredPin(SegmentUsage& usage, StreamRange range) : usage_(&usage), pin_(usage, range) {
-      usage.deferred_bytes_ += range.length;
+    CountedPin(SegmentUsage& usage, StreamRange range, std::uint64_t& total) : total_(&total), pin_(usage, range) {
+      total += range.length;
     }
-    DeferredPin(DeferredPin&&) noexcept = default;
-    ~DeferredPin() { usage_->deferred_bytes_ -= pin_.get_range().length; }
+    CountedPin(CountedPin&&) noexcept = default;
+    ~CountedPin() { *total_ -= get_range().length; }
+    StreamRange get_range() const { return pin_.get_range(); }
 
    private:
-    SegmentUsage* usage_;
+    std::uint64_t* total_;
     Pin pin_;
+  };
+  // For written data that has not all reached the extent index.
+  struct DeferredPin : CountedPin {
+    DeferredPin(SegmentUsage& usage, StreamRange range) : CountedPin(usage, range, usage.deferred_bytes_) {}
+  };
+  // For the data of a mutation that is not applied.
+  struct TailPin : CountedPin {
+    TailPin(SegmentUsage& usage, StreamRange range) : CountedPin(usage, range, usage.tail_bytes_) {}
   };
   // Tells whether nothing more will be appended to a segment.
   using SealedPredicate = std::function<bool(SegmentId)>;
@@ -73,6 +82,7 @@ class SegmentUsage {
   std::uint64_t get_segment_count() const { return entries_.size(); }
   std::uint64_t get_live_bytes() const { return live_bytes_; }
   std::uint64_t get_deferred_bytes() const { return deferred_bytes_; }
+  std::uint64_t get_tail_bytes() const { return tail_bytes_; }
   // Returns the lowest id from `first` on that is above every known segment below `limit`.
   SegmentId find_unused_id(SegmentId first, SegmentId limit) const;
 
@@ -123,6 +133,7 @@ class SegmentUsage {
   std::set<std::pair<std::uint64_t, SegmentId>> ranking_;  // By get_rank.
   std::uint64_t live_bytes_ = 0;
   std::uint64_t deferred_bytes_ = 0;
+  std::uint64_t tail_bytes_ = 0;
   std::vector<SegmentId> dirty_segments_;  // It may name removed segments.
   std::vector<StreamRange> queued_removals_;
   std::map<SegmentId, std::vector<SummaryEntry>> unsaved_summaries_;

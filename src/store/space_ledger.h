@@ -26,7 +26,8 @@ class SpaceLedger {
   // Returns the `target_bytes`, or 0 if there is no reservation.
   std::uint64_t get_reservation(VolumeId volume) const;
 
-  // Returns the part of `usage`, which `store` has measured, that is not promised to other volumes than `volume`.
+  // Returns the part of `usage`, which `store` has measured, that is neither promised to other volumes than `volume`
+  // nor taken by their tails.
   StoreUsage subtract_promises(StoreUsage usage, Store& store, VolumeId volume);
 
  private:

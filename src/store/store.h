@@ -187,6 +187,7 @@ struct StoreUsage {
   // The largest write that fits once the garbage is collected, if that is more than free_bytes.
   std::uint64_t overwrite_bytes = 0;
   bool is_reserve_exhausted = false;  // Not even a deletion within a volume fits. Metadata and drops still do.
+  std::uint64_t tail_bytes = 0;       // The extent data of all copies' tails, which is not live yet.
   std::uint64_t promised_bytes = 0;   // What the SpaceLedger has subtracted from free_bytes.
 
   std::uint64_t get_write_limit() const { return std::max(free_bytes, overwrite_bytes); }

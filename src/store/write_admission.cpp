@@ -73,7 +73,8 @@ StoreUsage WriteAdmission::get_usage() {
           .free_bytes = space.growth_bytes,
           .sync_stall = std::max(components_.streams.get_log().get_sync_stall(), starved_time),
           .overwrite_bytes = space.overwrite_bytes,
-          .is_reserve_exhausted = space.is_reserve_exhausted};
+          .is_reserve_exhausted = space.is_reserve_exhausted,
+          .tail_bytes = components_.index.get_segment_usage().get_tail_bytes()};
 }
 
 Space WriteAdmission::get_space() {

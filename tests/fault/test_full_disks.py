@@ -24,8 +24,9 @@ ROLES = [pytest.param({"owner": "n0", "mirror": "n1"}, id="owner"),
 
 
 @pytest.fixture
-def machines(create_cluster):
-    return Machines(create_cluster(None), 4, link_rate=None, disk_names=["n0"], disk_size=DISK_SIZE)
+def machines(create_cluster, request):
+    disk_size = getattr(request, "param", DISK_SIZE)
+    return Machines(create_cluster(None), 4, link_rate=None, disk_names=["n0"], disk_size=disk_size)
 
 
 @pytest.fixture
@@ -137,9 +138,9 @@ def test_mirror_slows_large_overwrites_from_many_owners(machines, gateway):
 
 def take_free_space(machines, index):
     """Takes what the node has left free since the last call, as a program that keeps writing does."""
-    directory = machines.disks["n0"].path
-    subprocess.run(["fallocate", "--length", str(DISK_SIZE), directory / f".ballast-{index}"], capture_output=True)
-    assert shutil.disk_usage(directory).free < 8 * MEBIBYTE
+    disk = machines.disks["n0"]
+    subprocess.run(["fallocate", "--length", str(disk.size), disk.path / f".ballast-{index}"], capture_output=True)
+    assert shutil.disk_usage(disk.path).free < 8 * MEBIBYTE
 
 
 @pytest.mark.parametrize("members", ROLES)
@@ -161,13 +162,27 @@ def test_node_starts_votes_and_deletes_while_another_program_keeps_the_disk_full
     check_contents(handles["kept"], contents["kept"])
 
 
-def test_write_that_a_suddenly_full_mirror_cannot_hold_succeeds_on_another_node(machines, gateway):
-    """The owner has logged the write before it learns that the mirror is full, so it cannot refuse it."""
+def fill_idle_mirror(machines, gateway):
+    """Returns a disk whose owner has not heard that its mirror n0 is full."""
     handle = create_disk(machines, gateway, "disk", {"owner": "n1", "mirror": "n0"})
     handle.pwrite(b"x", 0)
     time.sleep(COMMIT_NOTICE_SECONDS)
     take_free_space(machines, 0)
     wait_until(lambda: get_node(machines)["free_bytes"] == 0, "n0 to notice")
+    return handle
+
+
+def test_write_beyond_the_allowance_of_a_suddenly_full_mirror_is_refused(machines, gateway):
+    handle = fill_idle_mirror(machines, gateway)
+    with pytest.raises(nbd.Error, match="ENOSPC"):
+        handle.pwrite(os.urandom(16 * MEBIBYTE), 0)
+    check_contents(handle, b"x".ljust(16 * MEBIBYTE, b"\0"))
+
+
+@pytest.mark.parametrize("machines", [2048 * MEBIBYTE], indirect=True)
+def test_write_that_a_suddenly_full_mirror_cannot_hold_succeeds_on_another_node(machines, gateway):
+    """The write is within the allowance of so large a mirror, so the owner logs it, and then cannot refuse it."""
+    handle = fill_idle_mirror(machines, gateway)
     data = os.urandom(16 * MEBIBYTE)
     handle.pwrite(data, 0)
     assert machines.cluster.get_volume("disk")["mirror"] != "n0"

@@ -1,5 +1,6 @@
 """A full node refuses even the smallest additions, which would otherwise use up its reserve, and still deletes."""
 
+import concurrent.futures
 import errno
 import itertools
 import os
@@ -71,3 +72,47 @@ def test_disk_with_a_large_attachment_is_overwritten_trimmed_and_released(create
     handle.pwrite(b"x" * 512, 0)
     handle.trim(512, 0)
     cluster.run("attachment", "release", "disk")
+
+
+def try_write(handle, byte_count):
+    try:
+        handle.pwrite(os.urandom(byte_count), 0)
+    except nbd.Error as error:
+        assert error.errno == "ENOSPC"
+        return False
+    return True
+
+
+def prepare_nearly_full_node(cluster, members):
+    """Leaves n2 about 20 MiB. Returns a disk that fills it, and 30 empty disks with `members`."""
+    cluster.create_volume("resident", size="1G", owner="n2", mirror="n1")
+    names = [f"disk{index}" for index in range(30)]
+    cluster.run("volume", "create", *names, "--kind", "block", "--size", "16M", *members)
+    gateway = cluster.start_gateway("nbd", "--retry-timeout", "60s")
+    resident = connect_nbd(gateway, "resident")
+    fill_disk(resident)
+    resident.trim(20 << 20, 0)
+    wait_until(lambda: all(node["free_bytes"] > 16 << 20 for node in cluster.run_json("node", "list")["nodes"]),
+               "both copies to free the range")
+    return resident, [connect_nbd(gateway, name) for name in names]
+
+
+def check_concurrent_writes(resident, handles):
+    with concurrent.futures.ThreadPoolExecutor(len(handles)) as executor:
+        success_count = sum(executor.map(lambda handle: try_write(handle, 4 << 20), handles))
+    assert 1 <= success_count <= 7
+    for handle in handles:
+        handle.pread(4096, 0)
+    resident.pwrite(os.urandom(1 << 20), 32 << 20)
+
+
+def test_disks_that_fail_over_to_a_nearly_full_witness_take_only_its_free_bytes(create_cluster):
+    cluster = create_cluster(3, arguments=["--capacity", "256M"])
+    resident, handles = prepare_nearly_full_node(cluster, ["--owner", "n0", "--mirror", "n1"])
+    cluster.kill("n0")
+    check_concurrent_writes(resident, handles)
+
+
+def test_disks_of_a_nearly_full_owner_take_only_its_free_bytes(create_cluster):
+    cluster = create_cluster(3, arguments=["--capacity", "256M"])
+    check_concurrent_writes(*prepare_nearly_full_node(cluster, ["--owner", "n2", "--mirror", "n0"]))

@@ -189,8 +189,8 @@ def test_restore_does_not_begin_while_a_shard_is_unavailable(cluster):
     assert read_export(gateway, "disk") == content
 
 
-def test_killed_restore_on_a_full_node_serves_nothing_and_continues_after_a_deletion(create_cluster):
-    cluster = create_cluster(3, arguments=["--capacity", "256M"])
+def stop_restore_after_its_checks(cluster):
+    """Returns a gateway, the content of each snapshot, and the stopped command that restores the first."""
     create_disk(cluster, size="16M")
     cluster.create_volume("filler", size="1G")
     gateway = cluster.start_gateway("nbd", *RETRY_OPTIONS)
@@ -201,10 +201,33 @@ def test_killed_restore_on_a_full_node_serves_nothing_and_continues_after_a_dele
     cluster.set_breakpoint("restore", "checked")
     command = cluster.spawn("snapshot", "restore", "disk@a")
     wait_until(lambda: read_process_state(command.pid) == "T", "the restore to pass its checks")
+    return gateway, contents, command
+
+
+def fill_nodes(gateway):
     filler = connect_nbd(gateway, "filler")
     with pytest.raises(nbd.Error, match="No space"):
         for offset in range(0, 1024 * MIB, MIB):
             filler.pwrite(os.urandom(MIB), offset)
+
+
+def test_restore_keeps_its_space_while_another_disk_fills_the_nodes(create_cluster):
+    cluster = create_cluster(3, arguments=["--capacity", "256M"])
+    gateway, contents, command = stop_restore_after_its_checks(cluster)
+    fill_nodes(gateway)
+    command.send_signal(signal.SIGCONT)
+    assert command.wait(timeout=60) == 0
+    assert read_export(gateway, "disk") == contents["a"]
+
+
+def test_killed_restore_on_a_full_node_serves_nothing_and_continues_after_a_deletion(create_cluster):
+    cluster = create_cluster(3, arguments=["--capacity", "256M"])
+    gateway, contents, command = stop_restore_after_its_checks(cluster)
+    for name in ("n0", "n1", "n2"):
+        cluster.kill(name)  # That ends its reservations.
+    cluster.start_all()
+    cluster.wait_until_healthy("disk")
+    fill_nodes(gateway)
 
     expect_refusal(cluster, "no_space", "the restore needs", "snapshot", "restore", "disk@a")
     assert read_export(gateway, "disk") == contents["c"]

@@ -168,6 +168,7 @@ void FaultInjector::apply_fault(FaultType type, SimulatedHost& host) {
     case FaultType::stalled_log:
       return impair_disk(host, &MemoryStore::set_stalled, duration);
     case FaultType::full_disk:
+      if (random_.draw_chance(0.3)) return crash_owner_without_space(duration);
       return impair_disk(host, &MemoryStore::set_full, duration);
     case FaultType::corruption:
       return disk_loss_.inject_corruption(host);
@@ -177,6 +178,34 @@ void FaultInjector::apply_fault(FaultType type, SimulatedHost& host) {
         operators_.restart_operator(random_.draw_below(scenario_.operator_count));
       });
   }
+}
+
+// The owner stops while its mirror has a tail, and no other node has space for that (R34).
+void FaultInjector::crash_owner_without_space(Duration duration) {
+  const Configuration& latest = random_.draw_element(oracle_.get_volumes()).second.get_latest();
+  for (SimulatedHost& host : cluster_.hosts) {
+    if (host.is_running() && !host.is_crashing() && !has_copy_on(latest, host.get_name()))
+      impair_disk(host, &MemoryStore::set_full, duration);
+  }
+  random_.schedule(duration / 4, [this, latest, duration] {
+    workload_.trigger_burst();
+    crash_owner_with_tail(latest, duration, /*attempt_count=*/200);
+  });
+}
+
+void FaultInjector::crash_owner_with_tail(const Configuration& configuration, Duration duration, int attempt_count) {
+  SimulatedHost& owner = cluster_.get_host(configuration.owner.name);
+  if (!is_active_ || attempt_count == 0 || !owner.is_running() || owner.is_crashing()) return;
+  const auto get_copy = [&](const Member& member) -> const CopyState& {
+    return cluster_.get_host(member.name).get_image().get_copy(configuration.volume).state;
+  };
+  if (get_copy(configuration.mirror).get_last_sequence() <= get_copy(configuration.owner).applied) {
+    return random_.schedule(random_.draw_duration(1us, scenario_.cluster.store.sync_latency + 1us),
+                            [=, this] { crash_owner_with_tail(configuration, duration, attempt_count - 1); });
+  }
+  report_.increment_counter("fault.owner_crash_without_space");
+  move_tracker_.record_fault(owner.get_name());
+  crash_host(owner, FaultType::crash, duration);
 }
 
 void FaultInjector::crash_host(SimulatedHost& host, FaultType type, Duration duration) {

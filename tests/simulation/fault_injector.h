@@ -33,6 +33,8 @@ class FaultInjector {
   void cut_power(const std::set<std::string>& names, Duration duration);
   std::set<std::string> list_rack_members(const SimulatedHost& host) const;
   void freeze_process(SimulatedHost& host, Duration duration);
+  void crash_owner_without_space(Duration duration);
+  void crash_owner_with_tail(const Configuration& configuration, Duration duration, int attempt_count);
   void slow_down_host();
   void starve_process(SimulatedHost& host, Instant end_time);
   void impair_disk(SimulatedHost& host, void (MemoryStore::*set_impaired)(bool), Duration duration);

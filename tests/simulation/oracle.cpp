@@ -222,6 +222,9 @@ void Oracle::observe_configuration(VolumeHistory& history, const Configuration& 
   }
   if (configuration.generation == 1 && !has_parent(configuration.properties)) check_name(configuration);
   const auto previous = history.configurations.find(configuration.generation - 1);
+  if (previous != history.configurations.end() && configuration.owner == previous->second.mirror &&
+      std::ranges::count(configuration.discarded_ranges, configuration.generation, &DiscardedRange::generation) > 0)
+    report_.increment_counter("discards_by_mirror");
   if (previous != history.configurations.end() &&
       std::ranges::count(previous->second.backfill_sources, configuration.owner.id, &Member::id) != 0 &&
       !configuration.history.back().move) {

@@ -173,18 +173,18 @@ Task<> MemoryStore::complete_syncs() {
   }
 }
 
-// As on a disk, a logged mutation takes its space before it is applied.
 std::uint64_t MemoryStore::count_used_bytes() const {
   std::uint64_t used_bytes = 0;
-  for (const auto& [volume, copy] : image_.copies) {
-    used_bytes += copy.state.allocated_bytes;
-    for (const Mutation& mutation : copy.state.tail) used_bytes += get_payload_size(mutation.operations);
-  }
+  for (const auto& [volume, copy] : image_.copies) used_bytes += copy.state.allocated_bytes;
   return used_bytes;
 }
 
 StoreUsage MemoryStore::measure_usage() {
   const std::uint64_t used_bytes = count_used_bytes();
+  std::uint64_t tail_bytes = 0;
+  for (const auto& [volume, copy] : image_.copies) {
+    for (const Mutation& mutation : copy.state.tail) tail_bytes += get_payload_size(mutation.operations);
+  }
   const std::uint64_t free_bytes = full_size_ ? 0 : store::subtract_saturating(options_.capacity_bytes, used_bytes);
   const std::uint64_t excess_bytes =
       options_.consumes_overwrite_bytes
@@ -194,7 +194,8 @@ StoreUsage MemoryStore::measure_usage() {
           .free_bytes = free_bytes,
           .sync_stall = pending_syncs_.empty() ? Duration::zero() : get_time() - pending_syncs_.front().start_time,
           .overwrite_bytes = free_bytes + store::subtract_saturating(options_.overwrite_bytes, excess_bytes),
-          .is_reserve_exhausted = is_reserve_exhausted_};
+          .is_reserve_exhausted = is_reserve_exhausted_,
+          .tail_bytes = tail_bytes};
 }
 
 std::optional<Bytes> MemoryStore::find_metadata(const std::string& key) {

@@ -170,7 +170,7 @@ TEST_F(NewMirrors, ConcurrentWritesTakeExactlyTheFreeBytes) {
   ASSERT_EQ(caller->run_task(count_concurrent_writes(kBlockSize)), kVolumeCount);
   ASSERT_EQ(get_view().configuration.mirror.id, configuration.witness.id);
   EXPECT_EQ(caller->run_task(count_concurrent_writes(kLength)), 2);
-  cluster->simulator.run_for(500ms);
+  cluster->simulator.run_for(SpaceLedger::kLifetime / 2);
   const StoreUsage usage = get_store(configuration.witness).get_usage();
   EXPECT_GT(usage.free_bytes, 0);
   EXPECT_EQ(usage.promised_bytes, 0);

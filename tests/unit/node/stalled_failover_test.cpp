@@ -1,5 +1,6 @@
 // I/O resumes after the failure of one copy, also if that copy answers probes or holds a tail alone.
 
+#include "base/try.h"
 #include "volume_fixture.h"
 
 namespace fhv {
@@ -152,6 +153,66 @@ TEST_F(StalledFailover, MirrorServesACommittedTailThatAFullWitnessCannotLog) {
   ASSERT_EQ(format_members(), "n1 n2 n0");
   stop_node("n1");
   EXPECT_TRUE(has_tail());
+}
+
+// The owner n0 cannot tell the full witness of its commits, and stops at the given step of a large write.
+class OwnerCrashWithFullWitness : public StalledFailover {
+ protected:
+  static constexpr std::size_t kWriteSize = 256 * kKiB;
+
+  static Task<Result<IoReply>> execute_request(Transport& transport, block::Command command, Bytes payload) {
+    const std::unique_ptr<Client> client = create_client(transport, {10s});
+    FHV_TRY_VALUE(co_return, volume, co_await client->open_volume("v0"));
+    co_return co_await volume->execute({encode(command), payload, !payload.empty()});
+  }
+  static Task<> write_tail(Transport& transport, bool& is_acknowledged) {
+    const Bytes payload = Bytes::copy_from(std::string(kWriteSize, 't'));
+    is_acknowledged = (co_await execute_request(transport, block::Write{}, payload)).has_value();
+  }
+
+  void stop_owner_during_write(const std::function<bool()>& has_reached_step) {
+    fill_other_nodes();
+    cluster->network.block_link("n0", "n2");
+    const auto writer = cluster->create_caller("writer");
+    writer->spawn(write_tail(writer->get_transport(), is_acknowledged));
+    ASSERT_TRUE(cluster->simulator.run_until(has_reached_step, 1s));
+    writer->cancel_tasks();
+    stop_node("n0");
+    cluster->network.unblock_link("n0", "n2");
+  }
+
+  bool has_tail() {
+    const auto reply = caller->run_task(execute_request(get_transport(), block::Read{.length = kWriteSize}, {}));
+    EXPECT_TRUE(reply) << reply.error().message;
+    return reply && Bytes::concatenate(reply->data).view() == std::string(kWriteSize, 't');
+  }
+
+  // The former owner returns, and then the new one fails.
+  void expect_tail_through_second_failover(bool expects_tail) {
+    ASSERT_EQ(has_tail(), expects_tail);
+    filter.is_rejected = [](const ReceivedCall& call) { return call.method == std::to_underlying(Method::subscribe); };
+    start_node("n0");
+    run_for(5s);
+    ASSERT_EQ(format_members(), "n1 n2 n0");
+    stop_node("n1");
+    EXPECT_EQ(has_tail(), expects_tail);
+  }
+
+  bool is_acknowledged = false;
+};
+
+TEST_F(OwnerCrashWithFullWitness, MirrorServesAnAcknowledgedWrite) {
+  ASSERT_NO_FATAL_FAILURE(stop_owner_during_write([&] { return is_acknowledged; }));
+  expect_tail_through_second_failover(true);
+}
+
+TEST_F(OwnerCrashWithFullWitness, MirrorDiscardsAWriteThatItHasNotConfirmed) {
+  const auto has_logged_write = [&] {
+    const std::deque<Mutation>& tail = cluster->get_host("n1").get_durable_image().get_copy(volume_id).state.tail;
+    return !tail.empty() && get_payload_size(tail.back().operations) >= kWriteSize;
+  };
+  ASSERT_NO_FATAL_FAILURE(stop_owner_during_write(has_logged_write));
+  expect_tail_through_second_failover(false);
 }
 
 TEST_F(StalledFailover, FormerMirrorDoesNotReviveTheTailThatItsOwnerDiscarded) {

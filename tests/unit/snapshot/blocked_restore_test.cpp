@@ -229,7 +229,8 @@ class ReservedRestore : public BlockedRestore {
         {.name = "filler", .size_bytes = kDiskSize}, get_shard(0).owner.name, get_shard(0).mirror.name};
     ASSERT_TRUE(caller->run_task(create_volume(get_transport(), filler, "test")));
     for (SimulatedHost& host : cluster->hosts) host.store_options.capacity_bytes = 8 * kMiB;
-    restart_hosts();
+    for (SimulatedHost& host : cluster->hosts) host.crash(false);
+    cluster->start_hosts();
     cluster->simulator.run_for(2min);
     cluster->network.set_call_filter(&filter);
   }
@@ -238,10 +239,6 @@ class ReservedRestore : public BlockedRestore {
     BlockedRestore::TearDown();
   }
 
-  void restart_hosts() {
-    for (SimulatedHost& host : cluster->hosts) host.crash(false);
-    cluster->start_hosts();
-  }
   // The restore then takes several seconds.
   void slow_down_owner() { cluster->get_host(get_shard(0).owner.name).get_store().set_sync_latency(1500ms); }
 
@@ -271,12 +268,13 @@ TEST_F(ReservedRestore, AnotherVolumeCannotTakeItsSpace) {
 }
 
 TEST_F(ReservedRestore, SpaceIsReservedAgainAfterARestart) {
-  slow_down_owner();
-  ASSERT_TRUE(caller->run_task(begin_restore(get_transport(), {"disk", "base"})));
   SimulatedHost& owner = cluster->get_host(get_shard(0).owner.name);
   const VolumeId id = get_shard(0).volume;
-  restart_hosts();
-  owner.get_store().set_sync_latency(1500ms);
+  slow_down_owner();
+  ASSERT_TRUE(caller->run_task(begin_restore(get_transport(), {"disk", "base"})));
+  owner.store_options.sync_latency = 1500ms;
+  for (SimulatedHost& host : cluster->hosts) host.crash(false);
+  for (SimulatedHost& host : cluster->hosts) host.start();
   const auto has_reservation = [&] {
     const ProcessContext context(owner.get_process());
     return owner.get_store().get_ledger().get_reservation(id) > 0;
