@@ -106,7 +106,7 @@ std::string get_group_summary(const std::string& group) {
       {"credential", "Issue, revoke and rotate the credentials that nodes accept"},
       {"device", "List the mapped block devices"},
       {"export", "Show or change which NFS clients may use a file tree"},
-      {"gateway", "Serve volumes over NBD, NFS or S3"},
+      {"gateway", "Serve volumes over NBD, vhost-user-blk, NFS or S3"},
       {"generate", "Print the manual page or the bash completion"},
       {"key", "Create, list and revoke S3 access keys"},
       {"snapshot", "Create, list, delete and restore snapshots of disks and file trees"},

@@ -39,6 +39,10 @@ class DiskClient {
   const std::optional<snapshot::SnapshotInfo>& get_snapshot() const { return snapshot_; }
   // The size is the one seen when the disk was opened.
   const DiskDescription& get_description() const { return description_; }
+  // Whether the disk is now larger than that. It sends nothing: the members report each generation to an open disk.
+  bool has_grown() const {
+    return !snapshot_ && volume_->get_configuration().properties.size_bytes > description_.size_bytes;
+  }
   // False if the holder's name is not admitted, or has not been at some time since the disk was opened.
   bool is_writable() const {
     return !snapshot_ && admits_writer(description_.attachment, holder_, identity_.process, open_epoch_);

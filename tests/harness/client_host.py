@@ -13,7 +13,7 @@ import tempfile
 from pathlib import Path
 
 from harness.environment import REPOSITORY, wait_until
-from harness.guest import HOST_ADDRESS, Guest
+from harness.guest import HOST_ADDRESS, Guest, format_shared_memory_arguments
 
 VIRTIOFSD = "/usr/lib/qemu/virtiofsd"
 CLUSTER_DIRECTORY = "/run/cluster"
@@ -67,8 +67,8 @@ class ClientHost:
         script = SCRIPT.format(cluster_directory=cluster_directory, guest_cluster_directory=CLUSTER_DIRECTORY,
                                binary=binary, binary_directory=binary.parent, repository=REPOSITORY,
                                host_address=HOST_ADDRESS)
-        arguments = ["-cpu", "max", "-m", "1024", "-object", "memory-backend-memfd,id=memory,size=1024M,share=on",
-                     "-numa", "node,memdev=memory", "-chardev", f"socket,id=root,path={socket_path}",
+        arguments = ["-cpu", "max", *format_shared_memory_arguments(1024),
+                     "-chardev", f"socket,id=root,path={socket_path}",
                      "-device", "vhost-user-fs-pci,chardev=root,tag=root"]
         self.guest = Guest(directory, script, modules=["virtiofs", "nbd", "xfs"], has_network=True,
                            arguments=arguments, forwarded_ports=forwarded_ports)

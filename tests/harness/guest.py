@@ -90,6 +90,12 @@ def format_nbd_drive(gateway, export_name):
             "werror=report,rerror=report")
 
 
+def format_shared_memory_arguments(size_mib):
+    """For vhost-user devices, whose back ends map the guest's memory."""
+    return ["-m", str(size_mib), "-object", f"memory-backend-memfd,id=memory,size={size_mib}M,share=on",
+            "-numa", "node,memdev=memory"]
+
+
 class Guest:
     """Boots at construction, runs `script` with `sh -e`, and powers off. Use it as a context manager.
 

@@ -14,7 +14,7 @@ namespace {
 // It covers a restart of the server, and the reopening of a disk that has grown.
 constexpr Duration kMinReconnectTimeout = 5s;
 constexpr Duration kReconnectInterval = 100ms;
-constexpr Duration kGrowthPollInterval = 500ms;  // The poll sends nothing, since the owner pushes each generation.
+constexpr Duration kGrowthPollInterval = 500ms;
 constexpr int kSocketBufferSize = 4 * kMiB;
 
 struct SocketPair {
@@ -38,21 +38,13 @@ struct Connection {
   nbd::Negotiation negotiation;
 };
 
-// Yields once the disk is larger than its export.
-Task<> wait_for_growth(const block::DiskClient& disk) {
-  const auto get_size = [&] { return disk.get_root().get_configuration().properties.size_bytes; };
-  while (disk.get_snapshot() || get_size() <= disk.get_description().size_bytes)
-    co_await sleep_for(kGrowthPollInterval);
-}
-
 class DeviceServer {
  public:
   DeviceServer(Transport& transport, DeviceServerOptions options)
       : options_(std::move(options)),
-        exports_{.holder = options_.request.holder,
-                 .is_read_only = options_.request.is_read_only,
-                 .attach_timeout = std::max(nbd::ExportOptions{}.attach_timeout, options_.retry_timeout),
-                 .waits_if_detached = options_.retry_timeout > 0s},
+        exports_(
+            nbd::apply_retry_timeout({.holder = options_.request.holder, .is_read_only = options_.request.is_read_only},
+                                     options_.retry_timeout)),
         client_(create_gateway_client(transport, {.retry_timeout = options_.retry_timeout})),
         context_{exports_, *client_} {}
 
@@ -145,7 +137,7 @@ class DeviceServer {
     const Future<Status> outcome =
         start_task(scope, nbd::run_transmission(context_, *connection.stream, reader, connection.negotiation));
     scope.spawn([](const block::DiskClient& disk, Future<Status> result) -> Task<> {
-      co_await wait_for_growth(disk);
+      while (!disk.has_grown()) co_await sleep_for(kGrowthPollInterval);
       result.set_value(make_error(ErrorCode::wrong_state, "the disk has grown"));
     }(*connection.negotiation.disk, outcome));
     co_return co_await outcome;

@@ -23,6 +23,13 @@ struct ExportOptions {
   bool waits_if_detached = false;  // As in DiskClient::open_disk.
 };
 
+// Sets `attach_timeout` and `waits_if_detached` for a gateway's --retry-timeout.
+inline ExportOptions apply_retry_timeout(ExportOptions options, Duration retry_timeout) {
+  options.attach_timeout = std::max(options.attach_timeout, retry_timeout);
+  options.waits_if_detached = retry_timeout > 0s;
+  return options;
+}
+
 // What the connections of one thread share.
 struct SessionContext {
   const ExportOptions& options;

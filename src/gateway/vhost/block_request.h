@@ -1,0 +1,32 @@
+#pragma once
+
+// The requests and the configuration of a Virtio block device (Virtio 1.2, section 5.2).
+
+#include "base/bytes.h"
+#include "gateway/vhost/virtqueue.h"
+
+namespace fhv::vhost {
+
+inline constexpr std::uint32_t kMaxQueueCount = 256;
+
+struct BlockRequest {
+  enum class Type : std::uint8_t { read, write, zero, flush, get_id };
+
+  Type type = Type::flush;
+  std::uint64_t offset = 0;
+  std::uint64_t length = 0;  // At most kMaxIoSize for a read or a write.
+};
+
+// Fails with `unsupported` for another type, and with `invalid_argument` for a malformed request.
+Result<BlockRequest> parse_request(const GuestMemory& memory, const DescriptorChain& chain);
+// Copies the data of a write, so that its checksums and both copies see the same bytes.
+Result<Bytes> copy_payload(const GuestMemory& memory, const DescriptorChain& chain, const BlockRequest& request);
+// Stores `reply`, or its error, and returns the size for the used ring.
+std::uint32_t write_reply(GuestMemory& memory, const DescriptorChain& chain, const Result<Bytes>& reply);
+
+std::uint64_t get_block_features(bool is_read_only);
+std::string format_configuration(std::uint64_t size_bytes);
+// Returns the reply to `get_id`, which a guest shows as the disk's serial number.
+Bytes format_serial_number(std::string_view text);
+
+}  // namespace fhv::vhost

@@ -1,0 +1,116 @@
+#include "gateway/vhost/control_channel.h"
+
+#include <sys/socket.h>
+
+#include <array>
+
+#include "base/try.h"
+
+namespace fhv::vhost {
+namespace {
+
+constexpr std::uint32_t kVersion = 1, kVersionMask = 3, kIsReply = 4, kNeedsReply = 8;
+constexpr std::uint32_t kConfigurationChange = 2;
+constexpr std::size_t kMaxPayloadSize = 4 * kKiB;
+constexpr std::size_t kMaxDescriptorCount = 8;
+
+struct Header {
+  std::uint32_t type = 0;
+  std::uint32_t flags = 0;
+  std::uint32_t size = 0;
+};
+
+struct AncillaryData {
+  alignas(cmsghdr) std::array<char, CMSG_SPACE(kMaxDescriptorCount * sizeof(int))> bytes{};
+};
+
+void adopt_descriptors(msghdr& message, std::vector<UniqueDescriptor>& descriptors) {
+  for (cmsghdr* item = CMSG_FIRSTHDR(&message); item != nullptr; item = CMSG_NXTHDR(&message, item)) {
+    if (item->cmsg_level != SOL_SOCKET || item->cmsg_type != SCM_RIGHTS) continue;
+    for (std::size_t offset = 0; offset < item->cmsg_len - CMSG_LEN(0); offset += sizeof(int)) {
+      int descriptor = -1;
+      std::memcpy(&descriptor, CMSG_DATA(item) + offset, sizeof descriptor);
+      descriptors.emplace_back(descriptor);
+    }
+  }
+}
+
+}  // namespace
+
+Status send_message(int socket, std::uint32_t type, bool is_reply, const ControlReply& body) {
+  const Header header{type, kVersion | (is_reply ? kIsReply : 0), static_cast<std::uint32_t>(body.payload.size())};
+  std::string bytes = make_reply(header).payload + body.payload;
+  iovec vector{bytes.data(), bytes.size()};
+  msghdr message{.msg_iov = &vector, .msg_iovlen = 1};
+  AncillaryData ancillary;
+  if (const int descriptor = body.descriptor.get(); descriptor >= 0) {
+    message.msg_control = ancillary.bytes.data();
+    message.msg_controllen = CMSG_SPACE(sizeof descriptor);
+    cmsghdr* const item = CMSG_FIRSTHDR(&message);
+    *item = {.cmsg_len = CMSG_LEN(sizeof descriptor), .cmsg_level = SOL_SOCKET, .cmsg_type = SCM_RIGHTS};
+    std::memcpy(CMSG_DATA(item), &descriptor, sizeof descriptor);
+  }
+  if (::sendmsg(socket, &message, MSG_DONTWAIT | MSG_NOSIGNAL) == std::ssize(bytes)) return {};
+  return make_system_error(errno, fmt::format("send vhost-user message {}", header.type));
+}
+
+Result<UniqueDescriptor> ControlMessage::take_descriptor() {
+  if (descriptors.size() == 1) return std::move(descriptors[0]);
+  return make_error(ErrorCode::invalid_argument, "message {} has {} descriptors; expected 1", std::to_underlying(type),
+                    descriptors.size());
+}
+
+Task<Result<std::size_t>> ControlChannel::receive_bytes(std::span<char> output,
+                                                        std::vector<UniqueDescriptor>& descriptors) {
+  std::size_t received_size = 0;
+  while (received_size < output.size()) {
+    iovec vector{&output[received_size], output.size() - received_size};
+    AncillaryData ancillary;
+    msghdr message{
+        .msg_iov = &vector, .msg_iovlen = 1, .msg_control = &ancillary, .msg_controllen = ancillary.bytes.size()};
+    const ssize_t size = ::recvmsg(socket_.get(), &message, MSG_DONTWAIT | MSG_CMSG_CLOEXEC);
+    if (size < 0 && errno == EAGAIN) {
+      co_await socket_.get_readiness().readable.wait();
+      continue;
+    }
+    if (size < 0) co_return make_system_error(errno, "receive a vhost-user message");
+    adopt_descriptors(message, descriptors);
+    if ((message.msg_flags & MSG_CTRUNC) != 0 || descriptors.size() > kMaxDescriptorCount) {
+      co_return make_error(ErrorCode::invalid_argument,
+                           "a message has over {} descriptors, or the gateway has reached its limit of open files",
+                           kMaxDescriptorCount);
+    }
+    if (size == 0) break;
+    received_size += size;
+  }
+  co_return received_size;
+}
+
+Task<Result<std::optional<ControlMessage>>> ControlChannel::receive_message() {
+  co_await sleep_for(0s);  // A front end that never pauses must not stop the thread's other disks.
+  Header header;
+  ControlMessage message;
+  FHV_TRY_VALUE(co_return, header_size,
+                co_await receive_bytes({reinterpret_cast<char*>(&header), sizeof header}, message.descriptors));
+  if (header_size == 0) co_return std::nullopt;
+  if (header_size < sizeof header || (header.flags & kVersionMask) != kVersion || header.size > kMaxPayloadSize) {
+    co_return make_error(ErrorCode::invalid_argument, "not a vhost-user header: type {}, flags {:#x}, size {}",
+                         header.type, header.flags, header.size);
+  }
+  message.type = static_cast<MessageType>(header.type);
+  message.needs_acknowledgement = (header.flags & kNeedsReply) != 0;
+  message.payload.resize(header.size);
+  FHV_TRY_VALUE(co_return, payload_size, co_await receive_bytes(message.payload, message.descriptors));
+  if (payload_size < header.size) co_return make_error(ErrorCode::io_error, "message {} is truncated", header.type);
+  co_return message;
+}
+
+Status ControlChannel::send_reply(MessageType type, const ControlReply& reply) {
+  return send_message(socket_.get(), std::to_underlying(type), /*is_reply=*/true, reply);
+}
+
+Status send_configuration_change(int socket) {
+  return send_message(socket, kConfigurationChange, /*is_reply=*/false, {});
+}
+
+}  // namespace fhv::vhost
