@@ -1,5 +1,6 @@
 #include <nlohmann/json.hpp>
 
+#include "base/log.h"
 #include "base/try.h"
 #include "cli/command.h"
 #include "cli/metrics_server.h"
@@ -7,6 +8,7 @@
 #include "cli/server_options.h"
 #include "cli/service_manager.h"
 #include "client/file_client.h"
+#include "fleet/volumes.h"
 #include "gateway/nfs/server.h"
 #include "orchestrator/export_requests.h"
 #include "rpc/cluster_secret.h"
@@ -18,11 +20,24 @@ namespace {
 constexpr ClientOptions kExportClientOptions{.retry_timeout = 5s};
 const Parameter kTreeParameter{.name = "NAME", .help = "The file tree", .is_required = true};
 
+// Returns null for none. Clients ask port 111, which by default belongs to the gateway on the standard NFS port, unless
+// another program has it.
+Result<std::unique_ptr<Listener>> open_portmapper(const Arguments& arguments, const std::string& nfs_address) {
+  if (arguments.has_value("--portmapper")) return open_listener(arguments.get_text("--portmapper"));
+  if (arguments.has_value("--no-portmapper") || !nfs_address.ends_with(":2049")) return nullptr;
+  Result<std::unique_ptr<Listener>> listener = open_listener(nfs_address.substr(0, nfs_address.rfind(':')) + ":111");
+  if (listener) return listener;
+  log_message(LogLevel::warning, "no portmapper, so clients must state the ports: {}", listener.error().message);
+  return nullptr;
+}
+
 Task<Status> run_nfs_gateway(const Arguments& arguments, Transport& transport) {
   const std::string address = arguments.get_text("--listen");
   if (address.starts_with("unix:")) {
     co_return make_error(ErrorCode::invalid_argument, "--listen {} is a Unix socket; NFS needs HOST:PORT", address);
   }
+  if (arguments.has_value("--portmapper") && arguments.has_value("--no-portmapper"))
+    co_return make_error(ErrorCode::invalid_argument, "--portmapper and --no-portmapper exclude each other");
   file::TrustedLocalClients trusted;
   for (const std::string& uid : arguments.get_list("--allow-uid")) trusted.uids.insert(std::stoull(uid));
   for (const std::string& text : arguments.get_list("--allow-address")) {
@@ -37,11 +52,16 @@ Task<Status> run_nfs_gateway(const Arguments& arguments, Transport& transport) {
   if (!listener) co_return std::unexpected(listener.error());
 
   const std::unique_ptr<Client> client = create_gateway_client(transport, {arguments.get_duration("--retry-timeout")});
-  const file::NfsService service{*client, file::FileHandleCodec(secret->nfs_secret)};
+  const std::string bound_address = (*listener)->get_address();
+  FHV_TRY_VALUE(co_return, portmapper, open_portmapper(arguments, bound_address));
+  const std::unique_ptr<Client> listing_client = create_client(transport, {});
+  file::ExportList exports(*listing_client, [&transport] { return list_volumes(transport); });
+  const auto port = static_cast<std::uint16_t>(std::stoul(bound_address.substr(bound_address.rfind(':') + 1)));
+  const file::NfsService service{*client, file::FileHandleCodec(secret->nfs_secret), exports, port};
   TaskScope scope;
-  scope.spawn(file::serve_nfs(service, **listener, std::move(trusted)));
-  print_result(arguments.is_json, {{"address", (*listener)->get_address()}},
-               "Serving NFS on " + (*listener)->get_address());
+  scope.spawn(file::serve_nfs(service, **listener, trusted));
+  if (portmapper) scope.spawn(file::serve_nfs(service, *portmapper, trusted));
+  print_result(arguments.is_json, {{"address", bound_address}}, "Serving NFS on " + bound_address);
   notify_readiness();
   co_await EventLoop::get_current().wait_for_termination();
   co_return Status{};
@@ -80,6 +100,11 @@ const CommandRegistration kNfsGateway({
                     .type = ValueType::address,
                     .is_required = true},
                    make_retry_parameter("making the client retry"),
+                   {.name = "--portmapper",
+                    .help =
+                        "HOST:PORT of the portmapper (default: port 111, if that is free and --listen has port 2049)",
+                    .type = ValueType::address},
+                   {.name = "--no-portmapper", .help = "Never listen on port 111", .type = ValueType::flag},
                    {.name = "--allow-uid",
                     .help = "A further user of this machine, such as a proxy's, who may connect and state any uid",
                     .type = ValueType::integer,

@@ -26,9 +26,8 @@ Status check_client_records(Store& store, const Configuration& configuration, Du
 
 Task<Status> check_no_stored_clients(Volume& volume, Duration time_without_renewal) {
   Store& store = volume.get_node().store;
-  const Configuration configuration = volume.get_configuration();
-  Status status =
-      co_await run_cached_read(store, [&] { return check_client_records(store, configuration, time_without_renewal); });
+  Status status = co_await run_cached_read(
+      store, [&] { return check_client_records(store, volume.get_configuration(), time_without_renewal); });
   if (!status) co_return volume.attach_status(std::move(status.error()));
   co_return Status();
 }

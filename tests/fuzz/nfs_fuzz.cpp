@@ -52,7 +52,10 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   FuzzedDataProvider input(data, size);
   LocalFileTree tree;
   populate_tree(tree);
-  const NfsService service{tree, FileHandleCodec("secret")};
+  ExportList exports(tree, []() -> fhv::Task<fhv::Result<std::vector<fhv::Configuration>>> {
+    co_return std::vector<fhv::Configuration>();
+  });
+  const NfsService service{tree, FileHandleCodec("secret"), exports};
   NfsPeer peer{*parse_export_address("127.0.0.1")};
   while (input.remaining_bytes() > 0) {
     const auto reply =

@@ -33,7 +33,7 @@ mount --bind /source /host
 for directory in dev proc sys; do mount --bind /$directory /host/$directory; done
 for directory in run tmp mnt; do mount -t tmpfs tmpfs /host/$directory; done
 cp -r /source/{cluster_directory} /host/{guest_cluster_directory}
-mkdir /host/run/bin
+cp -r /source/{cluster_directory}/../bin /host/run/bin
 for directory in {repository} {binary_directory}; do
   mkdir -p /host/$directory
   mount --bind /source/$directory /host/$directory
@@ -52,12 +52,16 @@ done
 class ClientHost:
     """Boots at construction. Use it as a context manager."""
 
-    def __init__(self, cluster, forwarded_ports=()):
+    def __init__(self, cluster, forwarded_ports=(), programs=()):
+        """`programs` are copied into the guest's PATH."""
         directory = Path(tempfile.mkdtemp(prefix="host-", dir=cluster.root))
         cluster_directory = directory / "cluster"
         cluster_directory.mkdir()
-        for name in ("cluster.toml", "credential.toml"):
+        for name in ("cluster.toml", "credential.toml", "cluster.secret"):
             shutil.copy(cluster.directory / name, cluster_directory)
+        (directory / "bin").mkdir()
+        for program in programs:
+            shutil.copy(program, directory / "bin")
         socket_path = directory / "virtiofs"
         self.file_server = subprocess.Popen(
             ["setpriv", "--pdeathsig", "KILL", VIRTIOFSD, f"--socket-path={socket_path}", "-o",
@@ -70,8 +74,8 @@ class ClientHost:
         arguments = ["-cpu", "max", *format_shared_memory_arguments(1024),
                      "-chardev", f"socket,id=root,path={socket_path}",
                      "-device", "vhost-user-fs-pci,chardev=root,tag=root"]
-        self.guest = Guest(directory, script, modules=["virtiofs", "nbd", "xfs"], has_network=True,
-                           arguments=arguments, forwarded_ports=forwarded_ports)
+        self.guest = Guest(directory, script, modules=["virtiofs", "nbd", "xfs", "nfsv3", "nfsv4", "tcp_diag"],
+                           has_network=True, arguments=arguments, forwarded_ports=forwarded_ports)
         self.command_numbers = itertools.count()
         self.is_ready = False
 

@@ -35,20 +35,25 @@ poweroff -f
 """
 
 
-def fetch_kernel():
-    """Returns the directory of the unpacked kernel package. It is downloaded once, and not installed on the host."""
+def fetch_package(name, resolve_name=str):
+    """Returns the directory of an unpacked Debian package. It is downloaded once, and not installed on the host."""
     CACHE_DIRECTORY.mkdir(parents=True, exist_ok=True)
-    kernel_directory = CACHE_DIRECTORY / KERNEL_PACKAGE
+    package_directory = CACHE_DIRECTORY / name
     with (CACHE_DIRECTORY / "kernel.lock").open("w") as lock:
         fcntl.flock(lock, fcntl.LOCK_EX)
-        if not kernel_directory.exists():
-            dependencies = subprocess.check_output(["apt-cache", "depends", KERNEL_PACKAGE], text=True)
+        if not package_directory.exists():
             with tempfile.TemporaryDirectory(dir=CACHE_DIRECTORY) as directory:
-                package = re.search(r"linux-image-\d\S+", dependencies)[0]
-                subprocess.run(["apt-get", "download", package], cwd=directory, check=True)
+                subprocess.run(["apt-get", "download", resolve_name(name)], cwd=directory, check=True)
                 subprocess.run(["dpkg-deb", "-x", *Path(directory).glob("*.deb"), "root"], cwd=directory, check=True)
-                Path(directory, "root").rename(kernel_directory)
-    return kernel_directory
+                Path(directory, "root").rename(package_directory)
+    return package_directory
+
+
+def fetch_kernel():
+    def resolve_name(name):
+        return re.search(r"linux-image-\d\S+", subprocess.check_output(["apt-cache", "depends", name], text=True))[0]
+
+    return fetch_package(KERNEL_PACKAGE, resolve_name)
 
 
 def resolve_modules(kernel_directory, names):

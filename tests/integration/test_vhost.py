@@ -32,7 +32,8 @@ def test_malformed_requests_fail_alone(cluster):
                     (vhost.DISCARD, 0, struct.pack("QII", 0, 4096, 0)), (vhost.WRITE_ZEROES, 0, bytes(32))]:
         assert guest.execute_request(*request) == IO_ERROR, request[:2]
     assert guest.execute_request(99, 0, bytes(512)) == vhost.UNSUPPORTED
-    for descriptors in [[(0, 16, vhost.HAS_NEXT, 0)], [(0, 16, vhost.HAS_NEXT, 7)], [(0, 16, vhost.IS_INDIRECT, 0)], []]:
+    for descriptors in [[(0, 16, vhost.HAS_NEXT, 0)], [(0, 16, vhost.HAS_NEXT, 7)],
+                        [(0, 16, vhost.IS_INDIRECT, 0)], []]:
         guest.submit_descriptors(0, descriptors)
         guest.wait_for_completions()
     assert guest.execute_request(vhost.DISCARD, 0, struct.pack("QII", 8, 8, 0)) == OK

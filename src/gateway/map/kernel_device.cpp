@@ -92,7 +92,7 @@ Result<KernelDevice> KernelDevice::connect_device(std::string identifier, int so
     nla_put_u64(request, NBD_ATTR_SERVER_FLAGS, flags);
   };
   FHV_TRY_VALUE(return, index, send_command(NBD_CMD_CONNECT, add_attributes));
-  const KernelDevice device(index, std::move(identifier));
+  KernelDevice device(index, std::move(identifier));
   if (const Status status = device.set_resend_interval(); !status)
     log_message(LogLevel::warning, "{}; the kernel resends requests after 30 s", status.error().message);
   return device;

@@ -90,8 +90,9 @@ class NfsCall {
   bool exceeds_budget = false;      // As in execute_rpc_call.
   std::size_t max_result_size = 0;  // A procedure with a large result sets it, and `execute` reserves the memory.
   MemoryBudget::Reservation result_memory;
-  std::string result;  // What follows the status of a successful call.
-  Bytes result_data;   // Follows `result`, and is padded.
+  unsigned success_status = NFS3_OK;  // For a result that has no status, its first word.
+  std::string result;                 // What follows the status of a successful call.
+  Bytes result_data;                  // Follows `result`, and is padded.
 
  private:
   static constexpr Duration kRepeatInterval = 20ms;

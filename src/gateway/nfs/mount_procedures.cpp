@@ -1,5 +1,5 @@
-// RFC 1813, appendix I. The gateway reveals neither the mounts nor the names of the trees. It ignores UMNT, which
-// a client also sends for a failed `umount` and for a bind mount.
+// RFC 1813, appendix I. The gateway reveals neither the mounts nor the name of a tree that does not admit the client.
+// It ignores UMNT, which a client also sends for a failed `umount` and for a bind mount.
 
 #include <sys/stat.h>
 
@@ -94,13 +94,28 @@ Task<FileResult<void>> mount_directory(NfsCall& call, const name3& arguments) {
 // The status NFS3_OK, with nothing after it, is also the encoding of an empty list.
 Task<FileResult<void>> list_nothing(NfsCall&) { co_return FileResult<void>{}; }
 
+// Each entry is a path and a list of one group, the network that admits the client.
+Task<FileResult<void>> list_exports(NfsCall& call) {
+  const auto exports = co_await call.service.exports.list_exports(call.peer.address);
+  if (!exports) co_return std::unexpected(EIO);
+  call.success_status = exports->empty() ? 0 : 1;
+  for (std::size_t remaining_count = exports->size(); const auto& [name, rule] : *exports) {
+    const std::string rule_text = format_export_rule(rule);
+    append_xdr(call.result, xdr_name3, make_opaque<name3>("/" + name));
+    append_words(call.result, {1});
+    append_xdr(call.result, xdr_name3, make_opaque<name3>(rule_text.substr(0, rule_text.find(','))));
+    append_words(call.result, {0, --remaining_count > 0 ? 1U : 0U});
+  }
+  co_return FileResult<void>{};
+}
+
 constexpr auto kProcedures = std::to_array<Procedure>({
     {},                                            // NULL
     {decode_and_run<xdr_name3, mount_directory>},  // MNT
     {list_nothing},                                // DUMP
     {},                                            // UMNT
     {},                                            // UMNTALL
-    {list_nothing},                                // EXPORT
+    {list_exports},                                // EXPORT
 });
 
 }  // namespace

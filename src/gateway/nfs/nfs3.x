@@ -365,3 +365,19 @@ struct mountres3_ok {
   nfs_fh3 handle;
   unsigned auth_flavors<1>;
 };
+
+/* The arguments of the portmapper, version 2, and of rpcbind, versions 3 and 4 (RFC 1833). */
+struct port_mapping {
+  unsigned program_number;
+  unsigned program_version;
+  unsigned protocol;
+  unsigned port;
+};
+
+struct address_mapping {
+  unsigned program_number;
+  unsigned program_version;
+  name3 network;
+  name3 address;
+  name3 owner;
+};

@@ -6,14 +6,12 @@
 #include "base/metrics.h"
 #include "base/try.h"
 #include "gateway/nfs/call.h"
+#include "gateway/nfs/portmapper.h"
 #include "volume/file/export_rules.h"
 
 namespace fhv::file {
 namespace {
 
-constexpr unsigned kNfsProgram = 100003;
-constexpr unsigned kMountProgram = 100005;
-constexpr unsigned kProgramVersion = 3;
 constexpr unsigned kXdrUnitSize = 4;
 // Linux connects at most once in 3 s, and all its mounts wait meanwhile. So the mutations that arrive this soon after a
 // reconnection are repeated here, for up to kRepeatTimeout, before they are discarded.
@@ -90,7 +88,7 @@ Task<Result<ByteChain>> run_procedure(const Procedure& procedure, NfsCall& call,
       get_metric(MetricType::counter, "fhv_nfs_jukebox_total", "NFS calls answered with NFS3ERR_JUKEBOX.");
   const FileResult<void> outcome = co_await run_unless_refused(procedure, call);
   if (outcome) {
-    ByteChain reply = make_reply(xid, {SUCCESS, NFS3_OK}, call.result);
+    ByteChain reply = make_reply(xid, {SUCCESS, call.success_status}, call.result);
     if (!call.result_data.empty()) reply.push_back(call.result_data);
     if (const std::size_t padding = -call.result_data.size() % kXdrUnitSize; padding > 0) {
       reply.push_back(Bytes::allocate_zeroed(padding));
@@ -185,6 +183,11 @@ Task<Result<ByteChain>> execute_rpc_call(const NfsService& service, NfsPeer& pee
   std::optional<Caller> caller = authenticate_caller(header->credential, peer.address);
   if (!caller) co_return make_rejection(xid, {AUTH_ERROR, AUTH_BADCRED});
   const unsigned program = header->program_number;
+  if (program == kPortmapperProgram) {
+    const std::string_view query = record.view().substr(header.get_size());
+    co_return make_reply(xid, {},
+                         answer_portmapper_call(header->program_version, header->procedure, query, service.port));
+  }
   if (program != kNfsProgram && program != kMountProgram) co_return make_reply(xid, {PROG_UNAVAIL});
   if (header->program_version != kProgramVersion) {
     co_return make_reply(xid, {PROG_MISMATCH, kProgramVersion, kProgramVersion});

@@ -10,6 +10,7 @@
 #include <set>
 
 #include "client/client.h"
+#include "gateway/nfs/export_list.h"
 #include "gateway/nfs/file_handle.h"
 #include "gateway/nfs/memory_budget.h"
 #include "gateway/nfs/resend_detector.h"
@@ -35,6 +36,8 @@ struct NfsPeer {
 struct NfsService {
   Client& client;
   FileHandleCodec handles;
+  ExportList& exports;
+  std::uint16_t port = 0;  // For the portmapper's replies.
   std::unique_ptr<MemoryBudget> memory = std::make_unique<MemoryBudget>();
   std::unique_ptr<SessionExpiry> session_expiry = std::make_unique<SessionExpiry>(client);
 };

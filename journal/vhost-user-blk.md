@@ -1,0 +1,32 @@
+# vhost-user-blk in the gateway
+
+## Problem
+
+A guest's request crosses QEMU's NBD thread and a socket before it reaches the gateway. Talking NBD directly to the gateway, as a proxy
+for skipping both, gave 1.5 times the requests per second.
+
+## Decisions
+
+| question | chosen | rejected |
+|---|---|---|
+| A library | The protocol is written here: 22 messages and a split ring | Debian ships neither libvhost-user nor libblkio. QEMU's library also validates a descriptor in place, and runs its own loop |
+| Requests in progress at a crash | A record in the front end's inflight memory: one flag per head descriptor, and the last completion | Completing in order needs no record, but one stalled shard would stop every other request of its queue |
+| Where a queue resumes | The used index plus the count of flags | The front end's base, which after a crash is the used index alone |
+| A write that fails with an unknown outcome | Later writes use a new connection id, on the same socket, so the owner refuses the failed one if it arrives late (R11) | Closing the socket, as NBD does. QEMU would reconnect and resend, so no refusal would ever reach the guest (P5) |
+| Growth | The same reopening, and then a configuration interrupt | Widening the open `DiskClient`, whose attachment a takeover before the growth may have fenced |
+| Many disks in one process | A directory of `.export` files, since the protocol has no export name | Repeated options need a restart for each new VM. A control socket loses its list in a restart |
+
+## Measurements
+
+`bench/vhost --directory /dev/shm`, on a 32-vCPU VM with a load average of about 45, in requests per second at depth 32. KVM was not
+available, and an emulated guest is slower than either path, so a test program drives the virtqueue.
+
+| requests taken before the loop yields | reads | writes |
+|---|---|---|
+| 128, chosen | 34,824 to 48,571 | 19,323 to 22,135 |
+| 16 | 39,292 to 45,665 | 18,814 to 23,789 |
+| 8 | 34,267 to 44,982 | 17,605 to 24,643 |
+
+The guess was that smaller batches would let the gateway, the owner and the mirror work at the same time. Six runs each show no difference.
+In a profile of the writes, the gateway's thread polled most of the time, and its largest vhost function took 0.9%. What remains is the
+round trip through both copies, which the two paths share.
