@@ -43,6 +43,9 @@ A recount adds the holds that have ended since it began, so it is right without 
 quota, so the [allowances](tenant-quota.md) and the gateways are unchanged. A scan can select one tenant on the nodes, since a deletion
 recounts.
 
+A review broke the first version: a tree can be shrunk below its content, so filling and shrinking three trees stored 240 MiB under a quota
+of 100. Refusing the shrink would have left the same through a clone or a restore, so a tree counts with the larger of its size and its bytes.
+
 `--size` keeps its meaning. Widening it would have put every tenant with disks above a quota that a script of 0.4 sets.
 
 ## Suspension

@@ -203,6 +203,10 @@ std::unique_ptr<Client> ApiHandler::create_caller_client(const ApiRequest& reque
 }
 
 ApiHandler::Response ApiHandler::run_route(const Route& route, HttpExchange& exchange, ApiRequest& request) {
+  Result<std::shared_ptr<void>> admission;
+  if (!request.caller.tenant.empty())
+    admission = co_await tenant_limiter_.admit_request(request.caller.tenant, transport_.list_nodes().size());
+  FHV_TRY(co_return, admission);
   if (route.access == Access::write) {
     const Result<Bytes> body = co_await exchange.read_whole_body(route.max_body_size);
     if (!body) {
@@ -230,6 +234,11 @@ ApiHandler::Response ApiHandler::call_handler(const Route& route, ApiRequest& re
     FHV_TRY_VALUE(co_return, located,
                   co_await find_tenant_volume(transport_, request.caller.tenant, request.parameters[0]));
     request.volume_id = located.id;
+    // S3 decides which objects a tenant may remove.
+    const bool removes_content =
+        route.handle == &ApiHandler::delete_volume || route.handle == &ApiHandler::post_restore;
+    if (removes_content && located.get_configuration().properties.kind == VolumeKind::bucket)
+      co_return make_tenant_refusal(request.caller, "the deletion or restore of a bucket outside S3");
   }
   if (!route.scans_fleet) co_return co_await (this->*route.handle)(request);
   if (scan_count_ == kMaxScanCount)

@@ -7,6 +7,7 @@
 #include "orchestrator/drain_confirmations.h"
 #include "orchestrator/reconciler.h"
 #include "orchestrator/shared_scan.h"
+#include "orchestrator/tenant_limiter.h"
 
 namespace fhv {
 
@@ -96,6 +97,7 @@ class ApiHandler {
   ClusterSecretFile cluster_secret_;
   bool is_local_listener_;
   std::size_t scan_count_ = 0;
+  TenantLimiter tenant_limiter_;
   SharedScan shared_scan_{transport_};
   EntryWriter entry_writer_{transport_};
   // By label, the drains that were requested here. Each runs as it would in `fhv drain`, so that it also covers the

@@ -2,12 +2,15 @@
 
 #include "base/try.h"
 #include "fleet/move.h"
+#include "fleet/tenant_scan.h"
 #include "fleet/tenant_scope.h"
 #include "orchestrator/api.h"
 #include "orchestrator/volume_requests.h"
 
 namespace fhv {
 namespace {
+
+constexpr std::size_t kMaxTenantVolumeCount = 1000;
 
 // A tenant chooses neither its nodes nor its number of shards, and takes no name from another tenant's bucket.
 Task<Status> confine_creation(Transport& transport, const ApiCaller& caller, CreateRequest& creation) {
@@ -18,6 +21,11 @@ Task<Status> confine_creation(Transport& transport, const ApiCaller& caller, Cre
   if (!spec.owner_name.empty() || !spec.mirror_name.empty() || !spec.shard_nodes.empty() ||
       properties.shard_size != 0 || properties.is_kept_whole)
     co_return make_tenant_refusal(caller, "the choice of nodes or of a shard size");
+  FHV_TRY_VALUE(co_return, view, co_await scan_tenant(transport, caller.tenant));
+  if (list_tenant_volumes(view, caller.tenant).size() >= kMaxTenantVolumeCount) {
+    co_return make_error(ErrorCode::no_space, "tenant '{}' has {} volumes, so only an operator can create more",
+                         caller.tenant, kMaxTenantVolumeCount);
+  }
   properties.tenant = caller.tenant;
   spec.displaces_bucket = false;
   if (!creation.source) co_return Status();

@@ -139,7 +139,7 @@ paths:
                 shard_size: {$ref: "#/components/schemas/Size", description: Only with `size`; for a whole volume.}
                 iops_limit: {type: integer, minimum: 0}
                 bandwidth_limit: {$ref: "#/components/schemas/Size"}
-                tenant: {type: string, description: A bucket can get only its first one.}
+                tenant: {type: string, description: A bucket can get only its first one. Credentials stay valid.}
       responses:
         "200": {$ref: "#/components/responses/Record"}
         default: {$ref: "#/components/responses/Error"}

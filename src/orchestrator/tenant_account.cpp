@@ -30,13 +30,10 @@ std::vector<const VolumeView*> list_sized_volumes(const FleetView& view, const s
   return volumes;
 }
 
-// A tree can lack a size only if an earlier release or a concurrent request has created it.
 std::uint64_t add_sizes(const FleetView& view, const std::string& tenant) {
   std::uint64_t byte_count = 0;
-  for (const VolumeView* volume : list_sized_volumes(view, tenant)) {
-    const std::uint64_t size = volume->configuration.properties.size_bytes;
-    byte_count += size != 0 ? size : ShardSet(view, *volume).merge_shards().allocated_bytes;
-  }
+  for (const VolumeView* volume : list_sized_volumes(view, tenant))
+    byte_count += get_counted_bytes(view, *volume, volume->configuration.properties.size_bytes);
   return byte_count;
 }
 
@@ -55,6 +52,11 @@ Task<bool> may_have_volume(Transport& transport, std::string name) {
 }
 
 }  // namespace
+
+std::uint64_t get_counted_bytes(const FleetView& view, const VolumeView& root, std::uint64_t size_bytes) {
+  if (root.configuration.properties.kind != VolumeKind::file) return size_bytes;
+  return std::max(size_bytes, ShardSet(view, root).merge_shards().allocated_bytes);
+}
 
 TenantAccount::TenantAccount(Transport& transport, std::string tenant)
     : transport_(transport), tenant_(std::move(tenant)), client_(create_client(transport, {kRetryTimeout})) {}

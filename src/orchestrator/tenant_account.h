@@ -1,9 +1,14 @@
 #pragma once
 
 #include "client/client.h"
+#include "fleet/view.h"
 #include "volume/bucket/tenant_commands.h"
 
 namespace fhv {
+
+// What the disk or tree `root` counts towards a total quota if it has `size_bytes`. A tree can be shrunk below its
+// content, and a restore brings back what its snapshots hold, so it counts with what it stores if that is more.
+std::uint64_t get_counted_bytes(const FleetView& view, const VolumeView& root, std::uint64_t size_bytes);
 
 // A tenant's key volume, which records its suspension and its quota. `transport` must outlive it.
 class TenantAccount {

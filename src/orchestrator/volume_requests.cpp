@@ -85,6 +85,7 @@ Task<std::vector<Status>> create_admitted_volumes(Transport& transport, std::vec
 
 struct TenantCreation {
   std::vector<std::size_t> indexes;        // Of the tenant's requests.
+  bool has_clone = false;                  // The hold of a clone can exceed what it counts.
   std::unique_ptr<TenantAccount> account;  // Set once they are admitted.
 };
 
@@ -104,6 +105,10 @@ Task<Result<std::uint64_t>> measure_creation(Transport& transport, const TenantA
     if (properties.size_bytes == 0) request.spec.volume.properties.size_bytes = properties.size_bytes = info.size_bytes;
   }
   FHV_TRY(co_return, account.check_bounded(properties));
+  if (request.source && properties.kind == VolumeKind::file) {
+    FHV_TRY_VALUE(co_return, source, co_await find_volume(transport, request.source->volume_name));
+    co_return get_counted_bytes(source.view, source.get_volume(), properties.size_bytes);
+  }
   co_return properties.kind == VolumeKind::bucket ? 0 : properties.size_bytes;
 }
 
@@ -117,6 +122,7 @@ Task<Status> admit_creation(Transport& transport, std::string tenant, TenantCrea
     if (!status) break;
     const Result<std::uint64_t> byte_count = co_await measure_creation(transport, **account, requests[index]);
     total_bytes += byte_count.value_or(0);
+    creation.has_clone |= requests[index].source.has_value();
     if (!byte_count) results[index] = std::unexpected(byte_count.error());
   }
   if (status) status = co_await (*account)->hold_bytes(total_bytes);
@@ -132,6 +138,7 @@ Task<Status> complete_creation(Transport& transport, std::string tenant, TenantC
                                const std::vector<Status>& results, std::string initiator) {
   const bool has_quota = creation.account->get_quota().total_quota != 0;
   co_await creation.account->end_hold(
+      !creation.has_clone &&
       std::ranges::all_of(creation.indexes, [&](std::size_t index) { return results[index].has_value(); }));
   FHV_TRY_VALUE(co_return, account, co_await TenantAccount::open_account(transport, tenant));
   if (account->is_suspended())
@@ -269,10 +276,12 @@ Task<Result<VolumeStatus>> update_user_volume(Transport& transport, std::string 
   FHV_TRY_VALUE(co_return, account, co_await TenantAccount::open_account(transport, next.tenant));
   FHV_TRY(co_return, account->check_bounded(next));
   if (change.tenant) change.is_suspended = account->is_suspended();
-  const std::uint64_t counted_bytes = next.tenant == current.tenant ? current.size_bytes : 0;
-  const std::uint64_t growth_bytes = next.size_bytes - std::min(next.size_bytes, counted_bytes);
+  const std::uint64_t size_growth = next.size_bytes - std::min(next.size_bytes, current.size_bytes);
+  const std::uint64_t growth_bytes = next.tenant == current.tenant
+                                         ? size_growth
+                                         : get_counted_bytes(located.view, located.get_volume(), next.size_bytes);
   if (!is_bucket) FHV_TRY(co_return, co_await account->hold_bytes(growth_bytes));
-  if (account->get_quota().total_quota != 0) change.max_growth_bytes = growth_bytes;
+  if (account->get_quota().total_quota != 0) change.max_growth_bytes = size_growth;
   if (is_bucket) {
     // A revocation or a quota must find the bucket once the tenant's keys open it.
     Configuration adopted = located.get_configuration();
@@ -283,6 +292,12 @@ Task<Result<VolumeStatus>> update_user_volume(Transport& transport, std::string 
   // After an unknown outcome the hold expires instead, since the update can still follow a recount.
   if (status || !is_outcome_unknown(status.error().code)) co_await account->end_hold(status && growth_bytes > 0);
   if (!is_bucket && next.tenant != current.tenant) co_await release_quota(transport, current.tenant);
+  if (status && !current.tenant.empty() && next.tenant != current.tenant) {
+    log_message(LogLevel::warning,
+                "the credentials and NFS export rules of volume '{}' still admit the clients of tenant '{}': see 'fhv "
+                "credential revoke' and 'fhv export set'",
+                name, current.tenant);
+  }
   if (!is_bucket || !status || account->get_quota().bucket_quota == 0) co_return status;
   const std::unique_ptr<Client> client = create_client(transport, {kClientTimeout});
   FHV_TRY(co_return, co_await s3::collect_allowances(transport, *client, next.tenant));

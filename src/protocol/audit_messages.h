@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <utility>
 
 #include "base/error.h"
 #include "protocol/entry_messages.h"

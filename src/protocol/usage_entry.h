@@ -5,6 +5,8 @@
 
 #include <fmt/format.h>
 
+#include <utility>
+
 #include "protocol/entry_messages.h"
 
 namespace fhv {

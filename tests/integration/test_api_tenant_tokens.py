@@ -121,6 +121,19 @@ def test_limits_and_placement_are_the_operators(acme, method, template, body):
     acme.call(method, template, body, expected_status=403, name="acme-block")
 
 
+def test_bucket_is_deleted_only_through_s3(acme):
+    assert "S3" in acme.call("delete", VOLUME, query="?force=true", expected_status=403, name="acme-bucket")["message"]
+
+
+def test_volume_count_is_limited(create_cluster):
+    cluster = create_cluster(orchestrator=True)
+    cluster.run("volume", "create", *(f"tree{index}" for index in range(999)), "--kind", "file", "--tenant", "acme")
+    api = DescribedApi(cluster).copy_with_token("--tenant", "acme")
+    api.call("post", "/volumes", {"name": "last", "kind": "bucket"}, expected_status=201, idempotency_key="last")
+    assert api.call("post", "/volumes", {"name": "more", "kind": "bucket"}, expected_status=409)["error"] == "no_space"
+    api.call("post", "/volumes", {"name": "last", "kind": "bucket"}, expected_status=201, idempotency_key="last")
+
+
 def test_tenant_cannot_displace_a_foreign_bucket(operator, acme):
     before = read_foreign_state(operator)
     error = acme.call("post", "/volumes", {"name": "other-bucket", "kind": "file"}, expected_status=409)

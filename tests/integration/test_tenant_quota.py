@@ -4,6 +4,7 @@ import os
 
 import pytest
 
+from harness import wait_until
 from harness.s3 import S3Endpoint, expect_s3_error
 
 MIB = 1 << 20
@@ -70,6 +71,24 @@ def test_tree_needs_a_size(cluster):
     cluster.run("volume", "resize", "tree", "--size", "0", expected_status=2)
     assert "needs a size" in create_volume(cluster, "other", "--kind", "file", expected_status=None).stderr
     assert cluster.get_volume("other") is None
+
+
+def test_tree_counts_with_its_content_after_a_shrink(cluster):
+    cluster.run("tenant", "quota", "acme", "--total-size", "10M")
+    cluster.run("tenant", "quota", "other", "--total-size", "2M")
+    create_volume(cluster, "tree", "--kind", "file", "--size", "9M")
+    path = cluster.mount("tree", "--retry-timeout", "60s") / "file"
+    path.write_bytes(os.urandom(8 * MIB))
+    cluster.run("volume", "resize", "tree", "--size", "1M")
+    cluster.run("snapshot", "create", "tree@full")
+    for _ in ("with the file", "with only the snapshot"):
+        create_disk(cluster, "disk", "3M", expected_status=3)
+        create_volume(cluster, "clone", "--from-snapshot", "tree@full", "--size", "1M", expected_status=3)
+        cluster.run("volume", "set-tenant", "tree", "other", expected_status=3)
+        path.unlink(missing_ok=True)
+    cluster.run("snapshot", "delete", "tree@full")
+    wait_until(lambda: read_used_bytes(cluster) == MIB, "the snapshot's space")
+    assert "credentials" in cluster.run("volume", "set-tenant", "tree", "other").stderr
 
 
 def test_concurrent_creations_fill_the_quota_exactly_through_a_crash(create_cluster):

@@ -79,7 +79,7 @@ def test_portal_provisions_and_bills_all_three_kinds_through_the_api(create_clus
         assert (requests, sent, received) == (7, 4 * size + 10, size)
 
     for name in ("disk", "tree", "photos"):
-        portal.call("delete", VOLUME, query="?force=true", name=name)
+        operator.call("delete", VOLUME, query="?force=true", name=name)
     assert read_increase("request_count", "sent_bytes", "received_bytes") == (0, 0, 0)
     assert previous["allocated_bytes"] == 0
     listed = {entry["tenant"]: entry for entry in operator.call("get", "/tenants")["tenants"]}
