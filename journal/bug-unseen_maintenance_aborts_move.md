@@ -1,6 +1,6 @@
 # A drain aborts its move to a node that stops directly after `node maintenance`
 
-**Status:** open.
+**Status:** fixed in 0.5.0.
 
 **Found by:** model-run testing of drains.
 
@@ -9,10 +9,11 @@ The drain plans it again, and ends.
 
 **Cause:** The reconciler takes the maintenance flag from the node's last status, and has not polled it since the command.
 
-**Fix:** None.
+**Fix:** The command returns no sooner than 1.5 s after the node has stored the intent, which covers one poll of every orchestrator. That also keeps the node's witness roles.
+An orchestrator that starts while the node is down still takes it for crashed, which costs only copying.
 
-**Failed attempts:** None was made.
+**Failed attempts:** None was built. The destination could tell the move's source, but a witness has no such path.
 
-**Cost:** None.
+**Cost:** Up to 1.5 s per maintenance, less the time of its failovers.
 
-**Test:** tests/known_bugs/scripts/unseen_maintenance_aborts_move.py, an expected failure.
+**Test:** `SlowDrain.MoveWaitsForADestinationThatStopsAsSoonAsItsMaintenanceHasBegun`.

@@ -13,6 +13,8 @@
 namespace fhv {
 namespace {
 
+// An orchestrator asks each node once a second. It takes a node that stops before it has seen the intent for crashed.
+constexpr Duration kIntentPollDelay = 1500ms;
 constexpr Duration kPollInterval = 100ms;
 constexpr Duration kUnresponsiveTimeout = 10s;
 constexpr Duration kRefusalTimeout = 10s;
@@ -121,6 +123,7 @@ Task<Status> set_maintenance(Transport& transport, std::vector<NodeEntry> nodes,
     if (is_enabled || !initial->intent.is_cordoned) members.push_back(initial->node);
   }
   FHV_TRY(co_return, require_answers(co_await set_intent(transport, nodes, {.is_in_maintenance = is_enabled})));
+  const Instant visible_time = get_time() + (is_enabled ? kIntentPollDelay : 0s);
   if (members.empty()) co_return Status();
   const Topology topology(transport.list_nodes());
   const auto is_volume_pending = [&](const VolumeView& volume) {
@@ -160,7 +163,11 @@ Task<Status> set_maintenance(Transport& transport, std::vector<NodeEntry> nodes,
     for (const auto& [id, volume] : view.volumes) {
       if (is_volume_pending(volume)) pending_ids.push_back(id);
     }
-    if (pending_ids.empty() && unresponsive == members.end() && majority) co_return Status();
+    if (pending_ids.empty() && unresponsive == members.end() && majority) {
+      if (get_time() >= visible_time) co_return Status();
+      co_await sleep_until(visible_time);
+      continue;
+    }
     for (const VolumeId id : pending_ids) {
       const VolumeView& volume = view.volumes.at(id);
       const Instant start_time =

@@ -275,12 +275,14 @@ ApiHandler::Response ApiHandler::get_dashboard(ApiRequest& request) {
                              .selected_name = request.query.read_text("volume"),
                              .volume_page = request.query.read_integer("volumes").value_or(0),
                              .problem_page = request.query.read_integer("problems").value_or(0),
-                             .move_page = request.query.read_integer("moves").value_or(0)};
+                             .move_page = request.query.read_integer("moves").value_or(0),
+                             .shard_page = request.query.read_integer("shards").value_or(0)};
   FHV_TRY(co_return, request.query.finish());
   const std::optional<Instant> scan_time = reconciler_.get_scan_time();
   if (!scan_time) co_return make_error(ErrorCode::unreachable, "the first scan is in progress");
   Json document = format_dashboard(reconciler_.get_view(), query);
   document["drains"] = format_dashboard_drains(reconciler_, drain_confirmations_);
+  document["maintenance"] = format_dashboard_maintenance(reconciler_);
   document["scan_age_seconds"] = (get_time() - *scan_time) / 1s;
   co_return ApiReply{dump_json(document)};
 }

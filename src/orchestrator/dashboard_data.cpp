@@ -5,6 +5,7 @@
 #include "fleet/erasure.h"
 #include "fleet/move.h"
 #include "orchestrator/summary.h"
+#include "ownership/shards.h"
 
 namespace fhv {
 namespace {
@@ -36,7 +37,8 @@ bool matches_search(const ShardSet& set, const std::string& text) {
   if (contains_ignoring_case(properties.name, text) || contains_ignoring_case(properties.tenant, text)) return true;
   return std::ranges::any_of(set.get_shards(), [&](const VolumeView* shard) {
     const Configuration& configuration = shard->configuration;
-    return configuration.owner.name == text || configuration.mirror.name == text || configuration.witness.name == text;
+    return configuration.owner.name == text || configuration.mirror.name == text ||
+           configuration.witness.name == text || (shard->move && shard->move->plan.destination_name == text);
   });
 }
 
@@ -47,22 +49,52 @@ bool has_reported_copy(const VolumeView* shard) {
   });
 }
 
+// The members of a generation that may be superseded are null.
+void add_members(Json& row, const VolumeView& shard) {
+  for (const auto& [key, role] :
+       {std::pair("owner", Role::owner), {"mirror", Role::mirror}, {"witness", Role::witness}})
+    row[key] = shard.state != VolumeState::unknown ? Json(get_member(shard.configuration, role).name) : Json();
+}
+
+Json format_problem(const BlockedVolume& problem) { return {{"name", problem.name}, {"cause", problem.cause}}; }
+
 Json format_volume_row(const ShardSet& set) {
   const VolumeView volume = set.merge_shards();
   const VolumeProperties& properties = volume.configuration.properties;
-  const bool has_known_members = set.get_root().state != VolumeState::unknown;
-  const auto format_member = [&](const Member& member) { return has_known_members ? Json(member.name) : Json(); };
-  return {{"name", properties.name},
-          {"kind", get_kind_name(properties.kind)},
-          {"state", get_state_name(volume.state)},
-          {"generation", volume.configuration.generation},
-          {"size", properties.size_bytes},
-          {"allocated_bytes",
-           std::ranges::all_of(set.get_shards(), has_reported_copy) ? Json(volume.allocated_bytes) : Json()},
-          {"shard_count", set.get_shards().size()},
-          {"owner", format_member(volume.configuration.owner)},
-          {"mirror", format_member(volume.configuration.mirror)},
-          {"witness", format_member(volume.configuration.witness)}};
+  Json row = {{"name", properties.name},
+              {"kind", get_kind_name(properties.kind)},
+              {"state", get_state_name(volume.state)},
+              {"generation", volume.configuration.generation},
+              {"size", properties.size_bytes},
+              {"allocated_bytes",
+               std::ranges::all_of(set.get_shards(), has_reported_copy) ? Json(volume.allocated_bytes) : Json()},
+              {"shard_count", set.get_shards().size()}};
+  add_members(row, set.get_root());
+  return row;
+}
+
+Json format_shown_move(const MoveStatus& move, const NodeTable& nodes) {
+  Json document = format_move(move);
+  const Result<NodeStatus> source = nodes.get_status(move.plan.source_name);
+  if (source && source->intent.is_drain_paused) document["phase"] = "paused";
+  return document;
+}
+
+// The shards that move or are not attached are first.
+Json format_shard_page(const ShardSet& set, std::uint64_t page, const NodeTable& nodes) {
+  std::vector<const VolumeView*> shards(set.get_shards().begin(), set.get_shards().end());
+  std::ranges::sort(shards, {}, [](const VolumeView* shard) {
+    return std::pair(!shard->move && shard->state == VolumeState::attached,
+                     get_shard_index(shard->configuration.properties));
+  });
+  return format_page(shards, page, [&](const VolumeView* shard) {
+    Json row = {{"index", get_shard_index(shard->configuration.properties)},
+                {"state", get_state_name(shard->state)},
+                {"allocated_bytes", has_reported_copy(shard) ? Json(shard->allocated_bytes) : Json()},
+                {"move", shard->move ? format_shown_move(*shard->move, nodes) : Json()}};
+    add_members(row, *shard);
+    return row;
+  });
 }
 
 struct MoveRow {
@@ -72,7 +104,7 @@ struct MoveRow {
 };
 
 // The volume with most bytes left is first.
-std::vector<MoveRow> list_move_rows(const FleetSummary& summary) {
+std::vector<MoveRow> list_move_rows(const FleetSummary& summary, const std::string& search_text) {
   std::vector<MoveRow> rows;
   for (const ShardSet& set : summary.volumes) {
     MoveRow row{set.get_root().configuration.properties.name};
@@ -81,7 +113,7 @@ std::vector<MoveRow> list_move_rows(const FleetSummary& summary) {
       row.moves.push_back(&*shard->move);
       row.remaining_bytes += get_remaining_bytes(*shard->move);
     }
-    if (!row.moves.empty()) rows.push_back(std::move(row));
+    if (!row.moves.empty() && matches_search(set, search_text)) rows.push_back(std::move(row));
   }
   std::ranges::sort(rows, {}, [](const MoveRow& row) { return std::pair(~row.remaining_bytes, row.volume_name); });
   return rows;
@@ -89,11 +121,7 @@ std::vector<MoveRow> list_move_rows(const FleetSummary& summary) {
 
 Json format_move_row(const MoveRow& row, const NodeTable& nodes) {
   Json moves = Json::array();
-  for (const MoveStatus* move : row.moves) {
-    const Result<NodeStatus> source = nodes.get_status(move->plan.source_name);
-    moves.push_back(format_move(*move));
-    if (source && source->intent.is_drain_paused) moves.back()["phase"] = "paused";
-  }
+  for (const MoveStatus* move : row.moves) moves.push_back(format_shown_move(*move, nodes));
   return {{"name", row.volume_name}, {"moves", std::move(moves)}};
 }
 
@@ -113,8 +141,20 @@ Json format_dashboard_drains(const Reconciler& reconciler, DrainConfirmations& c
     if (drain.needs_end_check()) drain.apply_end_check(confirmations.get_result(view, {names, last_seen_names}));
     drains[rack] = format_drain(drain);
     drains[rack]["nodes"] = names;
+    drains[rack]["permanently_blocked_count"] = drain.permanently_blocked.size();
+    if (!drain.permanently_blocked.empty())
+      drains[rack]["permanently_blocked"] = format_problem(drain.permanently_blocked.front());
   }
   return drains;
+}
+
+Json format_dashboard_maintenance(const Reconciler& reconciler) {
+  Json names = Json::array();
+  for (const NodeView& node : reconciler.get_view().nodes) {
+    const NodeStatus* status = reconciler.find_last_status(node.entry.name);
+    if (status != nullptr && status->intent.is_in_maintenance) names.push_back(node.entry.name);
+  }
+  return names;
 }
 
 Json format_dashboard(const FleetView& view, const DashboardQuery& query) {
@@ -130,10 +170,8 @@ Json format_dashboard(const FleetView& view, const DashboardQuery& query) {
   for (const VolumeProblem& stall : summary.stalled_moves) {
     problems.push_back({std::string(stall.get_name()), "move stalled: " + stall.cause});
   }
-  document["problems"] = format_page(problems, query.problem_page, [](const BlockedVolume& problem) {
-    return Json{{"name", problem.name}, {"cause", problem.cause}};
-  });
-  document["moves"] = format_page(list_move_rows(summary), query.move_page,
+  document["problems"] = format_page(problems, query.problem_page, format_problem);
+  document["moves"] = format_page(list_move_rows(summary, query.search_text), query.move_page,
                                   [&](const MoveRow& row) { return format_move_row(row, view.nodes); });
 
   std::vector<const ShardSet*> matches;
@@ -142,8 +180,9 @@ Json format_dashboard(const FleetView& view, const DashboardQuery& query) {
   for (const ShardSet& set : summary.volumes) {
     if (matches_search(set, query.search_text))
       (set.get_worst_state() == VolumeState::attached ? attached_matches : matches).push_back(&set);
-    if (set.get_root().configuration.properties.name == query.selected_name)
-      document["selected"] = format_volume_row(set);
+    if (set.get_root().configuration.properties.name != query.selected_name) continue;
+    document["selected"] = format_volume_row(set);
+    document["selected"]["shards"] = format_shard_page(set, query.shard_page, view.nodes);
   }
   matches.insert(matches.end(), attached_matches.begin(), attached_matches.end());
   document["volumes"] =

@@ -41,8 +41,9 @@ std::size_t add_pending_volumes(DrainStatus& status, const FleetView& view, cons
     const auto pending = pending_by_id.find(id);
     const bool is_blocked = pending != pending_by_id.end() && !pending->second->cause.empty();
     if (is_blocked) add_blocked_volume(status.blocked, volume, pending->second->cause);
-    is_permanent_by_root.try_emplace(get_root_id(configuration), true).first->second &=
-        is_blocked && (pending->second->is_permanent || needs_operator(volume));
+    const bool is_permanent = is_blocked && (pending->second->is_permanent || needs_operator(volume));
+    if (is_permanent) add_blocked_volume(status.permanently_blocked, volume, pending->second->cause);
+    is_permanent_by_root.try_emplace(get_root_id(configuration), true).first->second &= is_permanent;
   }
   status.pending_count += is_permanent_by_root.size();
   return std::ranges::count_if(is_permanent_by_root, [](const auto& entry) { return entry.second; });

@@ -21,6 +21,7 @@ struct DrainStatus {
   std::size_t pending_count = 0;      // Of volumes that depend on the nodes.
   std::uint64_t remaining_bytes = 0;  // To copy.
   std::vector<BlockedVolume> blocked;
+  std::vector<BlockedVolume> permanently_blocked;  // Those of them that wait for an operator.
   Status obstacle;  // Why a new drain would be refused, or why the end of this one cannot be confirmed.
 
   bool needs_end_check() const { return state != DrainState::none && pending_count == 0; }

@@ -217,6 +217,61 @@ def test_notice_of_a_dead_copy_gives_the_steps_that_retire_it(create_cluster, br
     wait_for_text(browser, "notices", "^Retired: n1")
 
 
+def test_planned_stops_raise_no_alarm_and_hide_no_crash(create_cluster, browser):
+    cluster = create_cluster(10, racks=5, orchestrator=True)
+    cluster.create_volume("disk", size="1M", owner="n0", mirror="n1")
+    cluster.run("drain", "--rack", "r0")
+    browser.get(cluster.get_process("orchestrator")["url"])
+    wait_for_text(browser, "racks", "r0 no role left, safe to power off")
+    cluster.kill("n0")
+    cluster.kill("n5")
+    wait_for_text(browser, "racks", "r0 no role left, switched off")
+    assert not get_text(browser, "notices") and count_elements(browser, ".node.unreachable, #totals .alert") == 0
+    cluster.run("node", "maintenance", "n1")
+    cluster.kill("n1")
+    wait_for_text(browser, "notices", r"^Stopped for maintenance: n1 \(rack r1\).*fhv node maintenance n1 --end")
+    cluster.kill("n9")
+    wait_for_text(browser, "notices", r"^Down: n9 \(rack r4\)\.")
+
+
+def test_notice_of_two_dead_members_retires_both(create_cluster, browser):
+    cluster = create_cluster(6, orchestrator=True)
+    witness = cluster.create_volume("disk", size="1M", owner="n0", mirror="n1")["witness"]
+    browser.get(cluster.get_process("orchestrator")["url"])
+    cluster.kill("n1")
+    cluster.kill(witness)
+    wait_for_text(browser, "notices", rf"Down: n1 .*{witness}")
+    cluster.run(*re.search(r"fhv (node retire [^.]*)", get_text(browser, "notices"))[1].split())
+    wait_for_text(browser, "notices", rf"^Retired: n1 .*{witness}")
+
+
+def test_blocked_volume_shards_and_moves_are_shown_during_a_drain(create_cluster, browser):
+    cluster = create_cluster(8, racks=4, orchestrator=True)
+    gateway = cluster.start_gateway("nbd")
+    for name in ("first", "second", "detached"):
+        cluster.create_volume(name, owner="n0", mirror="n1")
+        connect_nbd(gateway, name).pwrite(os.urandom(16 << 20), 0)
+    cluster.run("verb", "detach", "detached", "--node", "n0", "--generation", "1")
+    cluster.run("volume", "create", "sharded", "--kind", "block", "--size", "10M", "--shard-size", "1M")
+    cluster.spawn("drain", "--node", "n0", "--rate-limit", "128K")
+    browser.get(cluster.get_process("orchestrator")["url"] + "#sharded")
+    wait_for_text(browser, "notices", r"The drain in rack r0 cannot move 1 volume\. detached: it is detached")
+    wait_for_text(browser, "racks", r"draining, \d volumes left, 1 blocked")
+    wait_for_text(browser, "shards-pager", "1 to 8 of 10")
+
+    wait_for_text(browser, "moves", "(?s)first.*second|second.*first")
+    link = browser.find_element(By.CSS_SELECTOR, "#moves tr[data-key=first] a")
+    browser.execute_script("arguments[0].focus()", link)
+    progress = browser.find_element(By.CSS_SELECTOR, "#moves tr[data-key=first] progress")
+    initial_value = progress.get_attribute("value")
+    wait_until(lambda: progress.get_attribute("value") != initial_value, "a poll that changes the row")
+    assert browser.switch_to.active_element == link
+    link.click()
+    wait_for_text(browser, "shards", r"^0 attached n0 n1 n\d 16.0 MiB n0 to n\d: seeding, .* of 16.0 MiB$")
+    browser.find_element(By.ID, "search").send_keys("sec")
+    wait_for_text(browser, "moves", r"^second [^\n]*$")
+
+
 def test_dashboard_signs_in_and_stays_compact_at_1000_nodes(create_cluster, browser):
     cluster = create_cluster(3)
     inventory = cluster.directory / "cluster.toml"
@@ -232,9 +287,13 @@ def test_dashboard_signs_in_and_stays_compact_at_1000_nodes(create_cluster, brow
     assert count_elements(browser, ".node") == 0
     browser.find_element(By.ID, "token").send_keys("wr\u00f6ng\u20ac\n")
     wait_for_text(browser, "login", "Sign-in failed: the bearer token is mistyped, revoked or of another cluster")
-    browser.find_element(By.ID, "token").send_keys(cluster.run("orchestrator", "token", "--read-only").stdout)
+    browser.find_element(By.ID, "token").send_keys(cluster.run("orchestrator", "token", "--read-only",
+                                                                "--name", "screen").stdout)
     wait_for_text(browser, "totals", "3 of 1,000")
     assert count_elements(browser, ".node") == 1000
     assert browser.execute_script("return document.body.scrollHeight <= innerHeight")
     assert len(cluster.run("status").stdout.splitlines()) <= 24
+    cluster.run("orchestrator", "revoke-token", "screen")
+    wait_for_text(browser, "login", "Sign-in failed: the bearer token is mistyped, revoked")
+    assert not browser.find_element(By.ID, "fleet").is_displayed()
     inventory.write_text(original_text)

@@ -13,7 +13,7 @@ const MEMBER_COUNT = 3;
 
 const getElement = (id) => document.getElementById(id);
 // By the id of each paged table.
-const pages = {volumes: 0, problems: 0, moves: 0};
+const pages = {volumes: 0, problems: 0, moves: 0, shards: 0};
 // Volume name -> [{time, bytesByMove}], oldest first.
 let progressSamples = new Map();
 let shownHistory = {};  // {name, generation, time}
@@ -69,24 +69,52 @@ async function fetchDocument(path, timeoutMs) {
   return body;
 }
 
-// Keeps an unchanged element, so that a poll does not take away the focus, a tooltip or a selection.
-function updateChildren(parent, children) {
-  children.forEach((child, index) => {
-    const current = parent.children[index];
-    if (!current) parent.append(child);
-    else if (!current.isEqualNode(child)) current.replaceWith(child);
-  });
-  while (parent.children.length > children.length) parent.lastElementChild.remove();
+const getKey = (node) => node.dataset?.key;
+
+function updateNode(current, next) {
+  if (current.isEqualNode(next)) return;
+  if (current.nodeType === Node.TEXT_NODE) {
+    current.data = next.data;
+    return;
+  }
+  for (const name of current.getAttributeNames()) if (!next.hasAttribute(name)) current.removeAttribute(name);
+  for (const {name, value} of next.attributes) {
+    // The content security policy refuses a style attribute.
+    if (name === "style") current.style.cssText = value;
+    else if (current.getAttribute(name) !== value) current.setAttribute(name, value);
+  }
+  updateChildren(current, [...next.childNodes]);
 }
 
-// `rows` has one array of cells per row. Each cell gets its column's name, which narrow screens show.
+// Changes the existing nodes, so that a poll takes away no click, focus or selection. An element with a key only ever
+// stands for that key, so a click cannot reach another volume.
+function updateChildren(parent, children) {
+  const focused = document.activeElement;
+  const keys = new Set(children.map(getKey));
+  for (const current of [...parent.childNodes]) if (getKey(current) !== undefined && !keys.has(getKey(current))) current.remove();
+  children.forEach((child, index) => {
+    const candidates = [...parent.childNodes].slice(index, getKey(child) === undefined ? index + 1 : undefined);
+    const current = candidates.find((node) => node.nodeName === child.nodeName && getKey(node) === getKey(child));
+    if (current !== parent.childNodes[index] || !current) parent.insertBefore(current ?? child, parent.childNodes[index] ?? null);
+    if (current) updateNode(current, child);
+  });
+  while (parent.childNodes.length > children.length) parent.lastChild.remove();
+  if (focused.isConnected && document.activeElement !== focused) focused.focus({preventScroll: true});
+}
+
+// `rows` has one array of cells per row, of which the first is its key. Each cell gets its column's name, which narrow
+// screens show.
 function renderRows(id, rows) {
   const labels = [...getElement(id).closest("table").querySelectorAll("th")].map((header) => header.textContent);
-  updateChildren(getElement(id), rows.map((cells) => createElement("tr", {}, ...cells.map((content, index) => {
-    const cell = createElement("td", {}, content);
-    if (labels[index] && (index > 0 || id === "history")) cell.dataset.label = labels[index];
-    return cell;
-  }))));
+  updateChildren(getElement(id), rows.map((cells) => {
+    const row = createElement("tr", {}, ...cells.map((content, index) => {
+      const cell = createElement("td", {}, content);
+      if (labels[index] && (index > 0 || id === "history" || id === "shards")) cell.dataset.label = labels[index];
+      return cell;
+    }));
+    row.dataset.key = row.firstChild.textContent;
+    return row;
+  }));
 }
 
 function renderPage(id, list, emptyText, createCells) {
@@ -100,7 +128,14 @@ function renderPage(id, list, emptyText, createCells) {
   ]);
 }
 
-function renderTotals({status, nodes}) {
+// An operator has switched such a node off on purpose: no volume depends on it any more, or it is in maintenance.
+const isDrained = (node, {drains}) => Object.hasOwn(drains, node.rack) && drains[node.rack].pending_count === 0 && drains[node.rack].nodes.includes(node.name);
+const isInMaintenance = (node, {maintenance}) => maintenance.includes(node.name);
+const listFailedNodes = (fleet) => fleet.nodes.filter((node) => node.state === "disk_hung" ||
+  (!node.reachable && !fleet.retired.includes(node.name) && !isDrained(node, fleet) && !isInMaintenance(node, fleet)));
+
+function renderTotals(fleet) {
+  const {status, nodes} = fleet;
   const createTotal = (label, value, note, isAlert) => createElement("div", {}, createElement("dt", {}, label),
     createElement("dd", {className: isAlert ? "alert" : ""}, value), createElement("dd", {className: "note"}, note));
   const states = Object.entries(status.volume_counts).filter(([, count]) => count > 0);
@@ -110,7 +145,7 @@ function renderTotals({status, nodes}) {
   const formatTotal = (count) => status.complete ? formatCount(count) : (count ? `at least ${formatCount(count)}` : "unknown");
   updateChildren(getElement("totals"), [
     createTotal("Nodes reachable", `${formatCount(reachableNodes.length)} of ${formatCount(status.node_count)}`,
-      `in ${formatCount(status.racks.length, "rack")}`, status.unreachable.length),
+      `in ${formatCount(status.racks.length, "rack")}`, listFailedNodes(fleet).length),
     createTotal("Volumes", formatTotal(sumValues(states, ([, count]) => count)),
       states.map(([state, count]) => `${formatCount(count)} ${state}`).join(", ")),
     createTotal("Volumes at risk", formatTotal(status.at_risk_count - (status.complete ? 0 : 1)), "", status.at_risk_count),
@@ -139,14 +174,22 @@ function renderNotices(fleet) {
   const addNotice = (title, ...advice) => notices.push(createElement("li", {}, createElement("strong", {}, title), " ", ...advice));
   const describeNodes = (selected) => formatNames(selected.map((node) => `${node.name} (rack ${node.rack})`));
   const getArgument = (selected) => selected.length === 1 ? selected[0].name : "NODE";
-  const downNodes = nodes.filter((node) => (!node.reachable && !retired.includes(node.name)) || node.state === "disk_hung");
+  const downNodes = listFailedNodes(fleet);
   if (downNodes.length) {
     const [first] = downNodes;
     const name = getArgument(downNodes);
+    // A retirement is refused if it omits another member of a volume that is down too.
+    const retiredNames = downNodes.length <= MAX_NAME_COUNT ? downNodes.map((node) => node.name).join(" ") : "NODE...";
     addNotice(`Down: ${describeNodes(downNodes)}.`, `${first.error ?? `The disk of ${first.name} hangs`}. Check `,
       createCode(`systemctl status fhv-node@${name}`), " on its host. ", ...describeRepair(fleet, name),
-      ". Only if it will never return, switch it off for good, since it may only be cut off, and then run ",
-      createCode(`fhv node retire ${name} --powered-off`), ".");
+      downNodes.length === 1 ? ". Only if it will never return, switch it off for good, since it may only be cut off, and then run "
+        : ". Start those that can return. Only if the rest never will, switch them off for good, since they may only be cut off, and then name them all in ",
+      createCode(`fhv node retire ${retiredNames} --powered-off`), ".");
+  }
+  const stoppedNodes = nodes.filter((node) => !node.reachable && isInMaintenance(node, fleet) && !isDrained(node, fleet) && !retired.includes(node.name));
+  if (stoppedNodes.length) {
+    addNotice(`Stopped for maintenance: ${describeNodes(stoppedNodes)}.`, "Its volumes can have one complete copy meanwhile. Start it, and run ",
+      createCode(`fhv node maintenance ${getArgument(stoppedNodes)} --end`), ".");
   }
   const retiredNodes = nodes.filter((node) => retired.includes(node.name));
   if (retiredNodes.length) {
@@ -162,34 +205,42 @@ function renderNotices(fleet) {
   const fullNodes = nodes.filter((node) => node.used_fraction >= FULL_FRACTION);
   if (fullNodes.length) addNotice(`Almost full: ${describeNodes(fullNodes)}.`, "Run ", createCode("fhv rebalance"), ", or add nodes.");
   for (const [rack, drain] of Object.entries(drains)) {
-    if (drain.state !== "blocked") continue;
+    if (drain.state !== "blocked" && !drain.permanently_blocked) continue;
     const isWholeRack = drain.nodes.length === status.racks.find(({name}) => name === rack).node_count;
     const selection = isWholeRack ? `--rack ${rack}` : drain.nodes.map((name) => `--node ${name}`).join(" ");
-    addNotice(`The drain in rack ${rack} is blocked.`, drain.obstacle ?? `${drain.blocked[0].name}: ${drain.blocked[0].cause}`,
+    const title = drain.state === "blocked" ? "is blocked" : `cannot move ${formatCount(drain.permanently_blocked_count, "volume")}`;
+    addNotice(`The drain in rack ${rack} ${title}.`, drain.obstacle ?? `${drain.permanently_blocked.name}: ${drain.permanently_blocked.cause}`,
       ". It continues by itself once the cause is gone; ", createCode(`fhv drain ${selection} --cancel`), " ends it.");
   }
   updateChildren(getElement("notices"), notices);
   getElement("notice-section").hidden = notices.length === 0;
 }
 
-function createNodeBar(node) {
+function createNodeBar(node, fleet) {
+  let state = node.state;
+  if (!node.reachable && isInMaintenance(node, fleet)) state = "maintenance";
+  if (!node.reachable && isDrained(node, fleet)) state = "drained";
   const detail = node.reachable
     ? `${formatPercent(node.used_fraction)} used, ${formatSize(node.allocated_bytes)} allocated, ${formatSize(node.free_bytes)} free\n` +
       `${node.owner_count} owners, ${node.mirror_count} mirrors, ${node.witness_count} witnesses`
     : node.error;
-  const bar = createElement("span", {className: `node ${node.state}`, title: `${node.name}: ${node.state}\n${detail}`});
+  const bar = createElement("span", {className: `node ${state}`, title: `${node.name}: ${state}\n${detail}`});
   bar.style.setProperty("--fill", formatPercent(node.used_fraction));
   return bar;
 }
 
-function describeDrain(drain, rack) {
+function describeDrain(drain, rack, {status}) {
   const scope = drain.nodes.length === rack.node_count ? "" : `${formatCount(drain.nodes.length, "node")}: `;
-  if (drain.state === "drained") return `${scope}no role left`;
+  if (drain.state === "drained") {
+    return `${scope}no role left, ${drain.nodes.every((name) => status.unreachable.includes(name)) ? "switched off" : "safe to power off"}`;
+  }
+  const blocked = drain.state !== "blocked" && drain.permanently_blocked ? `, ${formatCount(drain.permanently_blocked_count)} blocked` : "";
   const state = drain.state === "draining" ? drain.state : `drain ${drain.state}`;
-  return `${scope}${state}, ${drain.pending_count ? `${formatCount(drain.pending_count, "volume")} left` : "end not confirmed"}`;
+  return `${scope}${state}, ${drain.pending_count ? `${formatCount(drain.pending_count, "volume")} left` : "end not confirmed"}${blocked}`;
 }
 
-function renderRacks({status, nodes, drains}) {
+function renderRacks(fleet) {
+  const {status, nodes, drains} = fleet;
   const racks = status.racks.sort((first, second) => first.name.localeCompare(second.name, "en", {numeric: true}));
   updateChildren(getElement("racks"), racks.map((rack) => {
     const rackNodes = nodes.filter((node) => node.rack === rack.name);
@@ -198,8 +249,9 @@ function renderRacks({status, nodes, drains}) {
     const drain = Object.hasOwn(drains, rack.name) ? drains[rack.name] : null;
     return createElement("div", {className: "rack"},
       createElement("div", {}, createElement("strong", {}, rack.name), " ",
-        createElement("small", {className: drain?.state ?? "", title: drain?.obstacle ?? ""}, drain ? describeDrain(drain, rack) : usage)),
-      createElement("div", {className: "nodes"}, ...rackNodes.map(createNodeBar)));
+        createElement("small", {className: drain?.permanently_blocked ? "blocked" : drain?.state ?? "", title: drain?.obstacle ?? ""},
+          drain ? describeDrain(drain, rack, fleet) : usage)),
+      createElement("div", {className: "nodes"}, ...rackNodes.map((node) => createNodeBar(node, fleet))));
   }));
 }
 
@@ -217,7 +269,7 @@ function renderMoves(list) {
     const recent = (progressSamples.get(name) ?? []).filter((sample) => sample.time > time - RATE_WINDOW_MS);
     return [name, [...recent, {time, bytesByMove: new Map(moves.map((move) => [move.id, move.copied_bytes]))}]];
   }));
-  renderPage("moves", list, "No move is in progress.", ({name, moves}) => {
+  renderPage("moves", list, getElement("search").value ? "No move matches." : "No move is in progress.", ({name, moves}) => {
     const describeNodes = (key) => {
       const names = new Set(moves.map((move) => move[key]));
       return names.size === 1 ? moves[0][key] : formatCount(names.size, "node");
@@ -274,6 +326,10 @@ function renderDetail(name, volume) {
   const members = volume?.owner ? `; owner ${volume.owner}, mirror ${volume.mirror}, witness ${volume.witness}` : "";
   updateChildren(getElement("detail"), volume ? [createState(volume),
     createElement("span", {}, `; ${describeKind(volume)}; ${describeAllocation(volume)}${members}`)] : []);
+  const describeMove = (move) => `${move.from} to ${move.to}: ${move.phase}, ${formatSize(move.copied_bytes)} of ${formatSize(move.total_bytes)}`;
+  const shards = volume && (volume.shard_count > 1 || volume.shards.rows[0].move) ? volume.shards : {page: 0, page_count: 1, offset: 0, count: 0, rows: []};
+  renderPage("shards", shards, "", (shard) => [shard.index, createState(shard), shard.owner ?? "-", shard.mirror ?? "-", shard.witness ?? "-",
+    describeAllocation(shard), shard.move ? describeMove(shard.move) : "-"]);
   refreshHistory(name, volume?.generation);
   if (isNewlySelected) getElement("detail-section").scrollIntoView({block: "nearest"});
 }
@@ -339,7 +395,7 @@ getElement("login").addEventListener("submit", (event) => {
   pollFleet();
 });
 getElement("search").addEventListener("input", () => {
-  pages.volumes = 0;
+  pages.volumes = pages.moves = 0;
   // Each poll summarizes the whole fleet, so keystrokes in quick succession share one.
   ++pollNumber;
   clearTimeout(pollTimer);
@@ -352,5 +408,8 @@ for (const id of Object.keys(pages)) {
     pollFleet();
   });
 }
-window.addEventListener("hashchange", pollFleet);
+window.addEventListener("hashchange", () => {
+  pages.shards = 0;
+  pollFleet();
+});
 pollFleet();

@@ -190,6 +190,17 @@ TEST_F(SlowDrain, PauseDoesNotDelayRedundancyAfterAMaintenanceOfTheSource) {
   expect_redundant_data();
 }
 
+TEST_F(SlowDrain, MoveWaitsForADestinationThatStopsAsSoonAsItsMaintenanceHasBegun) {
+  start_slow_drain("r0");
+  cluster->simulator.run_for(5s);
+  const std::vector<NodeEntry> destination = select_nodes(get_transport(), "", {plan.destination_name}).value();
+  ASSERT_TRUE(caller->run_task(set_maintenance(get_transport(), destination, true)));
+  cluster->get_host(plan.destination_name).crash(false);
+  cluster->simulator.run_for(5min);
+  const std::optional<MoveStatus> move = get_volume().move;
+  EXPECT_TRUE(move && move->plan.id == plan.id);
+}
+
 TEST_F(SlowDrain, DrainOfTheWitnessNamesThePauseOfAnotherDrain) {
   start_slow_drain("r0");
   ASSERT_TRUE(caller->run_task(change_drain_settings(get_transport(), get_rack("r0"), "r0", true, {})));
