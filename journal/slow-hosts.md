@@ -27,6 +27,16 @@ of an uneven fleet could never be marked.
 **Limit:** A load that grows by under a quarter in about 5 s, until it saturates a disk, looks like a disk that slows down. That host is marked, and its copies
 spread over their witnesses. The mark does not follow the tenant, since the load of its next host has risen at once, and at most one host in 33 has a mark.
 
+## Noise
+
+The first version marked every confirmed finding. On one machine neither a tenant that offered 5 Gbit/s nor a fleet with slow links, CPUs or packet loss everywhere marked a host, with one run each.
+On 100 separate VMs with 2 vCPUs, 6 nodes each and 46,270 volumes, it marked a host about every 15 s without any injected fault: durable writes of 4 to 25 ms, CPU waits of 25 to 96%, and links
+at a fifth to a thirtieth. Most marks ended after the least period. That cost about 8,000 failovers in 6 minutes, and left up to 711 volumes with one complete copy. One mark came 2 s before a rack failed,
+and its volumes then stalled for 11 s.
+
+The wrong guess was that four rounds separate a fault from contention. Contention for a CPU lasts longer, and also distorts the measurements of the disk and the link. A mark now needs harm, a gross
+measurement on a host with free CPU time, or a minute. A second kind of mark that only keeps new copies away was not built: it would flap as often, and abort a drain's moves.
+
 ## A slow destination
 
 A destination now acknowledges forwarded mutations before it syncs them, which is safe because only `prepare` makes it count (R4). Once its disk is 8 MiB or 1 s

@@ -17,6 +17,8 @@ constexpr int kLongBurstCount = 2;  // One can be long by chance.
 
 constexpr double kMinStarvedShare = 0.25;
 constexpr double kMinSyncSeconds = 0.004;
+constexpr double kMinGrossSyncSeconds = 0.009;
+constexpr double kMaxFreeCpuStarvedShare = 0.1;
 constexpr double kMinLossShare = 0.02;
 constexpr double kMinQueueSeconds = 0.001;
 // With a longer round trip, a full queue can be the cause of a loss.
@@ -200,12 +202,19 @@ std::vector<SlowNode> find_slow_nodes(const HostSample& host, std::span<const Ho
                !is_disk_busy(node, peers)) {
       slow_nodes.push_back({node.name, SlowCause::disk,
                             fmt::format("a durable write takes {:.1f} ms, against {:.1f} ms on its peers",
-                                        1e3 * sync_seconds, 1e3 * peer_sync_seconds)});
+                                        1e3 * sync_seconds, 1e3 * peer_sync_seconds),
+                            has_free_cpu(host) && sync_seconds >= std::max(kMinGrossSyncSeconds,
+                                                                           kGrossSlownessFactor * peer_sync_seconds)});
     } else if (!packet_loss.empty()) {
-      slow_nodes.push_back({node.name, SlowCause::packet_loss, packet_loss});
+      slow_nodes.push_back({node.name, SlowCause::packet_loss, packet_loss, /*is_gross=*/true});
     }
   }
   return slow_nodes;
+}
+
+bool has_free_cpu(const HostSample& host) {
+  return std::ranges::all_of(
+      host.nodes, [](const NodeSample& node) { return get_starved_share(node.health) < kMaxFreeCpuStarvedShare; });
 }
 
 bool has_link_queue(const HostSample& host, std::span<const HostSample> peers) {

@@ -28,10 +28,14 @@ struct HostSample {
   double get_traffic_rate() const;
 };
 
+// Of SlowNode::is_gross.
+inline constexpr int kGrossSlownessFactor = 10;
+
 struct SlowNode {
   std::string name;
   SlowCause cause = SlowCause::none;
-  std::string evidence;  // For the log.
+  std::string evidence;   // For the log.
+  bool is_gross = false;  // So far from the peers that no contention for the host explains it.
 };
 
 // Takes about a second. `node_names` are on one host, and not empty. Yields nullopt if one of them does not
@@ -44,6 +48,8 @@ Task<std::optional<double>> measure_burst_rate(Transport& transport, std::string
 // The nodes of `host` that are slow by their CPU, their disk or packet loss, unless their own load explains that.
 // Without `peers`, these rules compare the host with an ideal one.
 std::vector<SlowNode> find_slow_nodes(const HostSample& host, std::span<const HostSample> peers);
+// False if a node waits for a CPU often enough to distort the measurements of a disk or a link.
+bool has_free_cpu(const HostSample& host);
 // True if packets queue on the host's link. Only the link's rate shows whether it is slow or busy.
 bool has_link_queue(const HostSample& host, std::span<const HostSample> peers);
 // The upper one of an even number, and 0 of none.

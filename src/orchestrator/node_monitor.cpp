@@ -16,7 +16,9 @@ constexpr Duration kMaxRefusalTime = 500ms;
 constexpr Duration kHandshakeTime = 2ms;  // This process's share of each new connection.
 
 void mark_unresponsive(NodeHealth& health) {
-  if (!health.unresponsive_since) health.unresponsive_since = health.outage_start = get_time();
+  if (health.unresponsive_since) return;
+  health.unresponsive_since = health.outage_start = get_time();
+  if (health.last_status) health.transition_time = get_time();
 }
 
 }  // namespace
@@ -78,6 +80,7 @@ Task<> NodeMonitor::probe_node(std::string name, Duration timeout) {
     if (status->intent.banned_nodes.size() + banned_nodes_.size() > 0) tasks_.spawn(spread_bans(*status));
     health.link_meter.add_sample(*status, get_time());
     if (!health.last_status || health.unresponsive_since) health.return_time = get_time();
+    if (health.last_status && health.unresponsive_since && !has_hung_disk(*status)) health.transition_time = get_time();
     health.last_status = std::move(*status);
     if (has_hung_disk(*health.last_status)) {
       health.failure =

@@ -17,6 +17,8 @@ struct NodeHealth {
   LinkRateMeter link_meter;
   bool is_probing = false;
   Instant answer_time = Instant::min();
+  // When it last stopped or resumed answering, other than at its first answer.
+  Instant transition_time = Instant::min();
   Duration probe_duration{};  // Of the last probe.
 };
 

@@ -1,6 +1,7 @@
 #include "orchestrator/slow_host_detector.h"
 
 #include <ranges>
+#include <set>
 
 #include "base/log.h"
 #include "protocol/admin_messages.h"
@@ -19,6 +20,12 @@ constexpr Duration kMaxSilence = 10s;
 constexpr int kSlowRoundCount = 4;
 constexpr Duration kMinSlowDuration = 4s;
 constexpr int kMaxOtherRoundCount = 2;
+// A mark leaves the host's volumes with one complete copy for a while, and contention for a host mostly passes within
+// seconds. So a finding that is not gross must last, unless the host's requests take kHarmfulLatency.
+constexpr Duration kHarmfulLatency = 50ms;
+constexpr Duration kMinStreakDuration = 1min, kMaxStreakGap = 20s, kStreakExaminationPause = 5s;
+// The failovers and returns of several hosts load the others unevenly.
+constexpr Duration kMassOutageHoldTime = 1min;
 
 constexpr std::size_t kPeerCount = 6, kMinPeerCount = 2, kLinkPeerCount = 3;
 constexpr Duration kMaxPeerSampleAge = 1500ms;  // From the start of the sample.
@@ -53,6 +60,8 @@ Task<> SlowHostDetector::run_passes() {
     update_hosts();
     std::erase_if(next_examination_times_, [](const auto& entry) { return get_time() >= entry.second; });
     std::erase_if(mark_times_, [](const auto& entry) { return get_time() >= entry.second + kMarkVisibilityDelay; });
+    std::erase_if(streaks_, [](const auto& entry) { return get_time() >= entry.second.end_time + kMaxStreakGap; });
+    const bool is_held = has_recent_mass_outage();
     std::vector<std::pair<Duration, std::string>> suspects;
     std::size_t examination_count = 0;
     for (const auto& [name, host] : hosts_) {
@@ -60,7 +69,7 @@ Task<> SlowHostDetector::run_passes() {
         examination_count += next->second == Instant::max() && !host.has_mark ? 1 : 0;
       } else if (host.has_mark) {
         tasks_.spawn(examine_host(name));
-      } else if (host.latency >= kSuspectLatencyUs * 1us) {
+      } else if (!is_held && host.latency >= kSuspectLatencyUs * 1us) {
         suspects.emplace_back(host.latency, name);
       }
     }
@@ -76,11 +85,17 @@ Task<> SlowHostDetector::run_passes() {
 
 void SlowHostDetector::update_hosts() {
   hosts_.clear();
-  std::map<std::string_view, Duration> reported_latencies;  // By mirror, summed over the owners that name it.
+  struct Reports {
+    Duration sum{};
+    Duration max{};
+  };
+  std::map<std::string_view, Reports> reported_latencies;  // By mirror, of the owners that name it.
   for (const NodeHealth& health : std::views::values(monitor_.get_nodes())) {
     if (const std::optional<NodeStatus>& status = health.last_status;
         status && !health.unresponsive_since && status->recent_latency_us >= kSuspectLatencyUs) {
-      reported_latencies[status->slowest_mirror_name] += *status->recent_latency_us * 1us;
+      Reports& reports = reported_latencies[status->slowest_mirror_name];
+      const Duration latency = *status->recent_latency_us * 1us;
+      reports = {reports.sum + latency, std::max(reports.max, latency)};
     }
   }
   for (const NodeEntry& entry : transport_.list_nodes()) {
@@ -93,8 +108,10 @@ void SlowHostDetector::update_hosts() {
     const NodeStatus& status = *health.last_status;
     MonitoredHost& host = hosts_[get_host_name(entry)];
     host.node_names.push_back(entry.name);
-    host.latency = std::max<Duration>({host.latency, health.probe_duration, reported_latencies[entry.name],
-                                       *status.recent_latency_us * 1us, status.disk_stall_ms * 1ms});
+    const Reports& reports = reported_latencies[entry.name];
+    host.request_latency = std::max<Duration>({host.request_latency, reports.max, health.probe_duration,
+                                               *status.recent_latency_us * 1us, status.disk_stall_ms * 1ms});
+    host.latency = std::max({host.latency, host.request_latency, reports.sum});
     host.has_mark |= is_slow(status.intent);
     host.is_responsive &= !health.unresponsive_since;
   }
@@ -109,6 +126,16 @@ Slowness SlowHostDetector::get_slowness(const std::string& node_name) const {
   const auto node = monitor_.get_nodes().find(node_name);
   const bool is_known = node != monitor_.get_nodes().end() && node->second.last_status;
   return is_known ? node->second.last_status->intent.slowness : Slowness();
+}
+
+bool SlowHostDetector::has_recent_mass_outage() const {
+  std::set<std::string> host_names;
+  for (const NodeEntry& entry : transport_.list_nodes()) {
+    const auto found = monitor_.get_nodes().find(entry.name);
+    if (found != monitor_.get_nodes().end() && get_time() < found->second.transition_time + kMassOutageHoldTime)
+      host_names.insert(get_host_name(entry));
+  }
+  return host_names.size() > 1 || monitor_.has_new_mass_outage();
 }
 
 // Each mark moves load to the other hosts, so a wrong verdict must not be able to spread. A host that an operator is
@@ -129,9 +156,10 @@ bool SlowHostDetector::may_mark_host(const std::string& host_name) const {
 
 Task<> SlowHostDetector::examine_host(std::string host_name) {
   next_examination_times_[host_name] = Instant::max();
-  const Duration pause = hosts_.at(host_name).has_mark ? kMarkedExaminationPause : kExaminationPause;
+  Duration pause = hosts_.at(host_name).has_mark ? kMarkedExaminationPause : kExaminationPause;
   struct Tally {
     int round_count = 0;
+    int mild_round_count = 0;
     Duration duration{};
   };
   std::map<std::string, Tally> tallies;  // Of the slow rounds, by unmarked node.
@@ -145,6 +173,8 @@ Task<> SlowHostDetector::examine_host(std::string host_name) {
       is_slow_round = true;
       Tally& tally = tallies[node.name];
       tally.duration += get_time() - start_time;
+      const bool is_harmful = hosts_.contains(host_name) && hosts_.at(host_name).request_latency >= kHarmfulLatency;
+      tally.mild_round_count += node.is_gross || is_harmful ? 0 : 1;
       if (++tally.round_count >= (tally.duration >= kMinSlowDuration ? 2 : kSlowRoundCount))
         confirmed_nodes.push_back(node);
     }
@@ -152,8 +182,23 @@ Task<> SlowHostDetector::examine_host(std::string host_name) {
     if (tallies.empty()) break;
     other_round_count += is_slow_round ? 0 : 1;
   }
+  for (const std::string& name : get_node_names(host_name)) {
+    if (std::ranges::count(confirmed_nodes, name, &SlowNode::name) == 0) streaks_.erase(name);
+  }
+  const std::size_t postponed_count = std::erase_if(confirmed_nodes, [&](const SlowNode& node) {
+    const Tally& tally = tallies.at(node.name);
+    return 3 * tally.mild_round_count > tally.round_count && !extend_streak(node);
+  });
+  if (postponed_count > 0) pause = kStreakExaminationPause;
   if (!confirmed_nodes.empty()) co_await mark_nodes(host_name, std::move(confirmed_nodes));
   next_examination_times_[host_name] = get_time() + pause;
+}
+
+bool SlowHostDetector::extend_streak(const SlowNode& node) {
+  const auto [streak, is_new] = streaks_.try_emplace(node.name);
+  if (is_new) log_message(LogLevel::info, "node {} will be marked if this lasts: {}", node.name, node.evidence);
+  streak->second.end_time = get_time();
+  return get_time() >= streak->second.start_time + kMinStreakDuration;
 }
 
 // Unless `expects_fault`, the peers are sampled only if the host's own sample is not faultless.
@@ -178,18 +223,11 @@ Task<SlowHostDetector::Findings> SlowHostDetector::run_round(std::string host_na
   }
   std::vector<SlowNode> slow_nodes = find_slow_nodes(*host, peers);
   if (!slow_nodes.empty() || !(has_link_mark || has_link_queue(*host, peers))) co_return slow_nodes;
-  const std::optional<std::string> evidence =
-      co_await check_link_rate(*host, has_link_mark ? kMaxLinkRateAge : kMaxLinkRateAgeForMark);
-  if (!evidence) co_return std::nullopt;
-  for (const std::string& name : node_names) {
-    if (!evidence->empty()) slow_nodes.push_back({name, SlowCause::link, *evidence});
-  }
-  co_return slow_nodes;
+  co_return co_await check_link_rate(*host, has_link_mark ? kMaxLinkRateAge : kMaxLinkRateAgeForMark);
 }
 
 // A link's rate is at least its traffic plus the rate of a burst beside that, so a busy link does not count as slow.
-// Yields the evidence of a slow link, an empty string, or nullopt if a measurement has failed.
-Task<std::optional<std::string>> SlowHostDetector::check_link_rate(const HostSample& host, Duration max_reference_age) {
+Task<SlowHostDetector::Findings> SlowHostDetector::check_link_rate(const HostSample& host, Duration max_reference_age) {
   const auto fetch_peer_rate = [this](Duration max_age) {
     if (peer_link_rate_.is_older_than(max_age))
       peer_link_rate_ = {start_task(tasks_, measure_peer_link_rate()), get_time()};
@@ -205,13 +243,17 @@ Task<std::optional<std::string>> SlowHostDetector::check_link_rate(const HostSam
   }
   if (kSlownessFactor * rate < peer_rate) peer_rate = co_await fetch_peer_rate(max_reference_age);
   if (peer_rate == 0) co_return std::nullopt;
-  if (kSlownessFactor * rate >= peer_rate) co_return std::string();
-  co_return fmt::format("its link carries {:.0f} Mbit/s, against {:.0f} Mbit/s on its peers", rate * 8e-6,
-                        peer_rate * 8e-6);
+  std::vector<SlowNode> slow_nodes;
+  if (kSlownessFactor * rate >= peer_rate) co_return slow_nodes;
+  const std::string evidence =
+      fmt::format("its link carries {:.0f} Mbit/s, against {:.0f} Mbit/s on its peers", rate * 8e-6, peer_rate * 8e-6);
+  const bool is_gross = has_free_cpu(host) && kGrossSlownessFactor * rate < peer_rate;
+  for (const NodeSample& node : host.nodes) slow_nodes.push_back({node.name, SlowCause::link, evidence, is_gross});
+  co_return slow_nodes;
 }
 
 Task<> SlowHostDetector::mark_nodes(std::string host_name, std::vector<SlowNode> nodes) {
-  if (!may_mark_host(host_name)) co_return;
+  if (!may_mark_host(host_name) || has_recent_mass_outage()) co_return;
   mark_times_[host_name] = get_time();
   std::vector<Task<Result<NodeStatus>>> calls;
   for (const SlowNode& node : nodes) {

@@ -19,7 +19,8 @@ class SlowHostDetector {
  private:
   struct MonitoredHost {
     std::vector<std::string> node_names;  // Those that can be sampled.
-    Duration latency{};                   // The highest that the statuses show.
+    Duration request_latency{};           // The highest that the statuses show.
+    Duration latency{};                   // The same, with the sum of what its partners report. It ranks the suspects.
     bool has_mark = false;
     bool is_responsive = true;
   };
@@ -31,17 +32,25 @@ class SlowHostDetector {
 
     bool is_older_than(Duration age) const { return result.is_ready() && get_time() > start_time + age; }
   };
+  // The consecutive examinations that have found a node slow, but not enough to mark it at once.
+  struct Streak {
+    Instant start_time = get_time();
+    Instant end_time = get_time();
+  };
   using Findings = std::optional<std::vector<SlowNode>>;  // Absent if a measurement has failed.
 
   Task<> run_passes();
   void update_hosts();
   std::vector<std::string> get_node_names(const std::string& host_name) const;
   Slowness get_slowness(const std::string& node_name) const;
+  bool has_recent_mass_outage() const;
   bool may_mark_host(const std::string& host_name) const;
 
   Task<> examine_host(std::string host_name);
   Task<Findings> run_round(std::string host_name, bool expects_fault);
-  Task<std::optional<std::string>> check_link_rate(const HostSample& host, Duration max_reference_age);
+  Task<Findings> check_link_rate(const HostSample& host, Duration max_reference_age);
+  // Returns true once the streak of `node` is long enough for a mark.
+  bool extend_streak(const SlowNode& node);
   Task<> mark_nodes(std::string host_name, std::vector<SlowNode> nodes);
   Task<> clear_expired_marks(std::string host_name, const Findings& findings);
 
@@ -55,6 +64,7 @@ class SlowHostDetector {
   std::map<std::string, Instant> next_examination_times_;  // By host. Instant::max() during an examination.
   std::map<std::string, Instant> mark_times_;              // By host, while the statuses may not show the mark yet.
   std::map<std::string, Instant> recovery_times_;          // By marked node: since then, it has been healthy.
+  std::map<std::string, Streak> streaks_;                  // By unmarked node.
   Reference<std::vector<HostSample>> peer_samples_;
   Reference<double> peer_link_rate_;
   TaskScope tasks_;

@@ -287,8 +287,8 @@ def test_dashboard_signs_in_and_stays_compact_at_1000_nodes(create_cluster, brow
     assert count_elements(browser, ".node") == 0
     browser.find_element(By.ID, "token").send_keys("wr\u00f6ng\u20ac\n")
     wait_for_text(browser, "login", "Sign-in failed: the bearer token is mistyped, revoked or of another cluster")
-    browser.find_element(By.ID, "token").send_keys(cluster.run("orchestrator", "token", "--read-only",
-                                                                "--name", "screen").stdout)
+    token = cluster.run("orchestrator", "token", "--read-only", "--name", "screen").stdout
+    browser.find_element(By.ID, "token").send_keys(token)
     wait_for_text(browser, "totals", "3 of 1,000")
     assert count_elements(browser, ".node") == 1000
     assert browser.execute_script("return document.body.scrollHeight <= innerHeight")

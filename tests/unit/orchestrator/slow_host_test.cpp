@@ -152,6 +152,41 @@ TEST_F(SlowHost, OneStallMarksNothing) {
   EXPECT_EQ(format_marks(), "");
 }
 
+TEST_F(SlowHost, MildFaultIsMarkedOnlyIfItLasts) {
+  for (int index = 0; index < 3; ++index) {
+    set_sync_latency("n1", 8ms);
+    run_for(40s);
+    set_sync_latency("n1", kHealthySyncLatency);
+    run_for(30s);
+  }
+  EXPECT_EQ(format_marks(), "");
+  set_sync_latency("n1", 8ms);
+  run_for(80s);
+  expect_avoided("disk");
+}
+
+TEST_F(SlowHost, BriefContentionForTheCpuMarksNothing) {
+  SimulatedProcess& process = cluster->get_host("n1").get_process();
+  for (int index = 0; index < 1000; ++index) {
+    process.freeze(/*stops_clock=*/false);
+    run_for(15ms);
+    process.resume();
+    run_for(5ms);
+  }
+  EXPECT_EQ(format_marks(), "");
+}
+
+TEST_F(SlowHost, NothingIsMarkedSoonAfterAnOutageOfSeveralHosts) {
+  for (const char* name : {"n3", "n4"}) cluster->get_host(name).get_process().freeze(/*stops_clock=*/false);
+  run_for(6s);
+  for (const char* name : {"n3", "n4"}) cluster->get_host(name).get_process().resume();
+  set_sync_latency("n1", 50ms);
+  run_for(50s);
+  EXPECT_EQ(format_marks(), "");
+  run_for(25s);
+  EXPECT_EQ(format_marks(), "n1 disk;");
+}
+
 TEST_F(SlowHost, SlowFleetMarksNothing) {
   for (const SimulatedHost& host : cluster->hosts) {
     set_sync_latency(host.get_name(), 50ms);
