@@ -70,7 +70,7 @@ class LocalCluster(Generic[CovariantOptions]):
         self.options = options
         self.root = root
         self.log_directory = root / "cluster" / "logs"
-        self.log_directory.mkdir(parents=True)
+        self.log_directory.mkdir(parents=True, exist_ok=True)
         self.environment = {**os.environ, "FHV_CLUSTER": str(root / "cluster")}
         self.processes: list[subprocess.Popen[bytes]] = []
 

@@ -174,7 +174,6 @@ def mount_tree(cluster: LocalCluster[ClusterOptions], directory: Path, cache_tim
         process.terminate()
         process.wait()
     cluster.run_command("verify", directory.name)
-    cluster.run_command("volume", "delete", directory.name)
 
 
 @contextlib.contextmanager
@@ -183,6 +182,7 @@ def open_mount(context: Context, directory: Path, cache_timeout: str) -> Iterato
     cluster.run_command("volume", "create", directory.name, "--kind", "file")
     with mount_tree(cluster, directory, cache_timeout):
         yield directory
+    cluster.run_command("volume", "delete", directory.name)
 
 
 # Each pair has the same coherence: none of the first two caches, and the last two cache attributes for 1 s.
