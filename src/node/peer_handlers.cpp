@@ -250,11 +250,8 @@ Status prepare_source(HandlerContext& context, const Target& target, Sequence th
 }
 
 Task<Result<SplitChangesReply>> handle_split(HandlerContext& context, SplitChangesRequest request) {
-  const auto serve = [&]() -> Result<SplitChangesReply> {
-    FHV_TRY(return, prepare_source(context, request.target, request.range.through));
-    return context.node.transfers.get_source().serve_split(request);
-  };
-  Result<SplitChangesReply> reply = co_await run_cached_read(context.node.store, serve);
+  FHV_TRY(co_return, prepare_source(context, request.target, request.range.through));
+  Result<SplitChangesReply> reply = co_await context.node.transfers.get_source().serve_split(request);
   if (!reply && reply.error().code == ErrorCode::corrupt)
     context.scrubber.report_damage(request.target.volume, request.range.start);
   if (reply) reply->is_backfilling = context.node.transfers.is_backfilling(request.target.volume);

@@ -7,9 +7,9 @@
 #include "base/try.h"
 #include "replication/change_checksum.h"
 #include "replication/intact_changes.h"
+#include "replication/key_comparison.h"
 #include "store/cached_reads.h"
 #include "store/packed_changes.h"
-#include "store/snapshots.h"
 
 namespace fhv {
 namespace {
@@ -73,22 +73,6 @@ Task<Result<ChangeBatch>> read_extent_data(Store& store, VolumeId volume, Change
   co_return co_await read_intact_changes(store, volume, range, 2 * kDataChunkBytes);
 }
 
-std::uint64_t count_snapshots(const std::vector<Sequence>& sequences, Sequence through) {
-  return std::ranges::upper_bound(sequences, through) - sequences.begin();
-}
-
-// Returns the ranges of the tail's operations that overlap `addresses`.
-std::vector<AddressRange> list_tail_ranges(const CopyState& copy, const AddressRange& addresses) {
-  std::vector<AddressRange> ranges;
-  for (const Mutation& mutation : copy.tail) {
-    for (const Operation& operation : mutation.operations) {
-      AddressRange range = get_address_range(operation);
-      if (range.start < addresses.end && range.end > addresses.start) ranges.push_back(std::move(range));
-    }
-  }
-  return ranges;
-}
-
 // `ranges` is sorted by its start addresses.
 bool covers_range(const std::vector<AddressRange>& ranges, AddressRange uncovered) {
   for (const AddressRange& range : ranges) {
@@ -115,7 +99,7 @@ Task<Result<Comparison>> compare_with_source(RepairSource& source, AddressRange 
     if (std::ranges::any_of(copy.gaps, [&](const Gap& gap) { return gap.cursor < addresses.end; }))
       return make_error(ErrorCode::wrong_state, "the copy has {} gaps", copy.gaps.size());
     request.range.through = copy.applied;
-    tail_ranges = list_tail_ranges(copy, addresses);
+    tail_ranges = describe_tail(copy, addresses, copy.applied).changed;
     request.range.end = addresses.end;
     if (addresses.start.space == Address::Space::extents) {
       const auto chunks =
@@ -146,8 +130,7 @@ Task<Result<Comparison>> compare_with_source(RepairSource& source, AddressRange 
     co_return make_error(ErrorCode::unreachable, "node {} did not compare its copy: {}", source.node_name,
                          remote.error().message);
   }
-  // Either copy may then lack versions that only the deleted snapshot saw.
-  if (local.snapshots && count_snapshots(local.snapshots->sequences, request.range.through) > remote->snapshot_count)
+  if (has_deleted_snapshot(local.snapshots, *remote, request.range.through))
     co_return make_error(ErrorCode::unreachable, "node {} has deleted a snapshot since sequence {}", source.node_name,
                          request.range.through);
   remote->changed.push_back({remote->next, {.space = Address::Space::end}});
@@ -171,6 +154,8 @@ Task<Result<Comparison>> compare_with_source(RepairSource& source, AddressRange 
 // Compares several chunks at once if `source` answers quickly, so that the comparison keeps up with a fast transfer.
 // Yields the equal prefix, or else the result of the first chunk.
 Task<Result<Comparison>> compare_chunks(RepairSource& source, AddressRange range, Sequence data_after) {
+  if (std::optional<Address> equal_end = co_await match_key_prefix(source, range))
+    co_return Comparison{std::move(*equal_end), Verdict::equal};
   if (range.start.space != Address::Space::extents || source.comparison_time == Duration() ||
       source.comparison_time > kMaxConcurrentComparisonTime) {
     co_return co_await compare_with_source(source, std::move(range), data_after);
@@ -229,23 +214,12 @@ Task<Result<Address>> repair_difference(std::vector<RepairSource>& sources, Addr
 Result<CompareIndexReply> serve_index_comparison(Store& store, const CompareIndexRequest& request) {
   const Sequence through = request.range.through;
   const CopyState& copy = store.get_copy(request.target.volume);
-  if (!copy.gaps.empty() || copy.applied < through || copy.tombstone_horizon > through) {
-    return make_error(ErrorCode::wrong_state, "the copy cannot be compared at sequence {}", through);
-  }
+  FHV_TRY(return, check_comparable(copy, through));
   const ChangeRange range{.start = request.range.start, .end = request.range.end};
   FHV_TRY_VALUE(return, batch, list_intact_changes(store, request.target.volume, range, kChunkBytes));
-  CompareIndexReply reply{.next = std::move(batch.next),
-                          .snapshot_count = count_snapshots(copy.snapshots.sequences, through)};
+  CompareIndexReply reply = describe_tail(copy, {range.start, batch.next}, through);
   for (const Change& change : batch.changes) {
     if (change.sequence > through) reply.changed.push_back(get_address_range(change.operation));
-  }
-  // A transfer omits what its source has overwritten, so either copy can lack data that only the tail replaces here.
-  std::ranges::move(list_tail_ranges(copy, {range.start, reply.next}), std::back_inserter(reply.changed));
-  for (const Mutation& mutation : copy.tail) {
-    for (const Operation& operation : mutation.operations) {
-      if (is_snapshot_set_operation(operation))
-        reply.snapshot_count = count_snapshots(decode_snapshot_sequences(operation.data).value(), through);
-    }
   }
   std::ranges::sort(reply.changed, {}, &AddressRange::start);
   reply.digest = compute_index_digest(batch.changes, reply.changed);
@@ -258,6 +232,12 @@ Task<Result<CompareIndexReply>> serve_comparison(Store& store, CompareIndexReque
     FHV_TRY(return, prepare());
     return serve_index_comparison(store, request);
   };
+  // A receiver that has listed extents with the keys expects one reply for both.
+  if (request.range.end <= Address{Address::Space::extents}) {
+    FHV_TRY(co_return, prepare());
+    if (std::optional<CompareIndexReply> reply = co_await serve_key_comparison(store, request))
+      co_return std::move(*reply);
+  }
   FHV_TRY_VALUE(co_return, listed, co_await run_cached_read(store, serve_index));
   request.range.end = listed.next;
   const ChangeRange extents = select_extents(request.range, request.data_after.value_or(0));

@@ -13,8 +13,6 @@ constexpr std::int64_t kScanBudget = 16384;
 constexpr std::int64_t kMinLayerBudget = 256;
 // The cost of an index entry, and of each KiB of its value.
 constexpr std::int64_t kEntryCost = 4;
-// A chunk is read, encoded and compressed without a pause, at about 1 µs of the event loop per key.
-constexpr std::size_t kMaxChunkKeyCount = 1024;
 // Small values share buffers of this size.
 constexpr std::size_t kValueBufferSize = 16 * kKiB;
 // An entry that is selected through the filter needs a second lookup.
@@ -229,7 +227,9 @@ struct ChunkBuilder {
   std::vector<ChangeChunk> chunks{1};
   std::size_t key_count = 0;  // Of the last chunk.
 
-  bool is_chunk_full() const { return chunks.back().byte_count >= chunk_bytes || key_count >= kMaxChunkKeyCount; }
+  bool is_chunk_full() const {
+    return chunks.back().byte_count >= chunk_bytes || key_count >= kMaxScannedChunkKeyCount;
+  }
 
   std::uint64_t get_remaining_bytes() const {
     if (!is_chunk_full()) return chunk_bytes - chunks.back().byte_count;
@@ -347,7 +347,7 @@ Result<std::vector<ChangeChunk>> split_changes(ContentIndex& index, const Conten
   if (!layers.is_empty() || range.is_flattened) {
     const std::uint64_t max_bytes = std::min(builder.chunk_bytes, kMaxObjectSize / max_count) * max_count;
     FHV_TRY_VALUE(return, batch, scan_layers(index, copy, layers, range, max_bytes, /*counts_extents=*/true));
-    return split_versions(batch.versions, batch.next, builder.chunk_bytes, kMaxChunkKeyCount, max_count);
+    return split_versions(batch.versions, batch.next, builder.chunk_bytes, kMaxScannedChunkKeyCount, max_count);
   }
   Result<Address> next = ChangeScan(index, copy, range, builder).run();
   if (!next) return std::unexpected(next.error());

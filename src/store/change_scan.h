@@ -6,6 +6,9 @@
 
 namespace fhv::store {
 
+// Such a chunk can be read, encoded and compressed without a pause, at about 1 µs of the event loop per key.
+inline constexpr std::size_t kMaxScannedChunkKeyCount = 1024;
+
 // A ChangeBatch whose write_extent operations have `length` instead of `data`, and where that data is stored.
 struct ChangePlan {
   ChangeBatch batch;

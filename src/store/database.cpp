@@ -10,6 +10,8 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <mutex>
+#include <set>
 #include <thread>
 
 #include "base/codec.h"
@@ -110,12 +112,18 @@ bool may_hold_selected_entry(const rocksdb::TableProperties& file, StampFilter f
   });
 }
 
+rocksdb::ReadOptions make_read_options(const DatabaseSnapshot& snapshot) {
+  rocksdb::ReadOptions options;
+  options.snapshot = snapshot.get();
+  options.fill_cache = snapshot == nullptr;
+  return options;
+}
+
 class RocksIterator final : public DatabaseIterator {
  public:
   RocksIterator(rocksdb::DB& database, rocksdb::ColumnFamilyHandle* family, std::optional<StampFilter> filter,
-                const std::filesystem::path& path)
+                rocksdb::ReadOptions options, const std::filesystem::path& path)
       : path_(path) {
-    rocksdb::ReadOptions options;
     // Otherwise RocksDB 7.8 can drop the error of a table and yield the older entries below it. See
     // https://github.com/facebook/rocksdb/pull/11782 and 11786.
     options.ignore_range_deletions = true;
@@ -297,23 +305,44 @@ bool Database::is_marked_damaged(const std::filesystem::path& path) {
   return std::filesystem::exists(path / kDamageMarkerName, code);
 }
 
+struct Database::OpenSnapshots {
+  std::mutex mutex;
+  std::set<const rocksdb::Snapshot*> snapshots;
+};
+
 Database::Database(std::filesystem::path path)
-    : path_(std::move(path)), environment_(create_parity_environment(space_waiter_)) {}
+    : path_(std::move(path)),
+      environment_(create_parity_environment(space_waiter_)),
+      open_snapshots_(std::make_shared<OpenSnapshots>()) {}
 
 Database::~Database() {
+  const std::lock_guard lock(open_snapshots_->mutex);
+  for (const rocksdb::Snapshot* snapshot : std::exchange(open_snapshots_->snapshots, {}))
+    database_->ReleaseSnapshot(snapshot);
   for (rocksdb::ColumnFamilyHandle* handle : handles_) delete handle;
   delete database_;
 }
 
-Result<bool> Database::read_value(Family family, std::string_view key, std::string& value) const {
-  const rocksdb::Status status = database_->Get({}, get_handle(family), key, &value);
+DatabaseSnapshot Database::take_snapshot() const {
+  const auto release_snapshot = [database = database_, open = open_snapshots_](const rocksdb::Snapshot* snapshot) {
+    const std::lock_guard lock(open->mutex);
+    if (open->snapshots.erase(snapshot) > 0) database->ReleaseSnapshot(snapshot);
+  };
+  const std::lock_guard lock(open_snapshots_->mutex);
+  return {*open_snapshots_->snapshots.insert(database_->GetSnapshot()).first, release_snapshot};
+}
+
+Result<bool> Database::read_value(Family family, std::string_view key, std::string& value,
+                                  const DatabaseSnapshot& snapshot) const {
+  const rocksdb::Status status = database_->Get(make_read_options(snapshot), get_handle(family), key, &value);
   if (ScopedReadMode::take_miss()) return make_miss_error();
   if (status.IsNotFound()) return false;
   return make_result(convert_status(status, path_), true);
 }
 
-std::unique_ptr<DatabaseIterator> Database::create_iterator(Family family, std::optional<StampFilter> filter) const {
-  return std::make_unique<RocksIterator>(*database_, get_handle(family), filter, path_);
+std::unique_ptr<DatabaseIterator> Database::create_iterator(Family family, std::optional<StampFilter> filter,
+                                                            const DatabaseSnapshot& snapshot) const {
+  return std::make_unique<RocksIterator>(*database_, get_handle(family), filter, make_read_options(snapshot), path_);
 }
 
 std::uint64_t Database::get_file_bytes() const {

@@ -15,6 +15,7 @@ namespace rocksdb {
 class ColumnFamilyHandle;
 class DB;
 class Env;
+class Snapshot;
 }  // namespace rocksdb
 
 namespace fhv::store {
@@ -30,6 +31,9 @@ struct StampFilter {
   std::uint64_t copy = 0;
   std::uint64_t after = 0;
 };
+
+// Keeps one checkpoint readable. Any thread may release it, also after the Database is destroyed.
+using DatabaseSnapshot = std::shared_ptr<const rocksdb::Snapshot>;
 
 // Iterates over the checkpoint that was current when it was created. It may yield the entries of a deleted range.
 class DatabaseIterator {
@@ -56,11 +60,15 @@ class Database {
   Database& operator=(const Database&) = delete;
   ~Database();
 
+  // Does not block. Reads through a snapshot are scans that pass once, so they leave the block cache as it is.
+  DatabaseSnapshot take_snapshot() const;
   // Returns whether `key` exists.
-  Result<bool> read_value(Family family, std::string_view key, std::string& value) const;
+  Result<bool> read_value(Family family, std::string_view key, std::string& value,
+                          const DatabaseSnapshot& snapshot = {}) const;
   // With `filter`, files that hold no selected entry are skipped. Such an iterator yields every selected entry, but
   // also outdated entries that a skipped file overrides.
-  std::unique_ptr<DatabaseIterator> create_iterator(Family family, std::optional<StampFilter> filter = {}) const;
+  std::unique_ptr<DatabaseIterator> create_iterator(Family family, std::optional<StampFilter> filter = {},
+                                                    const DatabaseSnapshot& snapshot = {}) const;
   std::uint64_t get_file_bytes() const;
 
   // While it is enabled, commit and compact_range can block in it until the file system has space.
@@ -73,6 +81,8 @@ class Database {
   void cancel_compactions();
 
  private:
+  struct OpenSnapshots;
+
   rocksdb::ColumnFamilyHandle* get_handle(Family family) const { return handles_[std::to_underlying(family)]; }
 
   std::filesystem::path path_;
@@ -80,6 +90,7 @@ class Database {
   std::unique_ptr<rocksdb::Env> environment_;
   rocksdb::DB* database_ = nullptr;
   std::vector<rocksdb::ColumnFamilyHandle*> handles_;
+  std::shared_ptr<OpenSnapshots> open_snapshots_;
   bool needs_resume_ = false;
 };
 

@@ -5,6 +5,7 @@
 #include "store/change_scan.h"
 #include "store/extent_reader.h"
 #include "store/index_salvage.h"
+#include "store/key_scanner.h"
 #include "store/packed_changes.h"
 #include "store/reclaimer.h"
 #include "store/recovery.h"
@@ -47,6 +48,7 @@ class DiskStore final : public Store {
 
   ~DiskStore() override {
     scope_.cancel();
+    background_scanner_.reset();
     key_scanner_.reset();
     reclaimer_.reset();
     loader_.reset();
@@ -70,6 +72,7 @@ class DiskStore final : public Store {
     loader_.emplace(*database_, index_, catalog_, worker_);
     reader_.emplace(*this, catalog_, index_, *loader_, *streams_);
     key_scanner_.emplace(*this);
+    background_scanner_.emplace(*database_, directory_.get_layout(), index_, catalog_, worker_);
     reclaimer_.emplace(components, *checkpointer_, *loader_, recovered->damaged_ranges);
     return {};
   }
@@ -237,6 +240,19 @@ class DiskStore final : public Store {
     return run_scan(store::split_changes, volume, range, chunk_bytes, max_count);
   }
 
+  std::optional<Future<Result<ChangeBatch>>> start_key_listing(VolumeId volume, const ChangeRange& range,
+                                                               std::size_t max_bytes) override {
+    checkpointer_->record_activity();
+    return background_scanner_->start_key_listing(volume, range, std::max<std::size_t>(max_bytes, 1));
+  }
+
+  std::optional<Future<Result<std::vector<ChangeChunk>>>> start_key_split(VolumeId volume, const ChangeRange& range,
+                                                                          std::size_t chunk_bytes,
+                                                                          std::size_t max_count) override {
+    checkpointer_->record_activity();
+    return background_scanner_->start_key_split(volume, range, chunk_bytes, max_count);
+  }
+
   Future<Done> run_background_job(std::move_only_function<void()> job) override {
     return EventLoop::get_current().run_background(std::move(job));
   }
@@ -343,6 +359,7 @@ class DiskStore final : public Store {
   std::optional<IndexLoader> loader_;
   std::optional<ExtentReader> reader_;
   std::optional<SnapshotKeyScanner> key_scanner_;
+  std::optional<KeyScanner> background_scanner_;
   std::optional<Reclaimer> reclaimer_;
 
   DamagedTails damaged_tails_;

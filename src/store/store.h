@@ -315,6 +315,16 @@ class Store {
   virtual Result<std::vector<ChangeChunk>> split_changes(VolumeId volume, const ChangeRange& range,
                                                          std::size_t chunk_bytes, std::size_t max_count) = 0;
 
+  // The same for a prefix of the keys of `range`, with the per-key work off the event loop and far more keys per call.
+  // They see the state at the call, which must not be among cached reads, and fail with `wrong_state` if the copy is
+  // dropped meanwhile. They return nullopt if `range` starts with few keys.
+  virtual std::optional<Future<Result<ChangeBatch>>> start_key_listing(VolumeId volume, const ChangeRange& range,
+                                                                       std::size_t max_bytes) = 0;
+  virtual std::optional<Future<Result<std::vector<ChangeChunk>>>> start_key_split(VolumeId volume,
+                                                                                  const ChangeRange& range,
+                                                                                  std::size_t chunk_bytes,
+                                                                                  std::size_t max_count) = 0;
+
   // Calls `job`, which must own what it uses, on a low-priority thread if the store has any. For per-byte work.
   virtual Future<Done> run_background_job(std::move_only_function<void()> job);
 

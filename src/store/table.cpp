@@ -56,7 +56,7 @@ Table::Cursor::Cursor(Table& table, std::string_view start, std::string_view end
       buffers_{table.frozen_->find_lower_bound(start), table.active_->find_lower_bound(start)} {
   const ScopedReadMode mode(table.read_mode_);
   if (filter || table.idle_iterators_.empty()) {
-    iterator_ = table.database_.create_iterator(table.family_, filter);
+    iterator_ = table.database_.create_iterator(table.family_, filter, table.snapshot_);
   } else {
     iterator_ = std::move(table.idle_iterators_.back());
     table.idle_iterators_.pop_back();
@@ -128,7 +128,7 @@ std::optional<std::string_view> Table::find_value(std::string_view key) {
     if (entry != nullptr) return entry->is_deleted ? std::nullopt : std::optional(entry->get_value());
   }
   const ScopedReadMode mode(read_mode_);
-  const Result<bool> is_found = database_.read_value(family_, key, database_value_);
+  const Result<bool> is_found = database_.read_value(family_, key, database_value_, snapshot_);
   if (!is_found) {
     status_ = std::unexpected(is_found.error());
     record_miss(status_, [&] { return Miss{family_, std::string(key)}; });
@@ -140,6 +140,24 @@ std::shared_ptr<const WriteBuffer> Table::freeze() {
   skipped_count_ = 0;
   frozen_ = std::exchange(active_, std::make_shared<WriteBuffer>());
   return frozen_;
+}
+
+std::optional<std::string_view> Table::copy_changes(const KeyRange& range, CopyLimit limit, Image& image) const {
+  CopyLimit copied;
+  for (auto next = active_->find_lower_bound(range.start); const auto* entry = next.get_entry(); next.advance()) {
+    if (entry->key >= range.end) break;
+    if (copied.entry_count++ >= limit.entry_count || copied.byte_count >= limit.byte_count) return entry->key;
+    copied.byte_count += entry->key.size() + entry->size;
+    entry->is_deleted ? image.active->delete_key(entry->key)
+                      : image.active->put_value(entry->key, entry->get_value(), {});
+  }
+  return std::nullopt;
+}
+
+void Table::show_image(Image image) {
+  snapshot_ = std::move(image.snapshot);
+  frozen_ = std::move(image.frozen);
+  active_ = std::move(image.active);
 }
 
 void Table::release_frozen() {

@@ -22,6 +22,17 @@ class Table {
     std::uint64_t byte_count = 0;  // How far a cursor had come.
   };
 
+  // A table at one instant, for another thread. It is exact only within the ranges that copy_changes has covered.
+  struct Image {
+    DatabaseSnapshot snapshot;
+    std::shared_ptr<const WriteBuffer> frozen;
+    std::shared_ptr<WriteBuffer> active;
+  };
+  struct CopyLimit {
+    std::size_t entry_count = 0;
+    std::size_t byte_count = 0;
+  };
+
   // Iterates over the entries in [start, end). Any change to the table invalidates it.
   class Cursor {
    public:
@@ -94,6 +105,13 @@ class Table {
   // Returns the changes for Database::commit. They overlay the database until release_frozen.
   std::shared_ptr<const WriteBuffer> freeze();
   void release_frozen();
+  Image start_image() const { return {database_.take_snapshot(), frozen_, std::make_shared<WriteBuffer>()}; }
+  // Adds the changes in `range` since the last call to freeze. Returns the first key that exceeds `limit`, if any.
+  // Precondition: the table has not changed since start_image, and `limit` has no zero.
+  std::optional<std::string_view> copy_changes(const KeyRange& range, CopyLimit limit, Image& image) const;
+  // Precondition: the table is new.
+  void show_image(Image image);
+
   // Cached iterators keep the database's obsolete files from being deleted.
   void release_iterators() { idle_iterators_.clear(); }
 
@@ -102,6 +120,7 @@ class Table {
 
   const Database& database_;
   Family family_;
+  DatabaseSnapshot snapshot_;  // Only of an image.
   std::shared_ptr<WriteBuffer> active_ = std::make_shared<WriteBuffer>();
   std::shared_ptr<const WriteBuffer> frozen_ = std::make_shared<WriteBuffer>();
   std::vector<std::unique_ptr<DatabaseIterator>> idle_iterators_;

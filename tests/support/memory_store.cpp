@@ -503,6 +503,33 @@ Result<std::vector<ChangeChunk>> MemoryStore::split_changes(VolumeId volume, con
   return chunks;
 }
 
+std::optional<ChangeRange> MemoryStore::select_many_keys(VolumeId volume, ChangeRange range) const {
+  constexpr std::size_t kMinKeyCount = 8;
+  range.end = std::min(range.end, make_extent_address(0, 0));
+  std::size_t key_count = 0;
+  if (range.start < range.end) {
+    image_.get_copy(volume).content.visit_entries(range.start, range.end,
+                                                  [&](const auto&) { return ++key_count < kMinKeyCount; });
+  }
+  return key_count == kMinKeyCount ? std::optional(std::move(range)) : std::nullopt;
+}
+
+std::optional<Future<Result<ChangeBatch>>> MemoryStore::start_key_listing(VolumeId volume, const ChangeRange& range,
+                                                                          std::size_t max_bytes) {
+  return select_many_keys(volume, range).transform([&](const ChangeRange& keys) {
+    return delay_read(list_changes(volume, keys, max_bytes));
+  });
+}
+
+std::optional<Future<Result<std::vector<ChangeChunk>>>> MemoryStore::start_key_split(VolumeId volume,
+                                                                                     const ChangeRange& range,
+                                                                                     std::size_t chunk_bytes,
+                                                                                     std::size_t max_count) {
+  return select_many_keys(volume, range).transform([&](const ChangeRange& keys) {
+    return delay_read(split_changes(volume, keys, chunk_bytes, max_count));
+  });
+}
+
 StoreImage MemoryStore::get_crash_image(std::uint64_t random) const {
   StoreImage image = durable_image_;
   const std::size_t kept_count = random % (unsynced_.size() + 1);

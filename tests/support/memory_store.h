@@ -92,6 +92,11 @@ class MemoryStore final : public Store {
   Result<ChangeBatch> list_changes(VolumeId volume, const ChangeRange& range, std::size_t max_bytes) override;
   Result<std::vector<ChangeChunk>> split_changes(VolumeId volume, const ChangeRange& range, std::size_t chunk_bytes,
                                                  std::size_t max_count) override;
+  std::optional<Future<Result<ChangeBatch>>> start_key_listing(VolumeId volume, const ChangeRange& range,
+                                                               std::size_t max_bytes) override;
+  std::optional<Future<Result<std::vector<ChangeChunk>>>> start_key_split(VolumeId volume, const ChangeRange& range,
+                                                                          std::size_t chunk_bytes,
+                                                                          std::size_t max_count) override;
 
   const StoreImage& get_image() const { return image_; }
   // The state at the last completed sync.
@@ -135,6 +140,8 @@ class MemoryStore final : public Store {
                              bool& has_corruption) const;
   ChangeBatch select_layer_changes(const StampedContent& content, const ChangeRange& range, std::size_t max_bytes,
                                    bool& has_corruption) const;
+  // Returns the keys of `range`, unless it has few.
+  std::optional<ChangeRange> select_many_keys(VolumeId volume, ChangeRange range) const;
   Status check_range(VolumeId volume, const ChangeRange& range) const;
 
   MemoryStoreOptions options_;

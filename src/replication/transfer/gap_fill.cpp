@@ -11,6 +11,7 @@
 #include "replication/repair.h"
 #include "replication/space_check.h"
 #include "replication/transfer/change_codec.h"
+#include "store/background_job.h"
 #include "store/packed_changes.h"
 
 namespace fhv {
@@ -77,6 +78,25 @@ Target get_target(const TransferJob& job, const JobSource& source) {
 ChangeRange get_source_range(ChangeRange range, const JobSource& source) {
   range.is_flattened = source.is_snapshot;
   return range;
+}
+
+// Sets the changes of `reply` from the staged `payload`. If they are all keys, it verifies and removes the checksum:
+// the comparison later reads those from the index, which covers the way there.
+Task<Status> decode_reply(Store& store, ChangeRange range, ByteChain payload, PullChangesReply& reply,
+                          std::string source_name) {
+  auto decode_payload = [range = std::move(range), payload = std::move(payload),
+                         batch =
+                             reply.batch]() mutable -> Result<std::pair<ChangeBatch, std::optional<std::uint64_t>>> {
+    FHV_TRY_VALUE(return, changes, decode_changes(Bytes::concatenate(payload)));
+    batch.changes = std::move(changes);
+    const bool has_extents = batch.next > Address{Address::Space::extents};
+    const auto checksum = has_extents ? std::nullopt : std::optional(compute_checksum(range, batch));
+    return std::pair(std::move(batch), checksum);
+  };
+  FHV_TRY_VALUE(co_return, decoded, co_await run_in_background(store, std::move(decode_payload)));
+  reply.batch = std::move(decoded.first);
+  co_return decoded.second ? verify_checksum(std::exchange(reply.checksum, {}), *decoded.second, source_name)
+                           : Status();
 }
 
 }  // namespace
@@ -267,11 +287,14 @@ Task<Status> GapFill::pull_chunk(Worker& worker, std::shared_ptr<Chunk> chunk) {
     }
     if (!reply) co_return std::unexpected(std::move(reply.error()));
     FHV_TRY_VALUE(co_return, payload, co_await fetch_payload(worker, *chunk, *reply));
+    if (reply->staged_id != 0 && !reply->payload_checksum)
+      FHV_TRY(co_return, co_await decode_reply(store_, request.range, std::exchange(payload, {}), *reply, source.name));
     FHV_TRY_VALUE(co_return, recovered, co_await fetch_lost_extents(worker.source, reply->batch.changes));
     while (engine_.merging_bytes_ >= kMaxMergingBytes) co_await engine_.merge_finished_.wait();
     if (chunk->worker != &worker) break;
     // Nothing suspends between this check and the payload's checksum, which the store checks as it writes.
-    FHV_TRY(co_return, verify_checksum(reply->checksum, compute_checksum(request.range, reply->batch), source.name));
+    if (reply->checksum)
+      FHV_TRY(co_return, verify_checksum(reply->checksum, compute_checksum(request.range, reply->batch), source.name));
     omitted = find_omitted_range(request.range, *reply);
     std::ranges::move(recovered, std::back_inserter(reply->batch.changes));
     PackedChanges changes = reply->payload_checksum
@@ -318,7 +341,7 @@ void GapFill::update_weights() {
     pipeline.flow.weight = job_weight * std::clamp(pipeline.flow.weight / total, kMinimumSourceShare, 1.0);
 }
 
-// Yields the extent bytes of packed changes. Anything else that is staged goes into `reply`.
+// Yields the staged bytes.
 Task<Result<ByteChain>> GapFill::fetch_payload(Worker& worker, const Chunk& chunk, PullChangesReply& reply) {
   if (reply.staged_id == 0) co_return ByteChain{};
   if (reply.staged_size > kMaxMutationSize)
@@ -333,12 +356,8 @@ Task<Result<ByteChain>> GapFill::fetch_payload(Worker& worker, const Chunk& chun
   if (flow.fetch_count == 0 && worker.pipeline.pull_count >= depth) depth = std::min(depth + 1, kMaxPipelineDepth);
   if (flow.fetch_count > kMaxWaitingChunkCount) depth = std::max(depth - 1, 1);
   update_weights();
-  Result<ByteChain> payload = co_await engine_.fetcher_.fetch_staged(worker.source.member.name, reply.staged_id,
-                                                                     reply.staged_size, flow, count_fragment);
-  if (!payload || reply.payload_checksum) co_return payload;
-  FHV_TRY_VALUE(co_return, changes, decode_changes(Bytes::concatenate(*payload)));
-  reply.batch.changes = std::move(changes);
-  co_return ByteChain{};
+  co_return co_await engine_.fetcher_.fetch_staged(worker.source.member.name, reply.staged_id, reply.staged_size, flow,
+                                                   count_fragment);
 }
 
 // Yields what the other sources hold of the lost extents among `changes`. An unresponsive superseded copy is not

@@ -7,6 +7,7 @@
 #include "replication/copy.h"
 #include "replication/intact_changes.h"
 #include "replication/transfer/change_codec.h"
+#include "store/background_job.h"
 #include "store/cached_reads.h"
 #include "store/packed_changes.h"
 
@@ -47,16 +48,47 @@ Sequence omit_excess_versions(ChangeBatch& batch) {
 
 }  // namespace
 
-Result<SplitChangesReply> TransferSource::serve_split(const SplitChangesRequest& request) {
+Task<Result<SplitChangesReply>> TransferSource::serve_split(SplitChangesRequest request) {
   const ChangeRange& range = request.range;
-  SplitChangesReply reply{get_covered_sequence(store_.get_copy(request.target.volume), range)};
-  if (reply.covered_through < range.through) return reply;
-  auto chunks = store_.split_changes(request.target.volume, range, std::max<std::size_t>(request.chunk_bytes, 1),
-                                     std::clamp<std::size_t>(request.max_count, 1, kMaxSplitCount));
-  if (!chunks) return std::unexpected(std::move(chunks.error()));
+  const VolumeId volume = request.target.volume;
+  SplitChangesReply reply{get_covered_sequence(store_.get_copy(volume), range)};
+  if (reply.covered_through < range.through) co_return reply;
+  reply.allocated_bytes = store_.get_copy(volume).allocated_bytes;
+  const std::size_t chunk_bytes = std::max<std::size_t>(request.chunk_bytes, 1);
+  const std::size_t max_count = std::clamp<std::size_t>(request.max_count, 1, kMaxSplitCount);
+  // The chunks are only addresses, so they stay valid whatever happens to the copy meanwhile.
+  const auto split_range = [&] { return store_.split_changes(volume, range, chunk_bytes, max_count); };
+  Result<std::vector<ChangeChunk>> chunks;
+  if (const auto key_split = store_.start_key_split(volume, range, chunk_bytes, max_count)) {
+    chunks = co_await *key_split;
+  } else {
+    chunks = co_await run_cached_read(store_, split_range);
+  }
+  if (!chunks) co_return std::unexpected(std::move(chunks.error()));
   reply.chunks = std::move(*chunks);
-  reply.allocated_bytes = store_.get_copy(request.target.volume).allocated_bytes;
-  return reply;
+  co_return reply;
+}
+
+// Yields nullopt if the range starts with few keys, or has a damaged one.
+Task<std::optional<PullChangesReply>> TransferSource::serve_key_pull(PullChangesRequest request,
+                                                                     std::size_t max_bytes) {
+  const auto listing = store_.start_key_listing(request.target.volume, request.range, max_bytes);
+  if (!listing) co_return std::nullopt;
+  PullChangesReply reply{.tombstone_horizon = store_.get_copy(request.target.volume).tombstone_horizon};
+  Result<ChangeBatch> batch = co_await *listing;
+  if (!batch) co_return std::nullopt;
+  reply.batch = std::move(*batch);
+  auto encode_keys = [request, reply = std::move(reply)]() mutable {
+    if (request.accepts_partial_key) reply.omitted_through = omit_excess_versions(reply.batch);
+    reply.checksum = compute_checksum(request.range, reply.batch);
+    Bytes payload;
+    if (!reply.batch.changes.empty())
+      payload = Bytes::concatenate(encode_changes(std::exchange(reply.batch.changes, {})));
+    return std::pair(std::move(reply), std::move(payload));
+  };
+  auto encoded = co_await run_in_background(store_, std::move(encode_keys));
+  if (!encoded.second.empty()) stage_payload(encoded.first, std::move(encoded.second));
+  co_return std::move(encoded.first);
 }
 
 Task<Result<PullChangesReply>> TransferSource::serve_pull(PullChangesRequest request,
@@ -78,6 +110,9 @@ Task<Result<PullChangesReply>> TransferSource::serve_pull(PullChangesRequest req
     if (copy.applied >= applied && get_covered_sequence(copy, range) >= range.through) return {};
     return make_error(ErrorCode::wrong_state, "{} in ({}, {}]", kLackedChangesText, range.after, range.through);
   };
+  if (request.may_stage && check_copy()) {
+    if (std::optional<PullChangesReply> keys = co_await serve_key_pull(request, max_bytes)) co_return std::move(*keys);
+  }
   Result<PackedChanges> packed;
   for (CachedReads reads(store_);; co_await reads.get_load()) {
     FHV_TRY(co_return, check_copy());
@@ -95,7 +130,7 @@ Task<Result<PullChangesReply>> TransferSource::serve_pull(PullChangesRequest req
     stage_payload(reply, Bytes::concatenate(packed->payload));
     co_return reply;
   }
-  // Keys and tiny or damaged extents take this path, which handles the bytes on the event loop.
+  // A few keys, and tiny or damaged extents take this path, which handles the bytes on the event loop.
   Result<ChangeBatch> batch =
       packed ? Result<ChangeBatch>(unpack_changes(std::move(*packed))) : std::unexpected(packed.error());
   if (!batch && batch.error().code == ErrorCode::corrupt) {

@@ -14,7 +14,7 @@ class TransferSource {
  public:
   explicit TransferSource(Store& store) : store_(store) {}
 
-  Result<SplitChangesReply> serve_split(const SplitChangesRequest& request);
+  Task<Result<SplitChangesReply>> serve_split(SplitChangesRequest request);
   // Calls `report_damage` with each range that it finds unreadable.
   Task<Result<PullChangesReply>> serve_pull(PullChangesRequest request,
                                             std::function<void(const AddressRange&)> report_damage);
@@ -28,6 +28,7 @@ class TransferSource {
     std::size_t unsent_bytes = 0;
     Instant last_use;
   };
+  Task<std::optional<PullChangesReply>> serve_key_pull(PullChangesRequest request, std::size_t max_bytes);
   void stage_payload(PullChangesReply& reply, Bytes payload);
   Task<> run_expiry();
 
