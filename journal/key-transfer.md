@@ -1,0 +1,24 @@
+# Moving keys off the event loop
+
+## Problem
+
+A move took 185,000 objects or 48,000 files a second, and raised a neighbour's p99 to 100 ms. A tree's metadata stays in its root, so this rate
+bounds the number of its files. Extent bytes were handled on other threads, but each key passed the event loops nine times:
+
+| node | passes on its event loop |
+|---|---|
+| source | A scan to split the range; a scan, a checksum, the encoding and LZ4 for the pull; a scan and a digest for the comparison |
+| destination | LZ4, the decoding and a checksum; the log record and the write buffer; a scan and a digest for the comparison |
+
+Up to 32 pulls of 1 ms each were ready in one pass of a loop, and a tenant's write needs several passes. The comparison took one round trip per 4,096 keys.
+
+## Options
+
+| option | verdict |
+|---|---|
+| A flat format for runs of keys, with its own scan, wire format and comparison | No, on paper. Layers, flattened ranges and the stamp filter would exist twice, and nodes of 0.4 would need the old path too |
+| The existing scans on a worker, over an image of the key table | Built. The wire format is unchanged, so each end gains by itself, also beside a node of 0.4 |
+| The destination ingests a table file per pull, and logs nothing | No, on paper. The file would be ahead of the checkpoint, so the log's replay would meet keys that its byte counts lack |
+
+An image is a RocksDB snapshot, the frozen write buffer, and a copy of at most 1,024 entries of the active buffer. A range that has more ends
+early. A range that starts with fewer than 64 keys stays on the loop, so a disk's move has no further handoff or round trip.
