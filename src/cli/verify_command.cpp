@@ -4,6 +4,7 @@
 #include "base/try.h"
 #include "cli/fleet_output.h"
 #include "cli/units.h"
+#include "fleet/split_buckets.h"
 #include "fleet/volumes.h"
 #include "io/task_pool.h"
 
@@ -32,6 +33,13 @@ Task<Status> verify_shard(Transport& transport, VolumeView shard, Verification& 
   co_return Status();
 }
 
+Task<Status> verify_bounds(Transport& transport, Configuration root, Verification& total) {
+  const Result<std::string> violation = co_await find_bounds_violation(transport, std::move(root));
+  std::string& first_detail = violation ? total.difference : total.failure;
+  if (first_detail.empty()) first_detail = violation ? *violation : violation.error().message;
+  co_return Status();
+}
+
 Task<Status> run_verify(const Arguments& arguments, Transport& transport) {
   std::deque<Verification> results;
   std::vector<Task<Status>> comparisons;
@@ -39,6 +47,8 @@ Task<Status> run_verify(const Arguments& arguments, Transport& transport) {
     results.push_back({set.get_root().configuration.properties.name});
     for (const VolumeView* shard : set.get_shards())
       comparisons.push_back(verify_shard(transport, *shard, results.back()));
+    if (has_range_shards(set.get_root().configuration.properties))
+      comparisons.push_back(verify_bounds(transport, set.get_root().configuration, results.back()));
   };
   for (const std::string& name : arguments.get_list("NAME")) {
     FHV_TRY_VALUE(co_return, located, co_await find_volume(transport, name));

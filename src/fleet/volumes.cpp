@@ -9,6 +9,7 @@
 #include "fleet/names.h"
 #include "fleet/scan.h"
 #include "fleet/shards.h"
+#include "fleet/split_buckets.h"
 #include "io/partial_effect.h"
 #include "ownership/bucket_names.h"
 #include "protocol/client_messages.h"
@@ -271,6 +272,33 @@ Task<Result<VolumeStatus>> send_update(Transport& transport, const LocatedVolume
   co_return reply;
 }
 
+// A range shard serves without its root, so none may outlast it. Closing the root first stops new ones.
+Task<Status> delete_range_shards(Transport& transport, const LocatedVolume& root, std::string initiator) {
+  const std::string name = root.get_configuration().properties.name;
+  const bool can_serve =
+      !is_lost(root) && root.get_volume().lost_mutation_count == 0 && root.get_volume().state != VolumeState::detached;
+  if (can_serve) FHV_TRY(co_return, co_await close_bucket_by_force(transport, root.get_configuration()));
+  const ScanOptions options{.names = {name}, .waits_for_all = true};
+  const FleetView view = co_await scan_fleet(transport, options);
+  const Configuration& map =
+      view.volumes.contains(root.id) ? view.volumes.at(root.id).configuration : root.get_configuration();
+  Status status;
+  std::vector<Task<Status>> deletions;
+  for (const std::uint32_t index : list_shard_indexes(map.properties, ShardType::range)) {
+    const auto shard = view.volumes.find(get_shard_id(root.id, map.properties, index));
+    if (shard == view.volumes.end() && view.nodes.can_hide_volume())
+      status = make_error(ErrorCode::unreachable, "no node reported shard {} of volume '{}'", index, name);
+    if (shard == view.volumes.end() || !is_live(shard->second)) continue;
+    deletions.push_back(send_correction(
+        transport, view,
+        {.target = get_owner_target(shard->second.configuration), .verb = Verb::erase, .initiator = initiator}));
+  }
+  if (status) status = co_await await_first_failure(std::move(deletions), kMaxConcurrentShardCount);
+  if (status) co_return status;
+  co_return make_partial_failure(status.error(),
+                                 fmt::format("bucket '{}' is only partly deleted, so repeat the command", name));
+}
+
 std::vector<const VolumeView*> list_named_roots(const FleetView& view, const std::string& name) {
   std::vector<const VolumeView*> volumes = list_live_volumes(view);
   std::erase_if(volumes, [&](const VolumeView* volume) {
@@ -483,6 +511,7 @@ Task<Status> delete_volume(Transport& transport, std::string name, std::string i
   });
   FHV_TRY(co_return, co_await record_name_state(transport, located->view.nodes, located->get_configuration(),
                                                 NameState::deleting));
+  if (has_range_shards(properties)) FHV_TRY(co_return, co_await delete_range_shards(transport, *located, initiator));
   FHV_TRY(co_return, co_await delete_located_volume(transport, *located, initiator, deletes_snapshots));
   const Status recorded =
       co_await record_name_state(transport, located->view.nodes, located->get_configuration(), NameState::deleted);
@@ -511,6 +540,8 @@ Task<Result<VolumeStatus>> update_volume(Transport& transport, std::string name,
     if (reply || !co_await retry.prepare_retry(transport, located, reply.error())) break;
   }
   if (!has_shards) co_return reply;
+  if (reply && change.size_bytes && has_range_shards(reply->configuration.properties))
+    FHV_TRY(co_return, co_await apply_bucket_quota(transport, reply->configuration));
   if (const Status status = co_await correct_shards(transport, name, initiator); !status && reply) {
     log_message(LogLevel::warning, "an orchestrator will update the remaining shards of volume '{}': {}", name,
                 status.error().message);

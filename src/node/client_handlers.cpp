@@ -94,6 +94,7 @@ Task<Result<IoReply>> handle_io(HandlerContext& context, IoMonitor& monitor, IoR
     if (reply) context.usage_meter.add_usage(tenant, measure_usage(tenant_request, *reply));
     // Not at its arrival: a write can wait for a limit longer than the reports continue.
     if (is_mutation && volume.get_owner() != nullptr) volume.get_owner()->schedule_commit_report();
+    if (is_mutation && pipeline->is_active()) volume.get_owner()->get_range_work().notify_change();
     if (reply) reply->committed = pipeline->get_committed_sequence();
     if (reply && HistoryPosition{target.generation, reply->committed} > observed)
       reply->committed_mac = context.node.signer.sign_position(target.volume, {target.generation, reply->committed});

@@ -97,6 +97,7 @@ void OwnerRole::handle_activation() {
   changer_.update_witness_boot();
   snapshot_work_.resume();
   tree_offload_.observe_commit();
+  range_work_.notify_change();
 }
 
 void OwnerRole::handle_pipeline_failure(const Error& error) {

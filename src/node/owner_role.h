@@ -2,6 +2,7 @@
 
 #include "node/offload/tree_offload.h"
 #include "node/owner_verbs.h"
+#include "node/range_work.h"
 #include "node/shared_limits.h"
 #include "node/snapshot_work.h"
 
@@ -22,6 +23,7 @@ class OwnerRole {
   MoveSource& get_moves() { return moves_; }
   OwnerVerbs& get_verbs() { return verbs_; }
   TreeOffload& get_tree_offload() { return tree_offload_; }
+  RangeWork& get_range_work() { return range_work_; }
   void describe(VolumeStatus& status) const;
 
   void schedule_commit_report() { commit_reporter_.schedule_report(); }
@@ -69,6 +71,7 @@ class OwnerRole {
   LimitReporter limit_reporter_{volume_, *pipeline_};
   SnapshotWork snapshot_work_{volume_};
   TreeOffload tree_offload_{volume_, *pipeline_};
+  RangeWork range_work_{volume_};
   CommitReporter commit_reporter_{volume_};
   SingletonTask evacuation_;
   SingletonTask successor_check_;

@@ -64,8 +64,9 @@ Task<Result<ChargeLimitsReply>> LimitReporter::send_report() {
   ChargeLimitsRequest request = std::exchange(unreported_, {});
   if (!root_) co_return make_error(ErrorCode::unreachable, "no node knows the root of volume '{}'", volume_.get_name());
   request.root = root_->volume;
-  // Every request to a data shard follows one to its root.
-  if (root_->properties.kind != VolumeKind::block) request.request_count = 0;
+  // Every request to a data shard follows one to its root or to a range.
+  if (root_->properties.kind != VolumeKind::block && is_data_shard(volume_.get_configuration().properties))
+    request.request_count = 0;
   if (receiver_) co_return co_await call_member(*receiver_, request);
   Result<ChargeLimitsReply> reply = co_await call_member(Role::owner, request);
   request = {.root = request.root};  // The owner may have charged a request whose reply was lost.

@@ -44,6 +44,15 @@ bool has_shard_type(const VolumeProperties& root, std::uint32_t index, ShardType
   return index > 0 && index < count_shards(root) && find_group(root, index).type == type;
 }
 
+std::uint32_t count_range_shards(const VolumeProperties& root) {
+  std::uint32_t count = 0;
+  for (std::uint32_t start_index = 1; const ShardGroup& group : root.shard_groups) {
+    if (group.type == ShardType::range) count += group.end_index - start_index;
+    start_index = group.end_index;
+  }
+  return count;
+}
+
 std::vector<std::uint32_t> list_shard_indexes(const VolumeProperties& root, ShardType type) {
   std::vector<std::uint32_t> indexes;
   for (std::uint32_t index = 1; index < count_shards(root); ++index) {

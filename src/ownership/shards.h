@@ -46,6 +46,7 @@ std::string get_display_name(const VolumeProperties& properties);
 std::uint32_t count_shards(const VolumeProperties& root);
 // True if the map has a shard `index` of that type. The root has no type.
 bool has_shard_type(const VolumeProperties& root, std::uint32_t index, ShardType type);
+std::uint32_t count_range_shards(const VolumeProperties& root);
 std::vector<std::uint32_t> list_shard_indexes(const VolumeProperties& root, ShardType type);
 // The first shards, which a snapshot cuts. The snapshots of a file tree refer to its data shards from the root.
 inline std::uint32_t count_cut_shards(const VolumeProperties& root) {

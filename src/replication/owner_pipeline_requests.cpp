@@ -210,9 +210,10 @@ Task<std::optional<Result<IoReply>>> OwnerPipeline::execute_mutation(const IoReq
       recent_writes_.has_reservations() &&
       recent_writes_.must_await_reservation(compute_granted_ranges(configuration_.properties.kind, request.command),
                                             get_time());
-  const auto verdict = is_grant_delayed
-                           ? RecentWrites::Verdict::wait
-                           : recent_writes_.admit_mutation(request.base, footprint, mutation.sequence, get_time());
+  const auto verdict =
+      is_grant_delayed ? RecentWrites::Verdict::wait
+                       : recent_writes_.admit_mutation(request.base, footprint, mutation.sequence, get_time(),
+                                                       compute_key_access(configuration_.properties, request.command));
   if (verdict == RecentWrites::Verdict::wait) {
     co_await progress_.wait_until(recent_writes_.get_reservation_deadline());
     co_return std::nullopt;

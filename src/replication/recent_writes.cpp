@@ -13,6 +13,7 @@ constexpr Duration kReservationRetention = 1min;
 // A reservation doubles with each refusal until it outlasts the resend, which takes seconds on a slow link.
 constexpr Duration kFirstReservationDuration = 2ms;
 constexpr std::uint32_t kMaxDoublingCount = 12;
+constexpr std::size_t kMaxArrivalCount = 1024;
 
 bool has_overlap(const Footprint& left, const Footprint& right) {
   return std::ranges::any_of(right, [&](const WrittenRange& range) { return has_overlap(left, range); });
@@ -34,7 +35,8 @@ void RecentWrites::LastWriters::add_write(ConnectionId writer, Sequence write_se
 }
 
 RecentWrites::Verdict RecentWrites::admit_mutation(const std::optional<WriteBase>& base, const Footprint& footprint,
-                                                   Sequence sequence, Instant now) {
+                                                   Sequence sequence, Instant now, const KeyAccess& keys) {
+  if (!keys.arrived.is_empty()) add_arrival(keys.arrived, sequence);
   if (footprint.empty()) return Verdict::admit;
   const WriteBase writer = base.value_or(WriteBase{});
   const ConnectionId connection = writer.connection;
@@ -49,7 +51,7 @@ RecentWrites::Verdict RecentWrites::admit_mutation(const std::optional<WriteBase
   for (const Reservation& reservation : reservations_) {
     is_reserved |= base && is_own(reservation) && resolve_base(*base) >= reservation.sequence;
   }
-  if (base && !is_reserved && has_conflict(*base, footprint)) {
+  if (base && ((!is_reserved && has_conflict(*base, footprint)) || precedes_arrival(*base, keys.written))) {
     if (base->refusal_count >= kRefusalCountToReserve) {
       std::erase_if(reservations_, is_own);
       add_reservation(*base, footprint, sequence - 1, now);
@@ -79,6 +81,23 @@ bool RecentWrites::must_await_reservation(const Footprint& ranges, Instant now, 
   if (reservation == reservations_.end()) return false;
   awaited_deadline_ = reservation->deadline;
   return true;
+}
+
+void RecentWrites::add_arrival(const bucket::KeyBounds& bounds, Sequence sequence) {
+  if (arrivals_.size() == kMaxArrivalCount) {
+    arrivals_.erase(arrivals_.begin(), arrivals_.begin() + kMaxArrivalCount / 2);
+    arrivals_.front().bounds = bucket::make_full_bounds();
+  }
+  arrivals_.push_back({bounds, sequence});
+  all_.add_write({}, sequence);
+}
+
+bool RecentWrites::precedes_arrival(const WriteBase& base, const std::vector<std::string>& keys) const {
+  const std::optional<Sequence> known = arrivals_.empty() ? std::nullopt : resolve_base(base);
+  for (auto arrival = arrivals_.rbegin(); arrival != arrivals_.rend() && arrival->sequence > known; ++arrival) {
+    if (std::ranges::any_of(keys, [&](const std::string& key) { return arrival->bounds.contains(key); })) return true;
+  }
+  return false;
 }
 
 // A full list evicts nothing: resends arrive in order, so each reservation would be evicted before its use.

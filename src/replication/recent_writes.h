@@ -25,7 +25,7 @@ class RecentWrites {
 
   // Judges a mutation that would get `sequence`, and records it if it is admitted. Without `base` it is never refused.
   Verdict admit_mutation(const std::optional<WriteBase>& base, const Footprint& footprint, Sequence sequence,
-                         Instant now);
+                         Instant now, const KeyAccess& keys = {});
   // True if a reservation of a connection other than `connection` covers part of `ranges`. That has the meaning of
   // Verdict::wait.
   bool must_await_reservation(const Footprint& ranges, Instant now, ConnectionId connection = {});
@@ -61,6 +61,13 @@ class RecentWrites {
     Instant deadline;
   };
 
+  struct Arrival {
+    bucket::KeyBounds bounds;
+    Sequence sequence = 0;
+  };
+
+  void add_arrival(const bucket::KeyBounds& bounds, Sequence sequence);
+  bool precedes_arrival(const WriteBase& base, const std::vector<std::string>& keys) const;
   void add_reservation(const WriteBase& base, const Footprint& footprint, Sequence sequence, Instant now);
   std::optional<Sequence> resolve_base(const WriteBase& base) const;
   bool has_conflict(const WriteBase& base, const Footprint& footprint) const;
@@ -70,6 +77,7 @@ class RecentWrites {
   LastWriters forgotten_;         // Of the writes that are not in `writes_`.
   LastWriters all_ = forgotten_;  // Of all writes, refused ones included.
   std::deque<Write> writes_;
+  std::vector<Arrival> arrivals_;  // The first can stand for earlier ones, and then has all keys.
   std::vector<Reservation> reservations_;
   Instant awaited_deadline_;
 };

@@ -88,9 +88,11 @@ Result<Demand> measure_demand(Store& store, const Configuration& configuration,
 }
 
 // Only an operator issues access keys, so they are few. They use what tenants' deletions leave of the reserve.
-bool changes_access_key(VolumeKind kind, const std::vector<Operation>& operations) {
+// So do the changes of a range, which can then leave a full node. One that receives keys checks the space itself.
+bool changes_access_key_or_range(VolumeKind kind, const std::vector<Operation>& operations) {
   return kind == VolumeKind::bucket && std::ranges::any_of(operations, [](const Operation& operation) {
-           return operation.key.starts_with(std::to_underlying(bucket::Table::keys));
+           return operation.key.starts_with(std::to_underlying(bucket::Table::keys)) ||
+                  operation.key.starts_with(std::to_underlying(bucket::Table::range));
          });
 }
 
@@ -122,7 +124,7 @@ Status check_space(Store& store, const Configuration& configuration, const std::
                    const StoreUsage& usage) {
   const std::uint64_t payload_bytes = get_payload_size(operations);
   if (payload_bytes <= usage.free_bytes) return {};
-  if (changes_access_key(configuration.properties.kind, operations)) return {};
+  if (changes_access_key_or_range(configuration.properties.kind, operations)) return {};
   FHV_TRY_VALUE(return, is_first_export, stores_first_export_rules(store, configuration, operations));
   if (is_first_export) return {};
   FHV_TRY_VALUE(return, demand, measure_demand(store, configuration, operations));

@@ -4,6 +4,7 @@
 #include <bit>
 #include <cstring>
 
+#include "ownership/shards.h"
 #include "volume/bucket/records.h"
 #include "volume/file/tree.h"
 
@@ -59,9 +60,12 @@ void add_file_ranges(const Bytes& command, const std::vector<Operation>& operati
 }
 
 // The deletion of an absent object has no operation, but an earlier put from a closed connection conflicts with it.
-void add_deleted_objects(const Bytes& command, Footprint& footprint) {
+// The records of a slice would displace the recent writes, and compute_key_access covers them.
+void adjust_bucket_footprint(const Bytes& command, Footprint& footprint) {
   const Result<bucket::Command> decoded = decode<bucket::Command>(command);
-  const auto* deletion = decoded ? std::get_if<bucket::DeleteObjects>(&decoded->operation) : nullptr;
+  if (!decoded) return;
+  if (bucket::manages_ranges(*decoded)) footprint.clear();
+  const auto* deletion = std::get_if<bucket::DeleteObjects>(&decoded->operation);
   if (deletion == nullptr) return;
   for (const std::string& key : deletion->keys)
     footprint.push_back(make_key_range(bucket::make_key(bucket::Table::objects, key)));
@@ -93,7 +97,7 @@ Footprint compute_footprint(VolumeKind kind, const Bytes& command, const std::ve
     }
   }
   if (kind == VolumeKind::file && !operations.empty()) add_file_ranges(command, operations, footprint);
-  if (kind == VolumeKind::bucket && !operations.empty()) add_deleted_objects(command, footprint);
+  if (kind == VolumeKind::bucket && !operations.empty()) adjust_bucket_footprint(command, footprint);
   merge_ranges(footprint);
   return footprint;
 }
@@ -105,6 +109,21 @@ Footprint compute_granted_ranges(VolumeKind kind, const Bytes& command) {
   if (acquisition == nullptr) return {};
   if (std::max(acquisition->request.required, acquisition->request.preferred) < file::Capability::read) return {};
   return {{acquisition->inode, 0, kMaxObjectSize}};
+}
+
+KeyAccess compute_key_access(const VolumeProperties& properties, const Bytes& command) {
+  KeyAccess access;
+  if (!is_split(properties)) return access;
+  Result<bucket::Command> decoded = decode<bucket::Command>(command);
+  if (!decoded) return access;
+  const auto add_keys = [&]<typename Operation>(Operation& operation) {
+    if constexpr (bucket::HasObjectKey<Operation>) access.written.push_back(std::move(operation.key));
+    if constexpr (std::is_same_v<Operation, bucket::DeleteObjects>) access.written = std::move(operation.keys);
+    if constexpr (std::is_same_v<Operation, bucket::AttachSlice>) access.arrived = std::move(operation.slice.bounds);
+    if constexpr (std::is_same_v<Operation, bucket::SetBounds>) access.arrived = std::move(operation.bounds);
+  };
+  std::visit(add_keys, decoded->operation);
+  return access;
 }
 
 bool has_overlap(const Footprint& footprint, const WrittenRange& range) {

@@ -2,6 +2,7 @@
 
 #include "ownership/configuration.h"
 #include "store/store.h"
+#include "volume/bucket/key_bounds.h"
 
 namespace fhv {
 
@@ -21,6 +22,13 @@ using Footprint = std::vector<WrittenRange>;
 Footprint compute_footprint(VolumeKind kind, const Bytes& command, const std::vector<Operation>& operations);
 // The ranges that `command` lets a mount cache, and that no other client can then change without a recall.
 Footprint compute_granted_ranges(VolumeKind kind, const Bytes& command);
+// The object keys of a command to a split bucket. A range does not know the writes that preceded a slice, so the slice
+// counts as a write of all its keys.
+struct KeyAccess {
+  std::vector<std::string> written;
+  bucket::KeyBounds arrived;
+};
+KeyAccess compute_key_access(const VolumeProperties& properties, const Bytes& command);
 bool has_overlap(const Footprint& footprint, const WrittenRange& range);
 
 }  // namespace fhv

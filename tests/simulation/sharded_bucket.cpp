@@ -1,6 +1,8 @@
 #include "simulation/sharded_bucket.h"
 
+#include "fleet/split_buckets.h"
 #include "fleet/volumes.h"
+#include "gateway/s3/multi_range_commands.h"
 #include "gateway/s3/shard_sweep.h"
 #include "gateway/s3/transfer.h"
 
@@ -13,9 +15,13 @@ using BlobSet = std::set<std::pair<std::uint32_t, bucket::ShardBlobId>>;
 constexpr std::size_t kLargeObjectSize = bucket::kMaxRootOnlySize + kShardSizeUnit;
 constexpr std::uint32_t kMaxRequestedShardCount = 5;
 constexpr Duration kReclamationTimeout = 3h;
+constexpr Duration kSettlingTime = 1min;
 
-// Most objects fit one chunk of a data shard. Some stay in the root, and a few have two chunks.
-std::size_t get_object_size(std::uint64_t value) {
+// Most objects fit one chunk of a data shard. Some stay in the root, and a few have two chunks. In a bucket that
+// splits, most are small.
+std::size_t get_object_size(const s3::BucketHandle& handle, std::uint64_t value) {
+  if (may_split(handle.get_volume()->get_configuration().properties) && value % 5 != 0)
+    return value % 5 == 1 ? bucket::kMaxInlineSize : 6 * kKiB;
   if (value % 8 == 0) return kShardSizeUnit;
   return value % 32 == 1 ? bucket::kChunkSize + kShardSizeUnit : kLargeObjectSize;
 }
@@ -43,7 +49,49 @@ Task<s3::S3Result<std::uint64_t>> get_object(s3::BucketHandle& handle, std::stri
     chunks.push_back(std::move(chunk));
   } while (!chunks.back().empty());
   const std::uint64_t value = std::stoull(object->reply.info.attributes.etag);
-  co_return Bytes::concatenate(chunks) == encode_cell(value, cell, get_object_size(value)) ? value : kMalformedValue;
+  co_return Bytes::concatenate(chunks) == encode_cell(value, cell, get_object_size(handle, value)) ? value
+                                                                                                   : kMalformedValue;
+}
+
+// A listing in pages of two entries must be sorted, and reads each object as a get does.
+Task<s3::S3Result<std::uint64_t>> list_object(s3::BucketHandle& handle, std::string key) {
+  std::uint64_t value = 0;
+  for (bucket::ListEntries command{.max_count = 2};;) {
+    FHV_TRY_VALUE(co_return, page, co_await s3::list_entries(handle, command));
+    for (const bucket::ListEntry& entry : page.entries) {
+      if (std::exchange(command.after, entry.name) >= entry.name) co_return kMalformedValue;
+      if (entry.name == key) value = std::stoull(entry.etag);
+    }
+    if (!page.is_truncated) co_return value;
+  }
+}
+
+Task<s3::S3Status> upload_parts(s3::BucketHandle& handle, bucket::CompleteUpload& completion, Bytes content) {
+  const std::array parts{content.slice(0, kSectorSize), content.slice(kSectorSize)};
+  for (std::uint32_t index = 0; index < parts.size(); ++index) {
+    s3::ContentWriter writer(handle);
+    BytesSource source(parts[index]);
+    FHV_TRY(co_return, co_await writer.write_content(source, {completion.key, parts[index].size(), completion.upload},
+                                                     bucket::ChecksumAlgorithm::none));
+    FHV_TRY(co_return,
+            co_await handle.execute(bucket::PutPart{completion.key, completion.upload, writer.get_blob(), index + 1}));
+    writer.mark_published();
+  }
+  FHV_TRY_VALUE(co_return, listed, co_await handle.execute(bucket::ListParts{completion.key, completion.upload}));
+  completion.revision = listed.reply.revision;
+  for (const bucket::Part& part : listed.reply.parts) completion.segments.push_back(part.segment);
+  co_return s3::S3Status();
+}
+
+Task<s3::S3Result<std::uint64_t>> upload_object(s3::BucketHandle& handle, bucket::PutObject put, Bytes content,
+                                                bool& may_take_effect) {
+  FHV_TRY_VALUE(co_return, created, co_await handle.execute(bucket::CreateUpload{put.key}));
+  bucket::CompleteUpload completion{
+      .key = put.key, .upload = created.reply.blob, .attributes = put.attributes, .condition = put.condition};
+  FHV_TRY(co_return, co_await upload_parts(handle, completion, content));
+  may_take_effect = true;
+  FHV_TRY(co_return, co_await handle.execute(completion));
+  co_return 1;
 }
 
 // Sets `may_take_effect` before the command that publishes the object.
@@ -51,8 +99,11 @@ Task<s3::S3Result<std::uint64_t>> put_object(s3::BucketHandle& handle, std::stri
                                              bool& may_take_effect) {
   const RegisterOperation& operation = request.operation;
   bucket::PutObject put = make_put(key, operation);
-  const std::size_t size = get_object_size(operation.value);
   FHV_TRY(co_return, co_await handle.open_volume());
+  const std::size_t size = get_object_size(handle, operation.value);
+  if (may_split(handle.get_volume()->get_configuration().properties) && operation.value % 3 == 0)
+    co_return co_await upload_object(handle, put, encode_cell(operation.value, request.first_cell, size),
+                                     may_take_effect);
   s3::ContentWriter writer(handle);
   BytesSource source(encode_cell(operation.value, request.first_cell, size));
   FHV_TRY(co_return,
@@ -64,8 +115,10 @@ Task<s3::S3Result<std::uint64_t>> put_object(s3::BucketHandle& handle, std::stri
   co_return 1;
 }
 
-Task<s3::S3Result<std::uint64_t>> run_operation(s3::BucketHandle& handle, CellRequest request, bool& may_take_effect) {
+Task<s3::S3Result<std::uint64_t>> run_operation(s3::BucketHandle& handle, CellRequest request, bool uses_listing,
+                                                bool& may_take_effect) {
   const std::string key = get_object_key(request.first_cell);
+  if (request.operation.type == Type::read && uses_listing) co_return co_await list_object(handle, key);
   if (request.operation.type == Type::read) co_return co_await get_object(handle, key, request.first_cell);
   if (request.operation.value != 0) co_return co_await put_object(handle, key, request, may_take_effect);
   may_take_effect = true;
@@ -73,8 +126,9 @@ Task<s3::S3Result<std::uint64_t>> run_operation(s3::BucketHandle& handle, CellRe
   co_return 0;
 }
 
-Task<Status> add_blobs(VolumeClient& volume, BlobSet& blobs) {
-  FHV_TRY_VALUE(co_return, page, co_await bucket::execute_operation(volume, bucket::ListShardBlobs{}));
+Task<Status> add_blobs(VolumeClient& volume, bool lists_pinned, BlobSet& blobs) {
+  FHV_TRY_VALUE(co_return, page,
+                co_await bucket::execute_operation(volume, bucket::ListShardBlobs{.lists_pinned = lists_pinned}));
   FHV_CHECK(page.reply.next_cursor.empty());
   for (const bucket::ShardBlob& blob : page.reply.blobs) blobs.emplace(blob.shard, blob.id);
   co_return Status();
@@ -82,11 +136,64 @@ Task<Status> add_blobs(VolumeClient& volume, BlobSet& blobs) {
 
 Task<Result<BlobSet>> list_stored_blobs(VolumeClient& root) {
   BlobSet blobs;
-  for (std::uint32_t index = 1; index < count_shards(root.get_configuration().properties); ++index) {
-    FHV_TRY_VALUE(co_return, shard, co_await bucket::open_data_shard(root, index));
-    FHV_TRY(co_return, co_await add_blobs(*shard, blobs));
+  for (std::uint32_t index = 0; index < count_shards(root.get_configuration().properties); ++index) {
+    FHV_TRY_VALUE(co_return, shard, co_await bucket::open_bucket_shard(root, index));
+    FHV_TRY(co_return, co_await add_blobs(*shard, /*lists_pinned=*/true, blobs));
   }
   co_return blobs;
+}
+
+// Yields the objects or uploads of one range.
+Task<Result<std::vector<bucket::ListEntry>>> list_range(VolumeClient& range, bool lists_uploads) {
+  FHV_TRY_VALUE(co_return, status, co_await bucket::run_operation(range, bucket::DescribeRange{}));
+  if (status.state.bounds.is_empty()) co_return std::vector<bucket::ListEntry>();
+  FHV_TRY_VALUE(co_return, page,
+                co_await bucket::run_operation(
+                    range, bucket::ListEntries{.lists_uploads = lists_uploads, .from = status.state.bounds.start}));
+  co_return page.entries;
+}
+
+// Waits until no range has changed for kSettlingTime, and then aborts the abandoned uploads.
+Task<Status> settle_ranges(VolumeClient& root) {
+  for (std::vector<bucket::RangeState> previous;; co_await sleep_for(kSettlingTime)) {
+    FHV_TRY_VALUE(co_return, statuses, co_await bucket::describe_ranges(root));
+    std::vector<bucket::RangeState> states;
+    for (const auto& [index, status] : statuses) {
+      if (status.is_idle()) states.push_back(status.state);
+    }
+    if (std::exchange(previous, states) == states && states.size() == statuses.size()) break;
+  }
+  const bucket::RangeVisitor abort_uploads = [](std::uint32_t, VolumeClient& range) -> Task<Status> {
+    FHV_TRY_VALUE(co_return, uploads, co_await list_range(range, /*lists_uploads=*/true));
+    for (const bucket::ListEntry& entry : uploads)
+      FHV_TRY(co_return, co_await bucket::execute_operation(range, bucket::AbortUpload{entry.name, entry.upload}));
+    co_return Status();
+  };
+  co_return co_await bucket::visit_ranges(root, abort_uploads);
+}
+
+Task<Status> check_ranges(Transport& transport, VolumeClient& root, Report& report) {
+  FHV_TRY_VALUE(co_return, violation, co_await find_bounds_violation(transport, root.get_configuration()));
+  if (!violation.empty()) co_return make_error(ErrorCode::corrupt, "{}", violation);
+  bucket::BucketInfo expected;
+  const bucket::RangeVisitor add_objects = [&](std::uint32_t, VolumeClient& range) -> Task<Status> {
+    FHV_TRY_VALUE(co_return, objects, co_await list_range(range, /*lists_uploads=*/false));
+    expected.object_count += objects.size();
+    for (const bucket::ListEntry& entry : objects) expected.used_bytes += std::max(entry.size, bucket::kMinimumCharge);
+    FHV_TRY_VALUE(co_return, status, co_await bucket::run_operation(range, bucket::DescribeRange{}));
+    if (status.state.version.count != 0)
+      report.increment_counter(status.state.bounds.is_empty() ? "ranges.merged" : "ranges.split");
+    if (status.state.version.epoch != HistoryPosition()) report.increment_counter("ranges.repaired");
+    co_return Status();
+  };
+  FHV_TRY(co_return, co_await bucket::visit_ranges(root, add_objects));
+  FHV_TRY_VALUE(co_return, own, co_await bucket::run_operation(root, bucket::GetBucket{}));
+  FHV_TRY_VALUE(co_return, totals, co_await bucket::add_range_totals(root, own));
+  if (totals.object_count == expected.object_count &&
+      (totals.used_bytes == expected.used_bytes || report.counters.contains("ranges.repaired")))
+    co_return Status();
+  co_return make_error(ErrorCode::corrupt, "the totals are {} objects and {} bytes, but the listing has {} and {}",
+                       totals.object_count, totals.used_bytes, expected.object_count, expected.used_bytes);
 }
 
 Task<Status> compare_blobs(Transport& transport, VolumeId root_id, std::size_t object_count, bool has_lost_writes,
@@ -95,6 +202,7 @@ Task<Status> compare_blobs(Transport& transport, VolumeId root_id, std::size_t o
   S3Process process(transport, *client);
   FHV_TRY_VALUE(co_return, root, co_await client->open_volume_by_id(root_id));
   FHV_TRY(co_return, co_await bucket::execute_operation(*root, bucket::GetBucket{}));
+  if (may_split(root->get_configuration().properties)) FHV_TRY(co_return, co_await settle_ranges(*root));
   FHV_TRY_VALUE(co_return, initially_stored, co_await list_stored_blobs(*root));
   if (has_lost_writes) {
     FHV_TRY_VALUE(co_return, freed_count, co_await s3::sweep_data_shards(*root, /*batch_size=*/3));
@@ -102,7 +210,12 @@ Task<Status> compare_blobs(Transport& transport, VolumeId root_id, std::size_t o
   }
   co_await process.reclaim_space(root);
   BlobSet expected;
-  FHV_TRY(co_return, co_await add_blobs(*root, expected));
+  const bucket::RangeVisitor add_locations = [&](std::uint32_t, VolumeClient& range) {
+    return add_blobs(range, /*lists_pinned=*/false, expected);
+  };
+  FHV_TRY(co_return, co_await bucket::visit_ranges(*root, add_locations));
+  if (has_range_shards(root->get_configuration().properties))
+    FHV_TRY(co_return, co_await check_ranges(transport, *root, report));
   if (has_lost_writes) std::erase_if(expected, [&](const auto& blob) { return !initially_stored.contains(blob); });
   FHV_TRY_VALUE(co_return, stored, co_await list_stored_blobs(*root));
   if (!stored.empty()) report.increment_counter("compared_shard_blobs", stored.size());
@@ -116,15 +229,20 @@ Task<> store_status(Task<Status> task, std::optional<Status>& status) { status =
 }  // namespace
 
 void add_sharded_buckets(Scenario& scenario, std::uint64_t seed) {
-  if (seed % 10 != 7) return;
-  scenario.cell_count = std::min<std::size_t>(4 * scenario.cell_count, 8);
+  const bool splits = seed % 10 == 9;
+  if (seed % 10 != 7 && !splits) return;
+  scenario.cell_count = splits ? 8 : std::min<std::size_t>(4 * scenario.cell_count, 8);
   scenario.volumes.resize(std::min<std::size_t>(scenario.volumes.size(), 2));
   for (VolumeProperties* properties : {&scenario.volumes.front(), &scenario.temporary_volumes.front()})
-    *properties = {.name = properties->name, .kind = VolumeKind::bucket, .shard_size = 2 * kLargeObjectSize};
+    *properties = {.name = properties->name,
+                   .kind = VolumeKind::bucket,
+                   .shard_size = splits ? kSplittingShardSize : 2 * kLargeObjectSize};
+  // The objects never reach it, but every range then needs an allowance.
+  if (splits && seed % 3 == 0) scenario.volumes.front().size_bytes = kGiB;
   for (NetworkOptions* network : {&scenario.cluster.network, &scenario.faulty_network})
     network->link_rate = network->link_rate / (scenario.cell_size + 2 * kKiB) * kLargeObjectSize;
   // A sweep would hide a leak, so only half of these runs have any.
-  scenario.sweeps_buckets = seed % 20 == 7;
+  scenario.sweeps_buckets = seed % 20 < 10;
   for (const OperatorAction action : {OperatorAction::update, OperatorAction::verify})
     scenario.action_weights[std::to_underlying(action)] += 2;
 }
@@ -144,7 +262,8 @@ Task<Result<std::vector<std::uint64_t>>> S3Process::access_object(VolumeClient& 
   for (bool has_added_key = false;; has_added_key = true) {
     s3::BucketHandle handle(state_->gateway, key, name, request.connection);
     bool may_take_effect = false;
-    const s3::S3Result<std::uint64_t> result = co_await run_operation(handle, request, may_take_effect);
+    const bool uses_listing = may_split(root.get_configuration().properties) && draw_random() % 4 == 0;
+    const s3::S3Result<std::uint64_t> result = co_await run_operation(handle, request, uses_listing, may_take_effect);
     if (result) co_return std::vector{*result};
     const s3::S3Error& error = result.error();
     if (error.has_kind(s3::kPreconditionFailed) || error.has_kind(s3::kNoSuchKey)) co_return std::vector{0UL};
@@ -161,10 +280,17 @@ Task<Result<std::vector<std::uint64_t>>> S3Process::access_object(VolumeClient& 
 }
 
 Task<> S3Process::reclaim_space(std::shared_ptr<VolumeClient> root) {
+  bool has_work = true;
+  const bucket::RangeVisitor check_range = [&](std::uint32_t, VolumeClient& range) -> Task<Status> {
+    FHV_TRY_VALUE(co_return, state, co_await bucket::execute_operation(range, bucket::GetBucket{}));
+    if (!state.reclaim_delay_ms && !state.has_releases) co_return Status();
+    has_work = true;
+    state_->gateway.reclaimer.observe_result({root, &range}, state);
+    co_return Status();
+  };
   for (;; co_await sleep_for(10s)) {
-    const auto state = co_await bucket::execute_operation(*root, bucket::GetBucket{});
-    if (state && !state->reclaim_delay_ms && !state->has_releases) co_return;
-    if (state) state_->gateway.reclaimer.observe_result(root, *state);
+    has_work = false;
+    if (co_await bucket::visit_ranges(*root, check_range) && !has_work) co_return;
   }
 }
 

@@ -42,6 +42,8 @@ TEST_F(Simulation, FixedSeedsKeepEveryPromise) {
                               "compared_copies",
                               "compared_shard_blobs",
                               "sweeps.during_faults",
+                              "ranges.split",
+                              "ranges.merged",
                               "frozen_retirements.survivor_serves",
                               "plain_retirements.accepted",
                               "plain_retirements.refused",

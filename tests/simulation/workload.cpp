@@ -218,8 +218,9 @@ Task<bool> Workload::run_request(ClientProcess& process, VolumeClient& volume, C
               end_time, outcome, results ? fmt::to_string(fmt::join(*results, " ")) : results.error().message);
   report_.increment_counter(fmt::format("{}.{}", is_mutation ? "write" : "read", outcome));
 
-  const auto find_shard = [&](std::size_t cell) {
+  const auto find_shard = [&](std::size_t cell) -> std::size_t {
     const VolumeProperties& properties = oracle_.get_volumes().at(id).get_latest().properties;
+    if (may_split(properties)) return cell;  // Any two objects can be in different shards.
     return properties.kind == VolumeKind::block ? find_shard_range(properties, cell * request.cell_size, 1).index : 0;
   };
   // One shard's refusal says nothing about the other parts.

@@ -1,5 +1,6 @@
 #include "gateway/s3/bucket_handle.h"
 
+#include "client/bucket_settings.h"
 #include "gateway/s3/bucket_lookup.h"
 #include "gateway/s3/tenant_quota.h"
 
@@ -11,6 +12,10 @@ using bucket::Outcome;
 constexpr Duration kContinuationTimeout = 15s;
 constexpr Duration kRetryDelay = 2ms;
 constexpr Duration kLocateDelay = 100ms;
+// A slice is in transit for milliseconds. Like a redirect to a new owner, that is awaited even without a retry timeout.
+constexpr Duration kMinRangeTimeout = 5s;
+constexpr Duration kMaxPacingDuration = 5s;
+constexpr Duration kPacingDelay = 20ms;
 constexpr int kMaxExtensionCount = 16;
 constexpr Duration kFirstRenewalDelay = std::chrono::milliseconds(bucket::kRetirementGraceMs / 4);
 constexpr Duration kRenewalInterval = 3s;
@@ -39,6 +44,7 @@ Task<S3Status> BucketHandle::open_volume() {
   auto volume = co_await open_bucket_volume(gateway_.client, name_, gateway_.displaced_names, deleted_ids_);
   if (volume && is_bucket(**volume)) {
     volume_ = std::move(*volume);
+    last_range_ = nullptr;
     co_return S3Status();
   }
   if (key_.scope == AccessKey::Scope::tenant) {
@@ -54,15 +60,101 @@ Task<S3Result<bool>> BucketHandle::check_version(const std::string& object_key, 
   const Configuration& configuration = volume_->get_configuration();
   if (configuration.volume != version.volume || !bucket::allows_version_checks(configuration.properties))
     co_return false;
+  Attempts attempts{.range = volume_.get()};
+  if (has_range_shards(configuration.properties)) FHV_TRY(co_return, co_await route_key(object_key, attempts));
+  const std::shared_ptr<VolumeClient> range(volume_, attempts.range);
   const Result<bool> is_current =
-      co_await gateway_.version_checker.check_version(volume_, key_.id, {object_key, version});
+      co_await gateway_.version_checker.check_version(range, key_.id, {object_key, version});
   if (!is_current && is_retryable(is_current.error())) co_return translate_error(is_current.error(), name_, false);
   if (!is_current.value_or(false)) co_return false;
   volume_->record_stateless_use();
   co_return true;
 }
 
+Task<S3Status> BucketHandle::close_bucket() {
+  auto closed = co_await execute(bucket::CloseBucket{});
+  if (closed) co_return S3Status();
+  if (!std::exchange(needs_closing_attempt_, false)) co_return std::unexpected(std::move(closed.error()));
+  const Result<Outcome> outcome = co_await bucket::close_split_bucket(*volume_, key_.id);
+  if (!outcome) co_return translate_error(outcome.error(), name_, true);
+  co_return *outcome == Outcome::ok ? S3Status() : translate_outcome(*outcome, name_);
+}
+
+Task<S3Status> BucketHandle::route_key(const std::string& object_key, Attempts& attempts) {
+  while (true) {
+    const std::uint32_t index = gateway_.routers.get_router(volume_).find_range(object_key);
+    const auto range = co_await bucket::open_bucket_shard(*volume_, index);
+    if (range) {
+      attempts.range = range->get();
+      co_return S3Status();
+    }
+    FHV_TRY(co_return, co_await recover_from_shard_error(nullptr, range.error(), attempts));
+  }
+}
+
+Instant BucketHandle::get_range_deadline(Attempts& attempts) const {
+  const Duration timeout = attempts.step == Step::continuation ? kContinuationTimeout : kMinRangeTimeout;
+  if (!attempts.range_deadline)
+    attempts.range_deadline = get_time() + std::max(timeout, gateway_.client.get_retry_timeout());
+  return *attempts.range_deadline;
+}
+
+Task<S3Result<bool>> BucketHandle::check_root() {
+  const VolumeId id = volume_->get_configuration().volume;
+  FHV_TRY(co_return, co_await execute(bucket::GetBucket{}));
+  co_return volume_->get_configuration().volume != id;
+}
+
+Task<S3Status> BucketHandle::locate_key(std::string object_key, Attempts& attempts) {
+  const std::uint32_t index = get_shard_index(attempts.range->get_configuration().properties);
+  attempts.has_copied_settings = false;
+  const Status located =
+      co_await gateway_.routers.get_router(volume_).locate_key(object_key, index, get_range_deadline(attempts));
+  if (located) co_return S3Status();
+  if (located.error().code == ErrorCode::not_found)
+    co_return co_await recover_from_shard_error(nullptr, located.error(), attempts);
+  // A range can be mid-move, or a root adopting shards, although no owner has refused the command for that.
+  if (!is_retryable(located.error()) || get_time() >= get_range_deadline(attempts))
+    co_return translate_error(located.error(), name_, false);
+  co_await sleep_for(draw_jitter(kRetryDelay));
+  co_return S3Status();
+}
+
+Task<S3Status> BucketHandle::wait_for_split(Attempts& attempts) {
+  if (!attempts.pacing_deadline) attempts.pacing_deadline = get_time() + kMaxPacingDuration;
+  if (get_time() >= *attempts.pacing_deadline)
+    gateway_.routers.record_pacing_timeout(volume_->get_configuration().volume);
+  attempts.range_deadline.reset();
+  co_await sleep_for(draw_jitter(kPacingDelay));
+  co_return S3Status();
+}
+
+Task<S3Status> BucketHandle::wait_for_closing(Attempts& attempts) {
+  FHV_TRY(co_return, co_await check_root());
+  if (get_time() >= get_range_deadline(attempts)) co_return translate_outcome(Outcome::bucket_closing, name_);
+  co_await sleep_for(draw_jitter(kPacingDelay));
+  co_return S3Status();
+}
+
+// The root decides on a key that a range shard does not know.
+Task<S3Status> BucketHandle::update_shard_settings(Attempts& attempts) {
+  FHV_TRY_VALUE(co_return, is_replaced, co_await check_root());
+  if (is_replaced) co_return S3Status();
+  if (std::exchange(attempts.has_copied_settings, true)) {
+    // The root has admitted the key without the space to store it.
+    if (attempts.is_mutation) co_return translate_outcome(Outcome::settings_changed, name_);
+    attempts.omits_key = true;
+  }
+  const auto copied = co_await bucket::copy_settings(*volume_, *attempts.range);
+  co_return copied ? S3Status() : translate_error(copied.error(), name_, false);
+}
+
 Task<S3Status> BucketHandle::recover_from_outcome(Outcome outcome, Attempts& attempts) {
+  if (outcome == Outcome::range_full) co_return co_await wait_for_split(attempts);
+  if (outcome == Outcome::bucket_closing) co_return co_await wait_for_closing(attempts);
+  if (outcome == Outcome::key_unknown && attempts.range != volume_.get())
+    co_return co_await update_shard_settings(attempts);
+  needs_closing_attempt_ = outcome == Outcome::settings_changed;
   if (outcome == Outcome::bucket_closed) is_closed_ = is_confirmed_ = true;
   if (outcome != Outcome::key_unknown || key_.scope != AccessKey::Scope::tenant ||
       std::exchange(attempts.has_added_key, true)) {
@@ -88,26 +180,30 @@ Task<S3Status> BucketHandle::recover_from_outcome(Outcome outcome, Attempts& att
 
 Task<S3Status> BucketHandle::recover_quota(Outcome outcome, std::uint64_t missing_bytes, bool has_expired_data,
                                            Attempts& attempts) {
-  if (outcome == Outcome::allowance_exhausted) {
+  const bool has_ranges = has_range_shards(volume_->get_configuration().properties);
+  if (outcome == Outcome::allowance_exhausted || has_ranges) {
     // A concurrent request can use up an extension, or return it for another bucket.
     if (attempts.extension_count == kMaxExtensionCount) {
-      co_return make_s3_error(kSlowDown, "Other requests compete for the rest of the tenant's quota.");
+      co_return make_s3_error(kSlowDown, "Other requests compete for the rest of the quota.");
     }
     if (attempts.extension_count++ > 1) co_await sleep_for(draw_jitter(attempts.extension_count * kRetryDelay));
-    const Result<Outcome> extended = co_await extend_allowance(gateway_.client, *volume_, missing_bytes);
+    const Result<Outcome> extended =
+        co_await (has_ranges ? extend_range_allowance(gateway_.client, *volume_, *attempts.range, missing_bytes)
+                             : extend_allowance(gateway_.client, *volume_, missing_bytes));
     if (!extended) co_return translate_error(extended.error(), name_, false);
     if (*extended == Outcome::ok) co_return S3Status();
     outcome = *extended;
   }
   if (!has_expired_data || std::exchange(attempts.has_reclaimed, true)) co_return translate_outcome(outcome, name_);
-  co_await reclaim_expired_data(*volume_);
+  co_await bucket::reclaim_expired_data(*attempts.range);
   co_return S3Status();
 }
 
 Task<S3Status> BucketHandle::recover_from_error(const Error& error, Attempts& attempts) {
+  if (attempts.range != volume_.get()) co_return co_await recover_from_shard_error(attempts.range, error, attempts);
   if (error.code == ErrorCode::not_found && !is_confirmed_) {
     deleted_ids_.insert(volume_->get_configuration().volume);
-    volume_.reset();
+    deleted_volumes_.push_back(std::exchange(volume_, nullptr));
     co_return S3Status();
   }
   co_return co_await wait_before_resend(volume_.get(), error, attempts);
@@ -116,7 +212,8 @@ Task<S3Status> BucketHandle::recover_from_error(const Error& error, Attempts& at
 Task<S3Status> BucketHandle::recover_from_shard_error(VolumeClient* shard, const Error& error, Attempts& attempts) {
   if (error.code != ErrorCode::not_found) co_return co_await wait_before_resend(shard, error, attempts);
   // Only the root can say that the bucket does not exist.
-  FHV_TRY(co_return, co_await execute(bucket::GetBucket{}));
+  FHV_TRY_VALUE(co_return, is_replaced, co_await check_root());
+  if (is_replaced) co_return S3Status();
   co_return make_s3_error(kInternalError, "A shard of the bucket '{}' is missing: {}", name_, error.message);
 }
 
@@ -132,13 +229,14 @@ Task<S3Status> BucketHandle::wait_before_resend(VolumeClient* volume, const Erro
 
 // The shard can take longer than the grace period of a replaced blob, and the caller has no reader yet.
 Task<S3Result<std::optional<Bytes>>> BucketHandle::follow_redirect(const bucket::ObjectReply& reply,
-                                                                   Attempts& attempts) {
+                                                                   const std::string& object_key, Attempts& attempts) {
   TaskScope scope;
-  scope.spawn(renew_reader_lease(reply.info.blob));
-  co_return co_await follow_redirect(bucket::ChunkReply{.redirect = reply.redirect}, attempts);
+  scope.spawn(renew_reader_lease(reply.info.blob, object_key));
+  co_return co_await follow_redirect(bucket::ChunkReply{.redirect = reply.redirect}, object_key, attempts);
 }
 
 Task<S3Result<std::optional<Bytes>>> BucketHandle::follow_redirect(const bucket::ChunkReply& reply,
+                                                                   const std::string& /*object_key*/,
                                                                    Attempts& attempts) {
   const auto [blob, segment] = *reply.redirect;
   gateway_.options.step_observer.report_step("redirected");
@@ -152,16 +250,16 @@ Task<S3Result<std::optional<Bytes>>> BucketHandle::follow_redirect(const bucket:
 }
 
 // A short get writes nothing. A longer one holds a lease before its object is replaced, so it outlasts a partition.
-Task<> BucketHandle::renew_reader_lease(bucket::BlobId blob) {
+Task<> BucketHandle::renew_reader_lease(bucket::BlobId blob, std::string object_key) {
   co_await sleep_for(kFirstRenewalDelay);
-  const bucket::RenewBlob renewal{blob, draw_random()};
-  const std::shared_ptr<void> release_guard(nullptr,
-                                            [&reclaimer = gateway_.reclaimer, volume = volume_, renewal](void*) {
-                                              if (volume)
-                                                reclaimer.release_reader(volume, renewal.blob, renewal.reader);
-                                            });
+  const bucket::RenewBlob renewal{.blob = blob, .reader = draw_random(), .key = std::move(object_key)};
+  BucketRange range = get_range();
+  const std::shared_ptr<void> release_guard(nullptr, [&reclaimer = gateway_.reclaimer, &range, &renewal](void*) {
+    if (range.root) reclaimer.release_reader(range, renewal);
+  });
   while (true) {
     const auto renewed = co_await execute(renewal, {}, Step::continuation);
+    range = get_range();
     co_await sleep_for(renewed ? kRenewalInterval : kFirstRenewalDelay);
   }
 }

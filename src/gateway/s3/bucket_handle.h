@@ -12,8 +12,7 @@ enum class Step : std::uint8_t { boundary, continuation };
 // These publish nothing, and can run while the rest of the request's body is still in the socket.
 template <typename Operation>
 constexpr bool kIsStaging =
-    std::is_same_v<Operation, bucket::StageBlob> || std::is_same_v<Operation, bucket::WriteChunk> ||
-    std::is_same_v<Operation, bucket::RenewBlob>;
+    bucket::kIsOneOf<Operation, bucket::AssignShard, bucket::StageBlob, bucket::WriteChunk, bucket::RenewBlob>;
 
 // One request's access to one bucket, with the rights of `key`. The references and `connection`, which a request
 // that modifies the bucket needs, must outlive it.
@@ -34,13 +33,25 @@ class BucketHandle {
       if (!volume_) {
         FHV_TRY(co_return, co_await open_volume());
       }
+      attempts.range = volume_.get();
+      if (has_range_shards(volume_->get_configuration().properties)) {
+        if (const std::optional<std::string> key = bucket::find_routing_key(operation)) {
+          FHV_TRY(co_return, co_await route_key(*key, attempts));
+        }
+      }
+      if constexpr (std::is_same_v<Operation, bucket::PutObject>)
+        operation.may_wait = gateway_.routers.may_pace(volume_->get_configuration().volume);
       CallerConnection* const connection = kIsStaging<Operation> ? nullptr : connection_;
       const std::optional<bucket::KeyId> key_id = attempts.omits_key ? std::nullopt : std::optional(key_.id);
-      auto result = co_await bucket::execute_operation(*volume_, operation, data, key_id, connection);
+      auto result = co_await bucket::execute_operation(*attempts.range, operation, data, key_id, connection);
+      if (result && result->outcome == bucket::Outcome::wrong_range) {
+        FHV_TRY(co_return, co_await locate_key(bucket::find_routing_key(operation).value_or(""), attempts));
+        continue;
+      }
       // Only an admitted client may hold up a deletion.
       if (result && result->outcome != bucket::Outcome::key_unknown && result->outcome != bucket::Outcome::key_revoked)
         volume_->record_stateless_use();
-      if constexpr (std::is_same_v<Operation, bucket::StageBlob>) {
+      if constexpr (bucket::kIsOneOf<Operation, bucket::StageBlob, bucket::AssignShard>) {
         if (result && result->outcome == bucket::Outcome::shards_full && !operation.may_overfill) {
           operation.may_overfill = !co_await gateway_.grower.wait_for_growth(volume_);
           continue;
@@ -53,12 +64,13 @@ class BucketHandle {
       }
       if (result && result->outcome == bucket::Outcome::ok) {
         is_confirmed_ = true;
-        gateway_.reclaimer.observe_result(volume_, *result);
+        if (bucket::HasObjectKey<Operation>) last_range_ = attempts.range;
+        gateway_.reclaimer.observe_result({volume_, attempts.range}, *result);
         if constexpr (std::is_same_v<Operation, bucket::PutObject>) {
           if (result->reply.needs_shard) gateway_.grower.start_growth(volume_);
-        } else if constexpr (requires { result->reply.redirect; }) {
+        } else if constexpr (bucket::kIsOneOf<Operation, bucket::GetObject, bucket::ReadChunk>) {
           if (result->reply.redirect) {
-            FHV_TRY_VALUE(co_return, chunk, co_await follow_redirect(result->reply, attempts));
+            FHV_TRY_VALUE(co_return, chunk, co_await follow_redirect(result->reply, operation.key, attempts));
             if (!chunk) continue;
             result->data = std::move(*chunk);
           }
@@ -70,11 +82,11 @@ class BucketHandle {
     }
   }
 
-  // The same for a command to data shard `index`. Precondition: a reply of the root has named that shard.
+  // The same for a command to data shard `index`. Precondition: execute has succeeded.
   template <typename Operation>
   Task<S3Result<Bytes>> execute_on_shard(std::uint32_t index, Operation operation, Bytes data, Step step) {
     for (Attempts attempts{.step = step};;) {
-      const auto shard = co_await bucket::open_data_shard(*volume_, index);
+      const auto shard = co_await bucket::open_bucket_shard(*volume_, index);
       Result<bucket::ClientResult<bucket::NoReply>> result;
       if (shard) {
         result = co_await bucket::execute_operation(**shard, operation, data);
@@ -82,6 +94,10 @@ class BucketHandle {
         result = std::unexpected(shard.error());
       }
       if (result && result->outcome == bucket::Outcome::ok) co_return std::move(result->data);
+      if (result && result->outcome == bucket::Outcome::shards_full) {
+        std::ignore = co_await report_shard_usage(*volume_, **shard);
+        co_return translate_outcome(result->outcome, name_);
+      }
       if (result)
         co_return make_s3_error(kInternalError, "Shard {} of the bucket '{}' does not hold the data.", index, name_);
       FHV_TRY(co_return, co_await recover_from_shard_error(shard ? shard->get() : nullptr, result.error(), attempts));
@@ -89,7 +105,10 @@ class BucketHandle {
   }
 
   // Keeps `blob` readable after its object is replaced, until the task is cancelled, which releases the lease.
-  Task<> renew_reader_lease(bucket::BlobId blob);
+  Task<> renew_reader_lease(bucket::BlobId blob, std::string object_key);
+
+  // Closes the bucket, unless it has an object.
+  Task<S3Status> close_bucket();
 
   // Yields true if the owner confirms that the key may read `object_key`, and that `version` is its current version.
   // False calls for a GetObject, which finds the cause.
@@ -100,20 +119,37 @@ class BucketHandle {
   bool is_closed() const { return is_closed_; }
   // Precondition: execute has succeeded.
   const std::shared_ptr<VolumeClient>& get_volume() const { return volume_; }
+  // The range that has answered the latest command for an object key. The precondition is the same.
+  BucketRange get_range() const { return {volume_, last_range_ != nullptr ? last_range_ : volume_.get()}; }
 
  private:
   struct Attempts {
     Step step = Step::boundary;
     bool is_mutation = false;
+    VolumeClient* range = nullptr;  // The receiver of the latest attempt.
     bool has_added_key = false;
+    bool has_copied_settings = false;
     bool omits_key = false;  // The key volume has admitted this read, and the bucket has no space to learn the key.
     bool has_reclaimed = false;
     int extension_count = 0;
     std::optional<Instant> deadline;
+    std::optional<Instant> range_deadline;
+    std::optional<Instant> pacing_deadline;
     std::optional<bucket::ShardBlob> missing_blob;
   };
 
+  // Sets attempts.range to the range that probably has `object_key`.
+  Task<S3Status> route_key(const std::string& object_key, Attempts& attempts);
+  // The end of a command's wait for a slice in transit, or for the result of a closing attempt.
+  Instant get_range_deadline(Attempts& attempts) const;
+  // Yields true if the bucket has been deleted, and the name now opens another.
+  Task<S3Result<bool>> check_root();
+
   // Each yields success if the command should be sent again.
+  Task<S3Status> locate_key(std::string object_key, Attempts& attempts);
+  Task<S3Status> wait_for_split(Attempts& attempts);
+  Task<S3Status> wait_for_closing(Attempts& attempts);
+  Task<S3Status> update_shard_settings(Attempts& attempts);
   Task<S3Status> recover_from_outcome(bucket::Outcome outcome, Attempts& attempts);
   Task<S3Status> recover_quota(bucket::Outcome outcome, std::uint64_t missing_bytes, bool has_expired_data,
                                Attempts& attempts);
@@ -123,16 +159,22 @@ class BucketHandle {
   Task<S3Status> wait_before_resend(VolumeClient* volume, const Error& error, Attempts& attempts);
 
   // Each yields the bytes of the redirect, or nullopt if the root's command should be sent again.
-  Task<S3Result<std::optional<Bytes>>> follow_redirect(const bucket::ObjectReply& reply, Attempts& attempts);
-  Task<S3Result<std::optional<Bytes>>> follow_redirect(const bucket::ChunkReply& reply, Attempts& attempts);
+  Task<S3Result<std::optional<Bytes>>> follow_redirect(const bucket::ObjectReply& reply, const std::string& object_key,
+                                                       Attempts& attempts);
+  Task<S3Result<std::optional<Bytes>>> follow_redirect(const bucket::ChunkReply& reply, const std::string& object_key,
+                                                       Attempts& attempts);
 
   Gateway& gateway_;
   const AccessKey& key_;
   std::string name_;
   CallerConnection* connection_;
   std::shared_ptr<VolumeClient> volume_;
+  // The roots of deleted buckets with this name, which own the ranges of the attempts in progress.
+  std::vector<std::shared_ptr<VolumeClient>> deleted_volumes_;
+  VolumeClient* last_range_ = nullptr;
   bool is_confirmed_ = false;  // The volume has answered for this key, so the handle is never reopened.
   bool is_closed_ = false;
+  bool needs_closing_attempt_ = false;  // The root has refused a CloseBucket only because it has range shards.
   std::set<VolumeId> deleted_ids_;
 };
 

@@ -9,6 +9,7 @@ namespace fhv::s3 {
 namespace {
 
 constexpr std::size_t kMaxBucketPageSize = 10'000;
+constexpr Duration kTotalsTimeout = 2s;  // HeadBucket then omits them.
 
 bool is_tenant_key(const Context& context) { return context.authentication.key.scope == AccessKey::Scope::tenant; }
 std::string get_initiator(const Context& context) { return "s3 " + format_access_key(context.authentication.key); }
@@ -59,7 +60,7 @@ class ConnectionCheck final : public InitialContent {
 
 // Erases the volume of a bucket if it is empty or already closed.
 Task<S3Status> close_and_erase(Context& context) {
-  FHV_TRY(co_return, co_await context.bucket.execute(bucket::CloseBucket{}));
+  FHV_TRY(co_return, co_await context.bucket.close_bucket());
   const Configuration& closed = context.bucket.get_volume()->get_configuration();
   const Status erased =
       co_await delete_volume(context.gateway.transport, closed.properties.name, get_initiator(context), closed.volume);
@@ -166,9 +167,11 @@ Task<S3Status> head_bucket(Context& context) {
   FHV_TRY_VALUE(co_return, result, co_await context.bucket.execute(bucket::GetBucket{}));
   HttpResponse response = context.create_response();
   response.headers.push_back({"x-amz-bucket-region", std::string(context.authentication.signer.get_region())});
-  if (!result.reply.may_include_lost_writes) {
-    response.headers.push_back({"x-fhv-object-count", std::to_string(result.reply.object_count)});
-    response.headers.push_back({"x-fhv-used-bytes", std::to_string(result.reply.used_bytes)});
+  const std::optional<Result<bucket::BucketInfo>> totals =
+      co_await await_with_timeout(bucket::add_range_totals(*context.bucket.get_volume(), result.reply), kTotalsTimeout);
+  if (totals && *totals && !(*totals)->may_include_lost_writes) {
+    response.headers.push_back({"x-fhv-object-count", std::to_string((*totals)->object_count)});
+    response.headers.push_back({"x-fhv-used-bytes", std::to_string((*totals)->used_bytes)});
   }
   co_return co_await context.send_response(std::move(response));
 }

@@ -22,11 +22,15 @@ struct Scan {
 // `client` would search the fleet for each bucket and keep its handle, so it opens only those that have work.
 Task<Status> check_bucket(Scan& scan, const Configuration& configuration) {
   RoutedVolume probe(scan.routing, {}, configuration);
-  FHV_TRY_VALUE(co_return, state, co_await bucket::execute_operation(probe, bucket::GetBucket{}));
-  if (!state.reclaim_delay_ms && !state.has_releases) co_return Status();
-  FHV_TRY_VALUE(co_return, volume, co_await scan.client.open_volume_by_id(configuration.volume));
-  scan.reclaimer.observe_result(volume, state);
-  co_return Status();
+  const bucket::RangeVisitor check_range = [&](std::uint32_t index, VolumeClient& probed_range) -> Task<Status> {
+    FHV_TRY_VALUE(co_return, state, co_await bucket::execute_operation(probed_range, bucket::GetBucket{}));
+    if (!state.reclaim_delay_ms && !state.has_releases) co_return Status();
+    FHV_TRY_VALUE(co_return, root, co_await scan.client.open_volume_by_id(configuration.volume));
+    FHV_TRY_VALUE(co_return, range, co_await bucket::open_bucket_shard(*root, index));
+    scan.reclaimer.observe_result({root, range.get()}, state);
+    co_return Status();
+  };
+  co_return co_await bucket::visit_ranges(probe, check_range);
 }
 
 }  // namespace

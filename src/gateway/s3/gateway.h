@@ -3,6 +3,7 @@
 #include <set>
 
 #include "gateway/s3/object_cache.h"
+#include "gateway/s3/range_routers.h"
 #include "gateway/s3/reclaimer.h"
 #include "gateway/s3/shard_grower.h"
 #include "gateway/s3/signature.h"
@@ -30,6 +31,7 @@ struct Gateway {
   Client& client;
   const GatewayOptions options;
   Authenticator authenticator{options.cluster_secret};
+  RangeRouters routers;
   Reclaimer reclaimer{options.step_observer};
   ShardGrower grower{transport, options.step_observer};
   UnavailableShards unavailable_shards;

@@ -1,7 +1,7 @@
 #include "gateway/s3/key_management.h"
 
 #include "base/log.h"
-#include "client/bucket_client.h"
+#include "client/bucket_settings.h"
 #include "fleet/names.h"
 #include "fleet/scan.h"
 #include "fleet/volumes.h"
@@ -47,7 +47,18 @@ Task<Result<typename Operation::Reply>> execute_on_bucket(Client& client, Bucket
 
 Task<Result<bucket::NoReply>> set_key_state(Client& client, BucketAddress address, const AccessKey& key,
                                             KeyState state) {
-  return execute_on_bucket(client, std::move(address), bucket::PutKey{key.id, format_access_key(key), state});
+  const bucket::PutKey command{key.id, format_access_key(key), state};
+  FHV_TRY_VALUE(co_return, volume, co_await open_bucket(client, std::move(address)));
+  FHV_TRY(co_return, co_await bucket::execute_operation(*volume, command));
+  // A range shard that lacks an active key gets it at its first use.
+  if (state != KeyState::active) FHV_TRY(co_return, co_await bucket::publish_settings(*volume));
+  co_return bucket::NoReply{};
+}
+
+Task<Result<bucket::BucketInfo>> fetch_totals(Client& client, BucketAddress address) {
+  FHV_TRY_VALUE(co_return, volume, co_await open_bucket(client, std::move(address)));
+  FHV_TRY_VALUE(co_return, info, co_await bucket::run_operation(*volume, bucket::GetBucket{}));
+  co_return co_await bucket::add_range_totals(*volume, info);
 }
 
 Task<Result<std::vector<KeyEntry>>> read_keys(Client& client, BucketAddress address) {
@@ -210,7 +221,7 @@ Task<Result<std::shared_ptr<VolumeClient>>> open_tenant(Client& client, std::str
 
 Task<Result<bucket::NoReply>> return_named_allowance(Client& client, VolumeClient& key_volume, BucketAddress address) {
   FHV_TRY_VALUE(co_return, volume, co_await open_bucket(client, std::move(address)));
-  FHV_TRY(co_return, co_await return_allowance(key_volume, *volume));
+  FHV_TRY(co_return, co_await bucket::return_allowance(key_volume, *volume));
   co_return bucket::NoReply{};
 }
 
@@ -317,9 +328,7 @@ Task<Status> collect_allowances(Transport& transport, Client& client, std::strin
 Task<Result<TenantUsage>> fetch_tenant_usage(Transport& transport, Client& client, std::string tenant) {
   FHV_TRY_VALUE(co_return, key_volume, co_await open_tenant(client, tenant));
   FHV_TRY_VALUE(co_return, state, co_await bucket::execute_operation(*key_volume, bucket::GetBucket{}));
-  const auto read_bucket = [&](const BucketAddress& address) {
-    return execute_on_bucket(client, address, bucket::GetBucket{});
-  };
+  const auto read_bucket = [&](const BucketAddress& address) { return fetch_totals(client, address); };
   FHV_TRY_VALUE(co_return, buckets, co_await visit_buckets<bucket::BucketInfo>(transport, tenant, read_bucket));
   TenantUsage usage{state.reply.tenant_quota};
   for (const bucket::BucketInfo& info : buckets) usage.used_bytes += info.used_bytes;

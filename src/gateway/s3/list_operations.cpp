@@ -1,4 +1,5 @@
 #include "gateway/s3/headers.h"
+#include "gateway/s3/multi_range_commands.h"
 #include "gateway/s3/operations.h"
 #include "gateway/s3/text.h"
 
@@ -51,7 +52,6 @@ void fit_into_memory(Context& context, Page& page) {
   }
 }
 
-// The owner bounds the work of each command, so a page can take several.
 Task<S3Result<Page>> fetch_page(Context& context, std::string_view count_name, bucket::ListEntries arguments) {
   FHV_TRY_VALUE(co_return, page, parse_arguments(context.request, count_name, std::move(arguments)));
   bucket::ListEntries command = page.arguments;
@@ -59,15 +59,9 @@ Task<S3Result<Page>> fetch_page(Context& context, std::string_view count_name, b
     command.max_count = kSmallDocumentSize / kMaxEntrySize;
   if (command.max_count == 0) {
     FHV_TRY(co_return, co_await context.bucket.execute(bucket::GetBucket{}));
-  }
-  while (command.max_count != 0) {
-    FHV_TRY_VALUE(co_return, result, co_await context.bucket.execute(command));
-    std::ranges::move(result.reply.entries, std::back_inserter(page.reply.entries));
-    page.reply.is_truncated = result.reply.is_truncated;
-    if (!page.reply.is_truncated) break;
-    command.max_count -= result.reply.entries.size();
-    command.after = page.reply.entries.back().name;
-    command.after_upload = page.reply.entries.back().upload;
+  } else {
+    FHV_TRY_VALUE(co_return, reply, co_await list_entries(context.bucket, command));
+    page.reply = std::move(reply);
   }
   fit_into_memory(context, page);
   co_return std::move(page);

@@ -1,6 +1,7 @@
 #include "base/log.h"
 #include "base/metrics.h"
 #include "gateway/s3/headers.h"
+#include "gateway/s3/multi_range_commands.h"
 #include "gateway/s3/operations.h"
 #include "gateway/s3/text.h"
 #include "gateway/s3/transfer.h"
@@ -164,10 +165,10 @@ Task<S3Status> execute_deletions(BucketHandle& bucket, std::span<Deletion> delet
     bucket::DeleteObjects command;
     for (const Deletion* deletion : group) command.keys.push_back(deletion->key);
     if (!group.empty()) command.condition = group.front()->condition;
-    auto result = co_await bucket.execute(std::move(command));
-    if (result) {
-      has_deleted = true;
-    } else if (result.error().has_kind(kPreconditionFailed) || result.error().has_kind(kNoSuchKey)) {
+    std::ranges::sort(command.keys);
+    S3Status result = co_await delete_keys(bucket, std::move(command), has_deleted);
+    if (result) continue;
+    if (result.error().has_kind(kPreconditionFailed) || result.error().has_kind(kNoSuchKey)) {
       group.front()->status = std::unexpected(std::move(result.error()));
     } else {
       // SlowDown would say that nothing was deleted.

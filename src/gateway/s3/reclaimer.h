@@ -7,25 +7,22 @@
 
 namespace fhv::s3 {
 
-// Frees the expired data of `volume` now, up to a bounded amount.
-Task<> reclaim_expired_data(VolumeClient& volume);
-
 // Sends ReclaimSpace to buckets when their blobs expire, so that space comes back without further writes. It keeps no
 // durable state: what a stopped gateway leaves is found by the next one that opens the bucket, or by run_expiry_scans.
 class Reclaimer {
  public:
   explicit Reclaimer(const StepObserver& observer) : shard_reclaimer_(observer) {}
 
-  // Schedules the work that a result of `volume` reports.
+  // Schedules the work that a result of `range` reports.
   template <typename Reply>
-  void observe_result(const std::shared_ptr<VolumeClient>& volume, const bucket::CommandResult<Reply>& result) {
-    schedule_check(volume, result.reclaim_delay_ms);
-    if (result.has_releases) shard_reclaimer_.start_reclamation(volume);
+  void observe_result(const BucketRange& range, const bucket::CommandResult<Reply>& result) {
+    schedule_check(range, result.reclaim_delay_ms);
+    if (result.has_releases) shard_reclaimer_.start_reclamation(range);
   }
   // Frees a staged blob in the background. If that fails, the blob's lease ends it.
-  void discard_blob(std::shared_ptr<VolumeClient> volume, bucket::BlobId blob);
-  // Ends the lease of `reader` in the background. If that fails, the lease expires.
-  void release_reader(std::shared_ptr<VolumeClient> volume, bucket::BlobId blob, std::uint64_t reader);
+  void discard_blob(BucketRange range, bucket::DiscardBlob command);
+  // Ends a reader's `lease` in the background. If that fails, the lease expires.
+  void release_reader(BucketRange range, bucket::RenewBlob lease);
 
  private:
   struct Schedule {
@@ -35,12 +32,12 @@ class Reclaimer {
     Signal changed;
   };
 
-  // Checks `volume` after `delay_ms`. Without a delay, checks it once per lease, for the puts of a dead gateway.
-  void schedule_check(const std::shared_ptr<VolumeClient>& volume, std::optional<std::uint64_t> delay_ms);
-  Task<> reclaim_space(const std::shared_ptr<VolumeClient>& volume);
-  Task<> run_checks(std::shared_ptr<VolumeClient> volume, Schedule& schedule);
+  // Checks `range` after `delay_ms`. Without a delay, checks it once per lease, for the puts of a dead gateway.
+  void schedule_check(const BucketRange& range, std::optional<std::uint64_t> delay_ms);
+  Task<> reclaim_space(const BucketRange& range);
+  Task<> run_checks(BucketRange range, Schedule& schedule);
   template <typename Operation>
-  Task<> send_release(std::shared_ptr<VolumeClient> volume, Operation operation);
+  Task<> send_release(BucketRange range, Operation operation);
 
   std::unordered_map<VolumeId, Schedule> schedules_;
   ShardReclaimer shard_reclaimer_;

@@ -53,6 +53,13 @@ std::unexpected<S3Error> translate_outcome(bucket::Outcome outcome, std::string_
                            bucket_name);
     case shards_full:
       return make_s3_error(kInsufficientStorage, "Every shard of the bucket '{}' is full.", bucket_name);
+    case wrong_range:
+    case range_full:
+      return make_s3_error(kSlowDown, "The bucket '{}' is splitting.", bucket_name);
+    case bucket_closing:
+      return make_s3_error(kSlowDown, "Another request is deleting the bucket '{}'.", bucket_name);
+    case settings_changed:
+      return make_s3_error(kSlowDown, "The bucket '{}' changed during the request.", bucket_name);
     case ok:
       break;
   }

@@ -32,7 +32,9 @@ Task<bool> ShardGrower::add_shards(Configuration root) {
   const std::uint32_t shard_count = count_shards(root.properties);
   if (shard_count == kMaxShardCount) co_return false;
   const PropertyChange change{
-      .min_shard_count = std::min(shard_count + std::max(shard_count / kGrowthDivisor, 1U), kMaxShardCount),
+      .min_shard_count =
+          std::min(shard_count + std::max((shard_count - count_range_shards(root.properties)) / kGrowthDivisor, 1U),
+                   kMaxShardCount),
       .expected_id = root.volume};
   observer_.report_step("growing");
   const Result<VolumeStatus> status = co_await update_volume(transport_, root.properties.name, change, "s3 gateway");

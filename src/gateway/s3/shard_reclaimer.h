@@ -7,26 +7,37 @@
 
 namespace fhv::s3 {
 
+// The root or a range shard, with the root through which it reaches its data shards.
+struct BucketRange {
+  std::shared_ptr<VolumeClient> root;
+  VolumeClient* volume = root.get();  // The root keeps it alive.
+
+  VolumeId get_id() const { return volume->get_configuration().volume; }
+};
+
+// Tells the root of a split bucket what `shard` holds. It has no effect for other buckets, or for a range.
+Task<Status> report_shard_usage(VolumeClient& root, VolumeClient& shard);
+
 // Ends the blobs in the data shard, and yields once their space is free.
 Task<Status> free_shard_blobs(VolumeClient& shard, std::vector<bucket::ShardBlobId> ids);
 
-// Frees in the data shards what a root has released. The root keeps each release until its shard has freed the space,
+// Frees in the data shards what a range has released. The range keeps each release until its shard has freed the space,
 // and every step is idempotent, so any gateway can continue the work of another.
 class ShardReclaimer {
  public:
   explicit ShardReclaimer(const StepObserver& observer) : observer_(observer) {}
 
-  // Works in the background until `root` has no releases. An unavailable shard delays only its own.
-  void start_reclamation(const std::shared_ptr<VolumeClient>& root);
+  // Works in the background until `range` has no releases. An unavailable shard delays only its own.
+  void start_reclamation(const BucketRange& range);
 
  private:
-  Task<> dispatch_releases(std::shared_ptr<VolumeClient> root);
-  Task<> free_releases(std::shared_ptr<VolumeClient> root, bucket::Releases releases);
+  Task<> dispatch_releases(BucketRange range);
+  Task<> free_releases(BucketRange range, bucket::Releases releases);
 
   const StepObserver& observer_;
-  // The root's id and a shard's index for each running free_releases, or 0 for dispatch_releases.
+  // The range's id and a shard's index for each running free_releases, or kMaxShardCount for dispatch_releases.
   std::set<std::pair<VolumeId, std::uint32_t>> running_;
-  std::set<VolumeId> notified_roots_;  // Those with a start_reclamation since their last pass began.
+  std::set<VolumeId> notified_ranges_;  // Those with a start_reclamation since their last pass began.
   TaskScope scope_;
 };
 

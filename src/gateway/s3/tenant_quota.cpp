@@ -4,31 +4,19 @@
 #include "client/bucket_client.h"
 #include "gateway/s3/access_key.h"
 #include "gateway/s3/bucket_lookup.h"
-#include "gateway/s3/reclaimer.h"
 #include "io/task_pool.h"
 
 namespace fhv::s3 {
 namespace {
 
 using bucket::execute_operation;
+using bucket::request_allowance;
+using bucket::return_allowance;
 
 constexpr std::size_t kConcurrentBucketCount = 64;
 
 Task<Result<std::shared_ptr<VolumeClient>>> open_key_volume(Client& client, const VolumeClient& bucket) {
   return open_volume_with_retries(client, std::string(kKeyVolumePrefix) + bucket.get_configuration().properties.tenant);
-}
-
-// A deleted volume and a closed bucket both fail with `not_found`.
-Task<Result<bucket::SettleAllowance::Reply>> settle_allowance(VolumeClient& volume, bucket::SettleAllowance command) {
-  FHV_TRY_VALUE(co_return, result, co_await execute_operation(volume, command));
-  // An abandoned put may hold what another bucket needs.
-  if (command.is_suspended == true && result.reclaim_delay_ms == 0) {
-    co_await reclaim_expired_data(volume);
-    FHV_TRY_VALUE(co_return, later_result, co_await execute_operation(volume, command));
-    result = std::move(later_result);
-  }
-  if (result.outcome == bucket::Outcome::ok) co_return result.reply;
-  co_return make_error(ErrorCode::not_found, "bucket '{}' is closed", volume.get_configuration().properties.name);
 }
 
 Task<Status> return_allowance_by_id(Client& client, VolumeClient& key_volume, VolumeId id,
@@ -59,40 +47,7 @@ Task<Status> return_allowances(Client& client, VolumeClient& key_volume, VolumeI
   co_return co_await await_first_failure(std::move(tasks), kConcurrentBucketCount);
 }
 
-struct Extension {
-  bucket::RequestAllowance::Reply grant;
-  std::uint64_t used_bytes = 0;
-};
-
-Task<Result<Extension>> request_allowance(VolumeClient& key_volume, VolumeClient& volume, std::uint64_t missing_bytes) {
-  FHV_TRY_VALUE(co_return, report, co_await settle_allowance(volume, {}));
-  FHV_TRY_VALUE(co_return, grant,
-                co_await execute_operation(
-                    key_volume, bucket::RequestAllowance{volume.get_configuration().volume, report, missing_bytes}));
-  if (grant.reply.is_sufficient) {
-    bucket::SettleAllowance settlement{.granted_bytes = grant.reply.granted_bytes, .admits_overhead = true};
-    if (missing_bytes != 0) settlement.is_suspended = false;
-    FHV_TRY(co_return, co_await settle_allowance(volume, settlement));
-  }
-  co_return Extension{grant.reply, report.used_bytes};
-}
-
 }  // namespace
-
-// A further round returns a grant that had not reached the bucket.
-Task<Result<std::uint64_t>> return_allowance(VolumeClient& key_volume, VolumeClient& bucket) {
-  bucket::SettleAllowance settlement{.is_suspended = true};
-  for (int round = 1;; ++round) {
-    const auto report = co_await settle_allowance(bucket, settlement);
-    if (!report && report.error().code != ErrorCode::not_found) co_return std::unexpected(report.error());
-    bucket::RequestAllowance request{bucket.get_configuration().volume};
-    if (report) request.report = *report;
-    FHV_TRY_VALUE(co_return, grant, co_await execute_operation(key_volume, request));
-    if (!report) co_return 0;
-    if (round == 2 || grant.reply.granted_bytes == report->granted_bytes) co_return report->used_bytes;
-    settlement.granted_bytes = grant.reply.granted_bytes;
-  }
-}
 
 Task<Result<bucket::Outcome>> extend_allowance(Client& client, VolumeClient& bucket, std::uint64_t missing_bytes) {
   using enum bucket::Outcome;
@@ -110,6 +65,32 @@ Task<Result<bucket::Outcome>> extend_allowance(Client& client, VolumeClient& buc
   const std::uint64_t quota = tenant.reply.tenant_quota;
   if (quota != 0 && other_bytes + second.used_bytes + missing_bytes > quota) co_return allowance_exhausted;
   co_return second.grant.is_overhead_exceeded ? overhead_exceeded : ok;
+}
+
+// The cheaper sources come first: the root, the tenant's free quota, the other ranges, and the other buckets.
+Task<Result<bucket::Outcome>> extend_range_allowance(Client& client, VolumeClient& root, VolumeClient& range,
+                                                     std::uint64_t missing_bytes) {
+  using enum bucket::Outcome;
+  FHV_TRY_VALUE(co_return, first, co_await request_allowance(root, range, missing_bytes));
+  if (first.grant.is_sufficient) co_return ok;
+  if (first.grant.needs_tenant_allowance) {
+    FHV_TRY_VALUE(co_return, key_volume, co_await open_key_volume(client, root));
+    FHV_TRY_VALUE(co_return, extension, co_await request_allowance(*key_volume, root, missing_bytes));
+    FHV_TRY_VALUE(co_return, second,
+                  co_await request_allowance(root, range, missing_bytes, !extension.grant.is_sufficient));
+    if (extension.grant.is_sufficient || second.grant.is_sufficient) co_return ok;
+  }
+  const Result<std::uint64_t> shard_bytes = co_await bucket::recall_allowances(root);
+  FHV_TRY_VALUE(co_return, last, co_await request_allowance(root, range, missing_bytes));
+  if (last.grant.is_sufficient) co_return ok;
+  // An unavailable range may have held enough.
+  if (!shard_bytes) co_return std::unexpected(shard_bytes.error());
+  if (last.grant.needs_tenant_allowance) co_return co_await extend_allowance(client, root, missing_bytes);
+  FHV_TRY_VALUE(co_return, info, co_await bucket::run_operation(root, bucket::GetBucket{}));
+  const std::uint64_t quota = root.get_configuration().properties.size_bytes;
+  const auto needed_bytes = static_cast<std::int64_t>(info.used_bytes + *shard_bytes + missing_bytes);
+  if (quota != 0 && std::cmp_greater(needed_bytes, quota)) co_return quota_exceeded;
+  co_return last.grant.is_overhead_exceeded ? overhead_exceeded : ok;
 }
 
 Task<Status> apply_tenant_quota(Client& client, VolumeClient& bucket) {

@@ -24,15 +24,16 @@ bool acquire_slot(std::size_t limit) {
 }
 
 Task<bool> is_shard_serving(VolumeClient& root, std::uint32_t index) {
-  const auto shard = co_await bucket::open_data_shard(root, index);
+  const auto shard = co_await bucket::open_bucket_shard(root, index);
   co_return shard && (co_await (*shard)->wait_until_attached(kShardPollTimeout)).has_value();
 }
 
 // Yields nullopt if the shard answers no poll. The command itself can wait for long behind the chunks of other puts.
-Task<std::optional<S3Result<Bytes>>> open_shard_blob(BucketHandle& bucket, bucket::ShardBlob blob, std::uint64_t size) {
+Task<std::optional<S3Result<Bytes>>> open_shard_blob(BucketHandle& bucket, bucket::ShardBlob blob, std::uint64_t size,
+                                                     std::uint64_t shard_size) {
   TaskScope scope;
-  Future<S3Result<Bytes>> answer =
-      start_task(scope, bucket.execute_on_shard(blob.shard, bucket::OpenShardBlob{blob.id, size}, {}, Step::boundary));
+  Future<S3Result<Bytes>> answer = start_task(
+      scope, bucket.execute_on_shard(blob.shard, bucket::OpenShardBlob{blob.id, size, shard_size}, {}, Step::boundary));
   while (!co_await answer.wait_for(kShardPollInterval)) {
     const std::optional<bool> is_serving =
         co_await await_with_timeout(is_shard_serving(*bucket.get_volume(), blob.shard), kShardPollTimeout);
@@ -73,7 +74,8 @@ Task<S3Result<bucket::ClientResult<bucket::ObjectReply>>> open_object(BucketHand
       continue;
     }
     if (get_time() - start_time < kLateReplyDelay) co_return std::move(object);
-    const auto state = co_await bucket.execute(bucket::ReadChunk{reply.info.blob});
+    const bucket::ReadChunk poll{.blob = reply.info.blob, .key = command.key};
+    const auto state = co_await bucket.execute(poll);
     if (state && !state->reply.is_retired) co_return std::move(object);
     command.defers_data = true;
   }
@@ -93,7 +95,7 @@ ObjectReader::ObjectReader(BucketHandle& bucket, const std::string& key,
     unread_ = Bytes::copy_from(unread_.view().substr(0, kSmallChunkSize));
     remainder_.push_front({offset + kSmallChunkSize, length - kSmallChunkSize});
   }
-  if (!remainder_.empty() && bucket::has_blob_record(info_)) scope_.spawn(bucket_.renew_reader_lease(info_.blob));
+  if (!remainder_.empty() && bucket::has_blob_record(info_)) scope_.spawn(bucket_.renew_reader_lease(info_.blob, key_));
 }
 
 Task<S3Result<Bytes>> ObjectReader::read_chunk(std::size_t max_length) {
@@ -115,8 +117,8 @@ Task<S3Result<Bytes>> ObjectReader::read_chunk(std::size_t max_length) {
 }
 
 Task<S3Result<Bytes>> ObjectReader::fetch_chunk(bucket::Segment segment) {
-  FHV_TRY_VALUE(co_return, chunk,
-                co_await bucket_.execute(bucket::ReadChunk{info_.blob, segment}, {}, Step::continuation));
+  const bucket::ReadChunk command{info_.blob, segment, key_};
+  FHV_TRY_VALUE(co_return, chunk, co_await bucket_.execute(command, {}, Step::continuation));
   co_return std::move(chunk.data);
 }
 
@@ -136,7 +138,21 @@ void ContentWriter::mark_published() {
 }
 
 void ContentWriter::discard_blob() {
-  if (blob_ != 0) bucket_.get_gateway().reclaimer.discard_blob(bucket_.get_volume(), std::exchange(blob_, 0));
+  if (blob_ != 0) bucket_.get_gateway().reclaimer.discard_blob(bucket_.get_range(), {std::exchange(blob_, 0), key_});
+}
+
+Task<S3Result<bucket::BlobReply>> ContentWriter::request_blob(bucket::StageBlob stage) {
+  std::uint64_t shard_size = 0;
+  if (stage.size > bucket::kMaxRootOnlySize && has_range_shards(bucket_.get_volume()->get_configuration().properties)) {
+    const bucket::AssignShard command{stage.may_overfill, stage.avoided_shards};
+    FHV_TRY_VALUE(co_return, assigned, co_await bucket_.execute(command));
+    stage.assigned = assigned.reply.shard_blob;
+    stage.may_overfill = true;
+    shard_size = assigned.reply.shard_size;
+  }
+  FHV_TRY_VALUE(co_return, staged, co_await bucket_.execute(std::move(stage)));
+  staged.reply.shard_size = shard_size;
+  co_return staged.reply;
 }
 
 // No content has been consumed yet, so a data shard that is full or unavailable is replaced with another.
@@ -144,15 +160,16 @@ Task<S3Status> ContentWriter::stage_blob(bucket::StageBlob stage) {
   UnavailableShards& unavailable_shards = bucket_.get_gateway().unavailable_shards;
   for (int attempt_count = 1;; ++attempt_count) {
     const VolumeId root = bucket_.get_volume()->get_configuration().volume;
-    FHV_TRY_VALUE(co_return, staged, co_await bucket_.execute(unavailable_shards.avoid_shards(root, stage)));
-    blob_ = staged.reply.blob;
-    shard_blob_ = staged.reply.shard_blob;
+    FHV_TRY_VALUE(co_return, staged, co_await request_blob(unavailable_shards.avoid_shards(root, stage)));
+    blob_ = staged.blob;
+    shard_blob_ = staged.shard_blob;
     if (!shard_blob_) co_return S3Status();
     report_step("staged");
     TaskScope opening_renewal;
     opening_renewal.spawn(renew_lease());
     const std::uint32_t shard = shard_blob_->shard;
-    const std::optional<S3Result<Bytes>> answer = co_await open_shard_blob(bucket_, *shard_blob_, stage.size);
+    const std::optional<S3Result<Bytes>> answer =
+        co_await open_shard_blob(bucket_, *shard_blob_, stage.size, staged.shard_size);
     S3Result<Bytes> opened = answer.value_or(make_s3_error(kSlowDown, "Data shard {} does not answer.", shard));
     if (opened) {
       unavailable_shards.record_success(root, shard);
@@ -175,6 +192,7 @@ Task<S3Result<ContentDigests>> ContentWriter::write_content(ContentSource& sourc
     co_return make_s3_error(kEntityTooLarge, "The content has {} bytes; one request can store at most {}.", stage.size,
                             bucket::kMaxBlobSize);
   }
+  key_ = stage.key;
   ContentHasher hasher(algorithm);
   const bool has_data_shards = is_sharded(bucket_.get_volume()->get_configuration().properties);
   if (stage.upload == 0 && stage.size > kSmallChunkSize && stage.size <= bucket::kChunkSize) {
@@ -227,21 +245,25 @@ Task<S3Status> ContentWriter::write_blob(ContentSource& source, ContentHasher& h
 }
 
 Task<S3Result<Bytes>> ContentWriter::send_chunk(std::uint64_t offset, Bytes data) {
-  if (shard_blob_) {
-    FHV_TRY(co_return, co_await bucket_.execute(bucket::AdmitChunk{blob_, data.size()}, {}, Step::continuation));
-    report_step("admitted");
-    co_return co_await bucket_.execute_on_shard(shard_blob_->shard, bucket::WriteShardChunk{shard_blob_->id, offset},
-                                                std::move(data), Step::continuation);
+  if (!shard_blob_) {
+    const bucket::WriteChunk command{blob_, offset, key_};
+    FHV_TRY_VALUE(co_return, written, co_await bucket_.execute(command, data, Step::continuation));
+    if (!written.reply.redirect) co_return Bytes();
+    shard_blob_ = written.reply.redirect;
   }
-  FHV_TRY(co_return, co_await bucket_.execute(bucket::WriteChunk{blob_, offset}, std::move(data), Step::continuation));
-  co_return Bytes();
+  const bucket::AdmitChunk admission{blob_, data.size(), key_};
+  FHV_TRY(co_return, co_await bucket_.execute(admission, {}, Step::continuation));
+  report_step("admitted");
+  co_return co_await bucket_.execute_on_shard(shard_blob_->shard, bucket::WriteShardChunk{shard_blob_->id, offset},
+                                              std::move(data), Step::continuation);
 }
 
 Task<> ContentWriter::renew_lease() {
   while (true) {
     co_await sleep_for(std::chrono::milliseconds(bucket::kLeaseMs / 4));
     // If the lease ends, the next chunk or the publication fails.
-    static_cast<void>(co_await bucket_.execute(bucket::RenewBlob{blob_}, {}, Step::continuation));
+    const bucket::RenewBlob renewal{.blob = blob_, .key = key_};
+    static_cast<void>(co_await bucket_.execute(renewal, {}, Step::continuation));
   }
 }
 

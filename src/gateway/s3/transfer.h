@@ -77,6 +77,7 @@ class ContentWriter {
  private:
   // Sets blob_, unless the root takes the content with its PutObject.
   Task<S3Status> stage_blob(bucket::StageBlob stage);
+  Task<S3Result<bucket::BlobReply>> request_blob(bucket::StageBlob stage);
   void discard_blob();
   void report_step(std::string_view step) const { bucket_.get_gateway().options.step_observer.report_step(step); }
   Task<S3Status> write_blob(ContentSource& source, ContentHasher& hasher);
@@ -84,6 +85,7 @@ class ContentWriter {
   Task<> renew_lease();
 
   BucketHandle& bucket_;
+  std::string key_;
   bucket::BlobId blob_ = 0;
   std::optional<bucket::ShardBlob> shard_blob_;
   ByteChain unstaged_;

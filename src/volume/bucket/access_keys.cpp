@@ -5,11 +5,6 @@ namespace {
 
 constexpr std::size_t kMaxAccessKeySize = 256;
 
-// An accepted loss can have removed the key's revocation, so the key must be added again.
-bool precedes_loss(const Transaction& transaction, const KeyRecord& record) {
-  return record.entry.state == KeyState::active && record.generation < transaction.get_loss_generation();
-}
-
 // A gateway adds such a key again, if the tenant's key volume accepts it. Any other key needs an operator.
 bool is_learned_key(const Transaction& transaction, const KeyRecord& record) {
   const std::string& access_key = record.entry.access_key;
@@ -18,6 +13,10 @@ bool is_learned_key(const Transaction& transaction, const KeyRecord& record) {
 }
 
 }  // namespace
+
+bool precedes_loss(const Transaction& transaction, const KeyRecord& record) {
+  return record.entry.state == KeyState::active && record.generation < transaction.get_loss_generation();
+}
 
 Handled<void> check_access_key(Bucket& bucket, KeyId id) {
   const auto record = bucket.load<KeyRecord>(make_key(Table::keys, id.value));
@@ -38,6 +37,7 @@ Handled<NoReply> handle_command(Bucket& bucket, PutKey& command) {
   record.entry.state = std::max(record.entry.state, command.state);
   record.generation = bucket.get_transaction().get_generation();
   bucket.store(key, record);
+  raise_settings_epoch(bucket);
   return {};
 }
 

@@ -1,3 +1,5 @@
+#include "base/try.h"
+#include "ownership/shards.h"
 #include "volume/bucket/bucket.h"
 
 namespace fhv::bucket {
@@ -8,8 +10,32 @@ using State = BlobRecord::State;
 // Parts start at multiples of this, so that no two share a disk block.
 constexpr std::uint64_t kPartAlignment = 4 * kKiB;
 
+// An id has the low 16 bits of its generation, and below them a root's sequence, which never reaches these two flags.
 constexpr int kBlobIdSequenceBits = 48;
+constexpr std::uint64_t kRangeShardIdFlag = 1ULL << 47;  // Followed by 33 bits of the sequence, and the shard's index.
+constexpr std::uint64_t kLocalIdFlag = 1ULL << 46;       // Followed by SplitState::local_id_count.
+// A deletion must work on a full node, so a retired blob is indexed only with this much space. Otherwise it stays
+// behind if its key changes ranges, which ends the gets that read it.
+constexpr std::uint64_t kMinFreeBytesForIndex = kMiB;
 constexpr std::size_t kMaxReaderCount = 32;
+
+BlobId get_generation_bits(const Transaction& transaction) {
+  return (transaction.get_generation() - 1) << kBlobIdSequenceBits;
+}
+
+// The caller stores `blob`.
+void index_blob(Bucket& bucket, BlobId id, BlobRecord& blob, std::string_view key) {
+  if (bucket.get_transaction().get_properties().is_kept_whole) return;
+  blob.object_key = key;
+  bucket.get_transaction().put_value(make_transient_key(key, id), {});
+}
+
+Handled<std::optional<ShardBlob>> find_shard_blob(Bucket& bucket, const StageBlob& command) {
+  if (command.assigned) return command.assigned;
+  if (has_parent(bucket.get_transaction().get_properties()) || !needs_data_shard(bucket, command.size))
+    return std::nullopt;
+  return choose_shard(bucket, {command.may_overfill, command.avoided_shards});
+}
 
 void erase_expiration(Bucket& bucket, BlobId id, const BlobRecord& blob) {
   if (blob.expiry_ms != 0) bucket.get_transaction().delete_key(make_key(Table::expirations, blob.expiry_ms, id));
@@ -56,8 +82,26 @@ void remove_reader(Bucket& bucket, BlobId id, BlobRecord& blob, std::uint64_t re
 // The sequence alone is unique within a history. The low bits of the generation keep a caller that staged a blob in a
 // lost history from writing or publishing the blob that got its sequence again (R19).
 BlobId make_blob_id(Bucket& bucket) {
-  return (bucket.get_transaction().get_generation() - 1) << kBlobIdSequenceBits |
-         bucket.get_transaction().get_sequence();
+  Transaction& transaction = bucket.get_transaction();
+  if (!has_parent(transaction.get_properties())) return get_generation_bits(transaction) | transaction.get_sequence();
+  BlobId id = make_range_shard_id(transaction);
+  while (transaction.get_value(make_key(Table::blobs, id))) id += 1ULL << kBlobIdSequenceBits;
+  return id;
+}
+
+BlobId make_range_shard_id(const Transaction& transaction) {
+  const std::uint64_t number =
+      transaction.get_sequence() * kMaxShardCount + get_shard_index(transaction.get_properties());
+  return get_generation_bits(transaction) | kRangeShardIdFlag | number % kRangeShardIdFlag;
+}
+
+BlobId make_local_id(Bucket& bucket) {
+  return get_generation_bits(bucket.get_transaction()) | kLocalIdFlag | ++bucket.get_split_state().local_id_count;
+}
+
+void unindex_blob(Bucket& bucket, BlobId id, BlobRecord& blob) {
+  if ((blob.state == State::staged || blob.state == State::retired) && !blob.object_key.empty())
+    bucket.delete_named_key(make_transient_key(std::exchange(blob.object_key, {}), id));
 }
 
 Handled<NoReply> write_chunk(Bucket& bucket, const ExtentRange& range, std::uint64_t offset) {
@@ -120,15 +164,17 @@ void erase_blob(Bucket& bucket, BlobId id, const BlobRecord& blob) {
 void release_blob(Bucket& bucket, BlobId id, BlobRecord& blob, State state, std::uint64_t expiry_ms) {
   bucket.release_quota(std::exchange(blob.charged_bytes, 0));
   bucket.set_retained_bytes(blob, 0);
+  unindex_blob(bucket, id, blob);
   blob.state = state;
   store_blob(bucket, id, blob, expiry_ms);
 }
 
-void retire_blob(Bucket& bucket, const ObjectInfo& info) {
+void retire_blob(Bucket& bucket, std::string_view key, const ObjectInfo& info) {
   auto blob = load_blob(bucket, info.blob, State::published);
   if (!blob) return;
   const std::uint64_t now_ms = bucket.get_time_ms();
   blob->state = State::retired;
+  if (bucket.get_transaction().get_free_bytes() >= kMinFreeBytesForIndex) index_blob(bucket, info.blob, *blob, key);
   blob->retired_ms = now_ms;
   blob->object_size = info.size;
   if (blob->reader_expiry_ms + kReaderLeaseMs <= now_ms) blob->reader_expiry_ms = 0;
@@ -148,7 +194,7 @@ Handled<BlobReply> handle_command(Bucket& bucket, StageBlob& command) {
   } else {
     const auto replaced = find_replaced_object(bucket, command.key, command.condition);
     if (!replaced) return std::unexpected(replaced.error());
-    if (fits_one_put && *replaced) credited_bytes = get_charge(std::min(command.size, (*replaced)->size));
+    if (fits_one_put && *replaced) credited_bytes = get_charge(std::min(command.size, (*replaced)->info.size));
   }
   const bool is_optional = fits_one_put && !command.is_required;
   if (is_optional && !needs_data_shard(bucket, command.size)) return BlobReply{};
@@ -156,9 +202,8 @@ Handled<BlobReply> handle_command(Bucket& bucket, StageBlob& command) {
   if (auto fits = bucket.check_quota(get_charge(command.size), credited_bytes); !fits)
     return std::unexpected(fits.error());
   if (auto fits = bucket.check_overhead(); !fits) return std::unexpected(fits.error());
-  const auto shard = choose_shard(bucket, command);
-  if (!shard) return std::unexpected(shard.error());
-  if (is_optional && *shard == 0) return BlobReply{};
+  FHV_TRY_VALUE(return, shard_blob, find_shard_blob(bucket, command));
+  if (is_optional && !shard_blob) return BlobReply{};
 
   const BlobId id = make_blob_id(bucket);
   const auto range =
@@ -167,14 +212,22 @@ Handled<BlobReply> handle_command(Bucket& bucket, StageBlob& command) {
   BlobRecord blob{.range = *range, .charged_bytes = get_charge(command.size) - credited_bytes};
   bucket.set_retained_bytes(blob, credited_bytes);
   bucket.get_state().used_bytes += blob.charged_bytes;
+  index_blob(bucket, id, blob, command.key);
   store_leased_blob(bucket, id, blob, bucket.get_time_ms() + kLeaseMs);
-  return *shard == 0 ? BlobReply{id} : BlobReply{id, assign_range(bucket, *range, *shard)};
+  if (shard_blob) bucket.store(make_location_key(*range), LocationRecord{.blob = *shard_blob, .length = command.size});
+  if (shard_blob && !command.assigned) change_shard_usage(bucket, shard_blob->shard, command.size, 0);
+  return BlobReply{id, shard_blob};
 }
 
-Handled<NoReply> handle_command(Bucket& bucket, WriteChunk& command) {
+Handled<WriteChunk::Reply> handle_command(Bucket& bucket, WriteChunk& command) {
   const auto blob = load_blob(bucket, command.blob, State::staged);
   if (!blob) return std::unexpected(Outcome::blob_expired);
-  return write_chunk(bucket, blob->range, command.offset);
+  if (is_split(bucket.get_transaction().get_properties())) {
+    if (const auto location = bucket.load<LocationRecord>(make_location_key(blob->range)))
+      return WriteChunk::Reply{location->blob};
+  }
+  FHV_TRY(return, write_chunk(bucket, blob->range, command.offset));
+  return {};
 }
 
 Handled<NoReply> handle_command(Bucket& bucket, AdmitChunk& command) {

@@ -28,11 +28,24 @@ class Bucket {
   // Loaded on first use; save_state writes it if it changed.
   StateRecord& get_state() {
     if (!state_)
-      state_ = loaded_state_ = load<StateRecord>(make_key(Table::state)).value_or(StateRecord{.counted_generation = 0});
+      state_ = loaded_state_ =
+          load<StateRecord>(make_key(Table::state)).value_or(StateRecord{.counted_generation = 0, .movable_bytes = 0});
     return *state_;
   }
+  SplitState& get_split_state() { return get_state().split ? *get_state().split : get_state().split.emplace(); }
+  // Loaded on first use; save_state writes it after edit_range.
+  const RangeState& get_range();
+  RangeState& edit_range() {
+    get_range();
+    is_range_changed_ = true;
+    return range_->state;
+  }
+  // False from an accepted loss in a split bucket until the repair of its bounds.
+  bool are_bounds_confirmed();
+  bool serves_key(std::string_view key);
   void save_state() {
     if (state_ && *state_ != loaded_state_) store(make_key(Table::state), *state_);
+    if (is_range_changed_) store(make_key(Table::range), *range_);
   }
 
   // Saturates, since an accepted loss can leave the total below the sum of the charges.
@@ -41,6 +54,10 @@ class Bucket {
   }
   bool has_grown() const { return state_ && state_->used_bytes > loaded_state_.used_bytes; }
 
+  // What counts against the quota and the allowance. That of a root includes the allowances of its range shards.
+  std::int64_t get_accounted_bytes();
+  // For a root: true if its range shards need allowances.
+  bool is_metered();
   // Succeeds if the bucket's quota and its allowance let `added_bytes` replace `freed_bytes`. Shrinking always does.
   Handled<void> check_quota(std::uint64_t added_bytes, std::uint64_t freed_bytes = 0);
   // Succeeds if the overhead lets the bucket take new data. check_quota includes it.
@@ -89,6 +106,8 @@ class Bucket {
   const Bytes& data_;
   std::optional<StateRecord> state_;
   StateRecord loaded_state_;
+  std::optional<RangeRecord> range_;
+  bool is_range_changed_ = false;
   std::uint64_t missing_bytes_ = 0;
   std::optional<Error> error_;
 };
@@ -100,6 +119,9 @@ std::uint64_t get_charge(std::uint64_t size, std::string_view key, const Attribu
 // The charge that the stored object `info` holds.
 std::uint64_t get_charge(std::string_view key, const ObjectInfo& info);
 
+// True for a metered root that does not know yet what its range shards use.
+bool awaits_first_recall(Bucket& bucket);
+
 inline bool exceeds_overhead_limit(std::uint64_t overhead_bytes, std::uint64_t quota) {
   return quota != 0 && overhead_bytes > std::max(quota, kMinOverheadLimit);
 }
@@ -109,28 +131,39 @@ inline bool contains_range(const ExtentRange& range, std::uint64_t offset, std::
 }
 
 // objects.cpp
+// About what a split takes out of a range with the object.
+std::uint64_t get_movable_bytes(std::string_view key, const ObjectInfo& info);
+// Add an object to the totals, and remove it.
+void charge_object(Bucket& bucket, std::string_view key, const ObjectInfo& info);
+void uncharge_object(Bucket& bucket, std::string_view key, const ObjectInfo& info);
 Handled<void> check_object_key(Bucket& bucket, std::string_view key);
 Handled<void> check_attributes(Bucket& bucket, const Attributes& attributes);
 // Returns the object that a write of `key` under `condition` replaces, if there is one.
-Handled<std::optional<ObjectInfo>> find_replaced_object(Bucket& bucket, std::string_view key,
-                                                        const Condition& condition);
+Handled<std::optional<ObjectRecord>> find_replaced_object(Bucket& bucket, std::string_view key,
+                                                          const Condition& condition);
 // Stores `record`, whose upload began at `start_ms`, charges it, and frees `replaced`. `copied_ms` is as in
 // UploadRecord.
 StoredReply publish_object(Bucket& bucket, std::string_view key, ObjectRecord record,
-                           const std::optional<ObjectInfo>& replaced, std::uint64_t start_ms,
+                           const std::optional<ObjectRecord>& replaced, std::uint64_t start_ms,
                            std::uint64_t copied_ms = 0);
 Handled<StoredReply> handle_command(Bucket& bucket, PutObject& command);
 Handled<ObjectReply> handle_command(Bucket& bucket, GetObject& command);
 Handled<CheckVersions::Reply> handle_command(Bucket& bucket, CheckVersions& command);
 Handled<NoReply> handle_command(Bucket& bucket, RecordCopy& command);
-Handled<NoReply> handle_command(Bucket& bucket, DeleteObjects& command);
+Handled<DeleteObjects::Reply> handle_command(Bucket& bucket, DeleteObjects& command);
 
 // listing.cpp
 Handled<ListReply> handle_command(Bucket& bucket, ListEntries& command);
 
 // blobs.cpp
-// Returns this mutation's id for a blob or an upload that later commands name.
+// Returns this mutation's id for a blob or an upload that later commands name. No other range issues it.
 BlobId make_blob_id(Bucket& bucket);
+// For a range shard. No other range issues this id, and this one only after 2^33 further mutations.
+BlobId make_range_shard_id(const Transaction& transaction);
+// Returns a further id with each call, for extents or a dead blob that stay in this range.
+BlobId make_local_id(Bucket& bucket);
+// Removes a staged or retired blob from Table::transient_blobs. The caller stores or erases it.
+void unindex_blob(Bucket& bucket, BlobId id, BlobRecord& blob);
 // Writes the request's data at `offset` within `range`.
 Handled<NoReply> write_chunk(Bucket& bucket, const ExtentRange& range, std::uint64_t offset);
 Handled<void> check_chunk(Bucket& bucket, const ExtentRange& range, Segment segment);
@@ -146,9 +179,9 @@ void erase_blob(Bucket& bucket, BlobId id, const BlobRecord& blob);
 // Returns the blob's quota, and stores it in `state` until `expiry_ms`.
 void release_blob(Bucket& bucket, BlobId id, BlobRecord& blob, BlobRecord::State state, std::uint64_t expiry_ms);
 // Keeps the blob of a replaced or deleted object for the gets in progress.
-void retire_blob(Bucket& bucket, const ObjectInfo& info);
+void retire_blob(Bucket& bucket, std::string_view key, const ObjectInfo& info);
 Handled<BlobReply> handle_command(Bucket& bucket, StageBlob& command);
-Handled<NoReply> handle_command(Bucket& bucket, WriteChunk& command);
+Handled<WriteChunk::Reply> handle_command(Bucket& bucket, WriteChunk& command);
 Handled<NoReply> handle_command(Bucket& bucket, AdmitChunk& command);
 Handled<ChunkReply> handle_command(Bucket& bucket, ReadChunk& command);
 Handled<NoReply> handle_command(Bucket& bucket, RenewBlob& command);
@@ -168,19 +201,22 @@ Handled<NoReply> handle_command(Bucket& bucket, AbortUpload& command);
 // shard_directory.cpp
 // True if new content of `size` bytes belongs in a data shard.
 bool needs_data_shard(Bucket& bucket, std::uint64_t size);
-// Returns the index of the shard for the bytes of `command`, which is 0 for the root. Writes nothing.
-Handled<std::uint32_t> choose_shard(Bucket& bucket, const StageBlob& command);
-// Records that the bytes of `range` are in data shard `shard`.
-ShardBlob assign_range(Bucket& bucket, const ExtentRange& range, std::uint32_t shard);
+// For a root. Returns the data shard and the id for a new blob, or nullopt if no data shard is to hold it.
+Handled<std::optional<ShardBlob>> choose_shard(Bucket& bucket, const AssignShard& command);
+void change_shard_usage(Bucket& bucket, std::uint32_t shard, std::uint64_t added_bytes, std::uint64_t freed_bytes);
 // Attaches `range`, which is within one part, or else returns where a data shard holds it.
 Handled<std::optional<ShardSegment>> attach_or_redirect(Bucket& bucket, const ExtentRange& range);
 // Turns the first `max_count` locations that end within `range` into releases, and returns their number.
 std::size_t release_locations(Bucket& bucket, const ExtentRange& range, std::size_t max_count);
+Handled<BlobReply> handle_command(Bucket& bucket, AssignShard& command);
+Handled<NoReply> handle_command(Bucket& bucket, ReportShardUsage& command);
 Handled<Releases> handle_command(Bucket& bucket, ListReleases& command);
 Handled<NoReply> handle_command(Bucket& bucket, ConfirmReleases& command);
 Handled<ListShardBlobs::Reply> handle_command(Bucket& bucket, ListShardBlobs& command);
 
 // data_shard.cpp
+// Includes what open blobs have reserved.
+std::uint64_t get_held_bytes(Bucket& bucket);
 Handled<NoReply> handle_command(Bucket& bucket, OpenShardBlob& command);
 Handled<NoReply> handle_command(Bucket& bucket, WriteShardChunk& command);
 Handled<NoReply> handle_command(Bucket& bucket, SealShardBlob& command);
@@ -198,6 +234,8 @@ Recount* find_recount(Bucket& bucket, std::string_view key);
 void advance_recount(Bucket& bucket);
 
 // allowances.cpp
+// Corrects the sums of Table::allowances, which an accepted loss can leave wrong.
+void recount_allowances(Bucket& bucket);
 Handled<SettleAllowance::Reply> handle_command(Bucket& bucket, SettleAllowance& command);
 Handled<NoReply> handle_command(Bucket& bucket, SetTenantQuota& command);
 Handled<RequestAllowance::Reply> handle_command(Bucket& bucket, RequestAllowance& command);
@@ -206,7 +244,45 @@ Handled<TenantQuota> handle_command(Bucket& bucket, GetTenantQuota& command);
 Handled<TenantQuota> handle_command(Bucket& bucket, UpdateTenantQuota& command);
 Handled<AdmitCreation::Reply> handle_command(Bucket& bucket, AdmitCreation& command);
 
+// range_state.cpp
+// The movable bytes at which a range splits.
+std::uint64_t get_split_size(Bucket& bucket);
+RangeStatus describe_range(Bucket& bucket);
+bool has_object(Bucket& bucket, const KeyBounds& bounds);
+Handled<RangeStatus> handle_command(Bucket& bucket, DescribeRange& command);
+Handled<FindLastKey::Reply> handle_command(Bucket& bucket, FindLastKey& command);
+Handled<RangeStatus> handle_command(Bucket& bucket, FenceRange& command);
+Handled<RangeStatus> handle_command(Bucket& bucket, SetBounds& command);
+Handled<RangeStatus> handle_command(Bucket& bucket, PublishRange& command);
+Handled<ListRanges::Reply> handle_command(Bucket& bucket, ListRanges& command);
+Handled<RangeStatus> handle_command(Bucket& bucket, RecordProgress& command);
+
+// slices.cpp
+// True if the records of `key` here are a copy of another range's, or may become one.
+bool is_in_transit(Bucket& bucket, std::string_view key);
+Handled<RangeStatus> handle_command(Bucket& bucket, DetachSlice& command);
+Handled<ReadSlice::Reply> handle_command(Bucket& bucket, ReadSlice& command);
+Handled<RangeStatus> handle_command(Bucket& bucket, PinSlice& command);
+Handled<AttachSlice::Reply> handle_command(Bucket& bucket, AttachSlice& command);
+Handled<RangeStatus> handle_command(Bucket& bucket, FinishSlice& command);
+Handled<RangeStatus> handle_command(Bucket& bucket, TrimRange& command);
+
+// settings.cpp
+SettingsEpoch get_settings_epoch(Bucket& bucket);
+// For a root.
+SettingsEpoch raise_settings_epoch(Bucket& bucket);
+bool is_closing(Bucket& bucket);
+Handled<SettingsEpoch> handle_command(Bucket& bucket, PutSetting& command);
+Handled<GetSettings::Reply> handle_command(Bucket& bucket, GetSettings& command);
+Handled<SettingsPage> handle_command(Bucket& bucket, ReadSettings& command);
+Handled<ApplySettings::Reply> handle_command(Bucket& bucket, ApplySettings& command);
+Handled<SettingsEpoch> handle_command(Bucket& bucket, BeginClosing& command);
+Handled<SettingsEpoch> handle_command(Bucket& bucket, CancelClosing& command);
+Handled<NoReply> handle_command(Bucket& bucket, CloseBucket& command);
+
 // access_keys.cpp
+// An accepted loss can have removed the key's revocation, so the key must be added again.
+bool precedes_loss(const Transaction& transaction, const KeyRecord& record);
 Handled<void> check_access_key(Bucket& bucket, KeyId id);
 Handled<NoReply> handle_command(Bucket& bucket, PutKey& command);
 Handled<KeysReply> handle_command(Bucket& bucket, ListKeys& command);

@@ -10,6 +10,9 @@
 // alone decides its state, and it admits each chunk, so it enforces access keys and limits for all shards. The caller
 // runs OpenShardBlob, WriteShardChunk and SealShardBlob before it publishes. Bytes that the root gives up stay in its
 // list of releases until a caller has run FreeShardBlobs and ConfirmReleases (journal/bucket-shards.md).
+//
+// In a split bucket, a command that names an object key goes to the range with that key (range_commands.h), which takes
+// the root's place above. Only the choice of a data shard stays with the root.
 
 #include <algorithm>
 #include <optional>
@@ -21,6 +24,8 @@
 #include "base/ids.h"
 #include "ownership/configuration.h"
 #include "volume/bucket/tenant_commands.h"
+#include "volume/bucket/range_commands.h"
+#include "volume/bucket/settings_commands.h"
 
 namespace fhv::bucket {
 
@@ -73,6 +78,10 @@ enum class Outcome : std::uint8_t {
   shards_full,          // The caller adds a shard, or sets may_overfill.
   allowance_exhausted,  // The caller gets more of the tenant's quota.
   overhead_exceeded,
+  wrong_range,       // The receiver does not serve the object key.
+  range_full,        // The caller waits for a split, or clears may_wait.
+  bucket_closing,    // The caller asks the root for the result.
+  settings_changed,  // The caller reads the settings again, or prepares another attempt to close the bucket.
 };
 
 // True if the reclamation of expired data can change `outcome`.
@@ -163,6 +172,7 @@ struct BucketInfo {
   bool may_include_lost_writes = false;  // ReclaimSpace has yet to correct the totals after an accepted loss.
 };
 
+// The totals of a split bucket are the sums of its ranges' replies, modulo 2^64. A data shard reports what it holds.
 struct GetBucket {
   static constexpr bool kIsMutation = false;
   using Reply = BucketInfo;
@@ -172,6 +182,8 @@ struct GetBucket {
 struct CloseBucket {
   static constexpr bool kIsMutation = true;
   using Reply = NoReply;
+  SettingsEpoch attempt;   // A split bucket needs the attempt for which every range shard is prepared.
+  bool is_forced = false;  // Closes the root whatever the bucket holds. It takes no access key.
 };
 
 struct StoredReply {
@@ -190,6 +202,7 @@ struct PutObject {
   std::uint64_t elapsed_ms = 0;  // Since the writer began to send the content.
   // That moment by the writer's wall clock, which also covers this command's own delay.
   std::optional<std::uint64_t> start_unix_ms;
+  bool may_wait = false;  // Permits `range_full`.
 };
 
 // An HTTP byte range. Without `first`, `last` is the length of a suffix.
@@ -265,7 +278,9 @@ inline bool allows_version_checks(const VolumeProperties& properties) {
 // Deletes at most kMaxDeleteCount objects; a missing one is no error. `condition` requires exactly one key.
 struct DeleteObjects {
   static constexpr bool kIsMutation = true;
-  using Reply = NoReply;
+  struct Reply {
+    std::uint32_t skipped_count = 0;  // The last keys, from the first that belongs to another range on.
+  };
   std::vector<std::string> keys;
   Condition condition;
 };
@@ -282,6 +297,7 @@ struct ListEntry {
 struct ListReply {
   std::vector<ListEntry> entries;
   bool is_truncated = false;  // More entries follow. Then `entries` is not empty, but can be shorter than requested.
+  std::string next_key;  // Without is_truncated: the ListEntries::from with which the listing continues, if it does.
 };
 
 // Lists objects, or multipart uploads, and common prefixes that sort after `after`, in byte order.
@@ -294,11 +310,16 @@ struct ListEntries {
   std::uint32_t max_count = kMaxPageSize;  // From 1 to kMaxPageSize.
   bool lists_uploads = false;
   BlobId after_upload = 0;  // If not 0, the later uploads of the key `after` are included.
+  std::string from;         // Lower object keys are skipped.
 };
+
+// Returns the lowest object key that `command` can list.
+std::string get_first_listed_key(const ListEntries& command);
 
 struct BlobReply {
   BlobId blob = 0;
   std::optional<ShardBlob> shard_blob;
+  std::uint64_t shard_size = 0;  // From AssignShard, for OpenShardBlob.
 };
 
 // Reserves `size` bytes of quota for an object, or for a part of `upload`. `condition` is checked early for `key`.
@@ -314,14 +335,34 @@ struct StageBlob {
   bool may_overfill = false;  // Instead of `shards_full`, a shard may exceed the shard size.
   std::vector<std::uint32_t> avoided_shards;
   bool is_required = false;
+  std::optional<ShardBlob> assigned;  // From AssignShard. Without it, a range shard holds the bytes itself.
+};
+
+// To the root of a split bucket, before a StageBlob above kMaxRootOnlySize. The fields are as in that command.
+struct AssignShard {
+  static constexpr bool kIsMutation = true;
+  using Reply = BlobReply;  // Without `blob`.
+  bool may_overfill = false;
+  std::vector<std::uint32_t> avoided_shards;
+};
+
+// Tells the root of a split bucket what a data shard holds, since the range shards do not report their blobs to it.
+struct ReportShardUsage {
+  static constexpr bool kIsMutation = true;
+  using Reply = NoReply;
+  std::uint32_t shard = 0;
+  std::uint64_t used_bytes = 0;
 };
 
 // Writes the request's data, of at most kChunkSize bytes, to a staged blob.
 struct WriteChunk {
   static constexpr bool kIsMutation = true;
-  using Reply = NoReply;
+  struct Reply {
+    std::optional<ShardBlob> redirect;  // Nothing was written: the blob's key has left the range that has its bytes.
+  };
   BlobId blob = 0;
   std::uint64_t offset = 0;
+  std::string key;
 };
 
 struct ChunkReply {
@@ -335,6 +376,7 @@ struct ReadChunk {
   using Reply = ChunkReply;
   BlobId blob = 0;
   Segment segment;
+  std::string key;
 };
 
 // Extends the lifetime of a staged or retired blob, or that which a published one has if it is retired soon.
@@ -344,6 +386,7 @@ struct RenewBlob {
   BlobId blob = 0;
   std::uint64_t reader = 0;  // A random id of the get; 0 if it will not release its lease.
   bool is_release = false;   // Ends the lease of `reader` instead.
+  std::string key;
 };
 
 // Frees a staged blob. Has no effect on a published one.
@@ -351,6 +394,7 @@ struct DiscardBlob {
   static constexpr bool kIsMutation = true;
   using Reply = NoReply;
   BlobId blob = 0;
+  std::string key;
 };
 
 // Reclaims a bounded amount of expired data. Every other mutation does that too. Only this one advances a recount of
@@ -460,6 +504,7 @@ struct AdmitChunk {
   using Reply = NoReply;
   BlobId blob = 0;
   std::uint64_t length = 0;
+  std::string key;
 };
 
 struct Releases {
@@ -484,10 +529,13 @@ struct ConfirmReleases {
 // A bucket's part of its tenant's quota. The tenant's key volume raises granted_bytes, the bucket raises
 // returned_bytes, and each keeps the highest value that it has seen of the other. So the bucket never has more than the
 // key volume has set aside, whichever messages are lost or repeated.
+//
+// A root divides its own quota and allowance among its range shards in the same way. A slice stays charged to the range
+// that stored it first, so the used bytes and the allowance of a range can be negative, in two's complement.
 struct Allowance {
   std::uint64_t granted_bytes = 0;
   std::uint64_t returned_bytes = 0;
-  std::uint64_t get_size() const { return granted_bytes - std::min(granted_bytes, returned_bytes); }
+  std::int64_t get_size() const { return static_cast<std::int64_t>(granted_bytes - returned_bytes); }
   bool operator==(const Allowance&) const = default;
 };
 
@@ -507,7 +555,7 @@ struct SettleAllowance {
   bool admits_overhead = false;  // The key volume has accepted it. Ending a suspension implies that.
 };
 
-// The following four commands go to a key volume.
+// The following four commands go to a key volume. RequestAllowance also goes to the root of a split bucket.
 
 struct SetTenantQuota {
   static constexpr bool kIsMutation = true;
@@ -522,10 +570,12 @@ struct RequestAllowance {
     std::uint64_t granted_bytes = 0;
     bool is_sufficient = false;
     bool is_overhead_exceeded = false;
+    bool needs_tenant_allowance = false;  // What a root lacks is its own allowance, not quota.
   };
   VolumeId volume;
   std::optional<SettleAllowance::Reply> report;  // Absent if the bucket is deleted, which ends its allowance.
   std::uint64_t missing_bytes = 0;
+  bool is_contended = false;  // The root cannot extend its own allowance, so a refusal starts a shortage.
 };
 
 // Lists the buckets that have an allowance.
@@ -549,7 +599,7 @@ struct AdmitCreation {
   std::optional<std::uint64_t> bucket_count;
 };
 
-// The following commands go to a data shard, without an access key.
+// The following commands go to a data shard, without an access key. A range is the data shard of its pinned blobs.
 
 // Makes a blob writable. Fails with `blob_expired` if this id or a higher one has been freed, so a delayed writer never
 // recreates a freed blob. The caller can then stage again.
@@ -558,6 +608,7 @@ struct OpenShardBlob {
   using Reply = NoReply;
   ShardBlobId id;
   std::uint64_t size = 0;
+  std::uint64_t shard_size = 0;  // Unless 0, a shard that holds this much answers `shards_full`.
 };
 
 // Writes the request's data to a blob that is open.
@@ -590,7 +641,7 @@ struct FreeShardBlobs {
   std::vector<ShardBlobId> ids;
 };
 
-// Lists the blobs that a root has assigned to its data shards and not released, or those that a data shard holds.
+// Lists the blobs that a range has assigned to data shards and not released, or those that a data shard holds.
 struct ListShardBlobs {
   static constexpr bool kIsMutation = false;
   struct Reply {
@@ -598,6 +649,7 @@ struct ListShardBlobs {
     std::string next_cursor;       // Empty at the end.
   };
   std::string cursor;
+  bool lists_pinned = false;  // A range answers as a data shard.
 };
 
 struct Command {
@@ -608,10 +660,46 @@ struct Command {
                AbortUpload, PutKey, ListKeys, CheckVersions, AdmitChunk, ListReleases, ConfirmReleases, OpenShardBlob,
                WriteShardChunk, SealShardBlob, ReadShardChunk, FreeShardBlobs, SettleAllowance, SetTenantQuota,
                RequestAllowance, ListAllowances, ListShardBlobs, AdmitCreation, RecordCopy, GetTenantQuota,
-               UpdateTenantQuota>
+               UpdateTenantQuota, AssignShard,
+               ReportShardUsage, DescribeRange, FindLastKey, DetachSlice, ReadSlice, PinSlice, AttachSlice, FinishSlice,
+               TrimRange, FenceRange, SetBounds, PublishRange, ListRanges, RecordProgress, PutSetting, GetSettings,
+               ReadSettings, ApplySettings, BeginClosing, CancelClosing>
       operation;
   bool supports_shards = true;  // Only an owner of release 0.4 reads it.
+  // Of the settings on which the gateway has based the command. Later ones make it fail with `settings_changed`.
+  std::optional<SettingsEpoch> settings_epoch;
 };
+
+template <typename Operation, typename... Candidates>
+constexpr bool kIsOneOf = (std::is_same_v<Operation, Candidates> || ...);
+
+template <typename Operation>
+concept HasObjectKey = std::is_same_v<decltype(Operation::key), std::string>;
+
+// Returns the object key that selects the range for `operation`, or nullopt if its caller chooses the receiver.
+template <typename Operation>
+std::optional<std::string> find_routing_key(const Operation& operation) {
+  if constexpr (HasObjectKey<Operation>) {
+    return operation.key;
+  } else if constexpr (std::is_same_v<Operation, ListEntries>) {
+    return get_first_listed_key(operation);
+  } else if constexpr (std::is_same_v<Operation, DeleteObjects>) {
+    return operation.keys.empty() ? std::nullopt : std::optional(operation.keys.front());
+  } else {
+    return std::nullopt;
+  }
+}
+
+// These serve no tenant's request, so they take no access key and are exempt from the bucket's limits.
+template <typename Operation>
+constexpr bool kManagesRanges =
+    kIsOneOf<Operation, ReportShardUsage, DescribeRange, FindLastKey, DetachSlice, ReadSlice, PinSlice, AttachSlice,
+             FinishSlice, TrimRange, FenceRange, SetBounds, PublishRange, ListRanges, RecordProgress, ReadSettings,
+             ApplySettings, CancelClosing>;
+
+inline bool manages_ranges(const Command& command) {
+  return std::visit([]<typename Operation>(const Operation&) { return kManagesRanges<Operation>; }, command.operation);
+}
 
 template <typename Reply>
 struct CommandResult {

@@ -4,21 +4,18 @@
 namespace fhv::bucket {
 namespace {
 
-template <typename Operation, typename... Candidates>
-constexpr bool kIsOneOf = (std::is_same_v<Operation, Candidates> || ...);
+// How often a gateway asks a range that cannot reclaim anything until its bounds are repaired.
+constexpr std::uint64_t kUnconfirmedReclaimDelayMs = 2000;
 
 Handled<BucketInfo> handle_command(Bucket& bucket, GetBucket&) {
-  return BucketInfo{bucket.get_state().object_count, bucket.get_state().used_bytes, bucket.get_state().tenant_quota,
-                    bucket.get_transaction().get_loss_generation() != 0 && needs_recount(bucket)};
-}
-
-Handled<NoReply> handle_command(Bucket& bucket, CloseBucket&) {
-  // An accepted loss can leave object_count wrong in either direction.
-  const std::string prefix = make_key(Table::objects);
-  if (!bucket.get_transaction().scan_keys(prefix, get_prefix_end(prefix), 1).empty())
-    return std::unexpected(Outcome::bucket_not_empty);
-  bucket.get_state().is_closed = true;
-  return {};
+  if (is_data_shard(bucket.get_transaction().get_properties())) return BucketInfo{.used_bytes = get_held_bytes(bucket)};
+  const StateRecord& state = bucket.get_state();
+  const SplitState split = state.split.value_or(SplitState{});
+  const Generation loss_generation = bucket.get_transaction().get_loss_generation();
+  return BucketInfo{state.object_count + split.departed_object_count, state.used_bytes + split.departed_bytes,
+                    state.tenant_quota,
+                    (loss_generation != 0 && state.counted_generation != loss_generation) ||
+                        (is_split(bucket.get_transaction().get_properties()) && !describe_range(bucket).is_repaired())};
 }
 
 Handled<NoReply> handle_command(Bucket& bucket, ReclaimSpace&) {
@@ -27,11 +24,24 @@ Handled<NoReply> handle_command(Bucket& bucket, ReclaimSpace&) {
 }
 
 template <typename Operation>
-Handled<typename Operation::Reply> authorize_and_handle(Bucket& bucket, std::optional<KeyId> key,
-                                                        Operation& operation) {
+constexpr bool kIsForDataShard =
+    kIsOneOf<Operation, OpenShardBlob, WriteShardChunk, SealShardBlob, ReadShardChunk, FreeShardBlobs>;
+
+template <typename Operation>
+bool accepts_command(const VolumeProperties& properties) {
+  if (is_data_shard(properties))
+    return kIsForDataShard<Operation> || kIsOneOf<Operation, ReclaimSpace, ListShardBlobs, GetBucket>;
+  if (kIsForDataShard<Operation>) return !kIsOneOf<Operation, OpenShardBlob> && is_split(properties);
+  if (kIsOneOf<Operation, DetachSlice, AttachSlice, FenceRange>) return is_split(properties);
+  if (kIsOneOf<Operation, BeginClosing>) return has_range_shards(properties);
+  if (!has_parent(properties)) return !kIsOneOf<Operation, ApplySettings>;
+  return !kIsOneOf<Operation, CloseBucket, PutKey, SetTenantQuota, RequestAllowance, AdmitCreation, AssignShard,
+                   ReportShardUsage, PublishRange, PutSetting, GetSettings, ReadSettings, CancelClosing>;
+}
+
+template <typename Operation>
+Handled<typename Operation::Reply> authorize_and_handle(Bucket& bucket, const Command& command, Operation& operation) {
   constexpr bool kManagesKeys = kIsOneOf<Operation, PutKey, ListKeys>;
-  constexpr bool kIsForDataShard =
-      kIsOneOf<Operation, OpenShardBlob, WriteShardChunk, SealShardBlob, ReadShardChunk, FreeShardBlobs>;
   if (Operation::kIsMutation && bucket.get_transaction().is_read_only()) {
     return bucket.reject("a mutating bucket command requires a request id");
   }
@@ -39,31 +49,41 @@ Handled<typename Operation::Reply> authorize_and_handle(Bucket& bucket, std::opt
     return bucket.reject("a read-only bucket command must not have a request id");
   }
   const VolumeProperties& properties = bucket.get_transaction().get_properties();
-  if (has_parent(properties) != kIsForDataShard && !kIsOneOf<Operation, ReclaimSpace, ListShardBlobs>) {
-    return bucket.reject("volume '{}' is {} a data shard, so it refuses the command", get_display_name(properties),
-                         kIsForDataShard ? "not" : "only");
+  if (!accepts_command<Operation>(properties)) {
+    return bucket.reject("volume '{}' is {} a data shard and {} a range shard, so it refuses the command",
+                         get_display_name(properties), is_data_shard(properties) ? "only" : "not",
+                         is_range_shard(properties) ? "only" : "not");
   }
-  if (key) {
+  const std::optional<std::string> routing_key = is_split(properties) ? find_routing_key(operation) : std::nullopt;
+  if (routing_key && !bucket.serves_key(*routing_key)) return std::unexpected(Outcome::wrong_range);
+  if (const std::optional<KeyId> key = command.key) {
     if (kManagesKeys) return bucket.reject("access key {:016X} cannot manage keys", key->value);
     if (kIsOneOf<Operation, SettleAllowance, SetTenantQuota, RequestAllowance, ListAllowances, AdmitCreation,
                  GetTenantQuota, UpdateTenantQuota>) {
       return bucket.reject("access key {:016X} cannot manage quotas", key->value);
     }
-    if (kIsForDataShard || kIsOneOf<Operation, ListReleases, ConfirmReleases, ListShardBlobs>)
+    if (kIsForDataShard<Operation> || kIsOneOf<Operation, ListReleases, ConfirmReleases, ListShardBlobs>)
       return bucket.reject("access key {:016X} cannot address data shards", key->value);
+    if (kManagesRanges<Operation>) return bucket.reject("access key {:016X} cannot manage ranges", key->value);
+    if constexpr (kIsOneOf<Operation, CloseBucket>) {
+      if (operation.is_forced) return bucket.reject("access key {:016X} cannot force a deletion", key->value);
+    }
     if (auto access = check_access_key(bucket, *key); !access) return std::unexpected(access.error());
   }
   // A closed bucket has no objects, so a GetObject that finds one need not read the state.
-  if (!kManagesKeys && !kIsOneOf<Operation, CloseBucket, GetObject, CheckVersions> && bucket.get_state().is_closed) {
-    return std::unexpected(Outcome::bucket_closed);
+  if (!kManagesKeys && !kManagesRanges<Operation> && !kIsOneOf<Operation, CloseBucket, GetObject, CheckVersions>) {
+    if (bucket.get_state().is_closed) return std::unexpected(Outcome::bucket_closed);
+    if (routing_key && is_closing(bucket)) return std::unexpected(Outcome::bucket_closing);
   }
+  if (command.settings_epoch && *command.settings_epoch < get_settings_epoch(bucket))
+    return std::unexpected(Outcome::settings_changed);
   return handle_command(bucket, operation);
 }
 
 template <typename Operation>
-Result<Bytes> execute_operation(Bucket& bucket, std::optional<KeyId> key, Operation& operation) {
+Result<Bytes> execute_operation(Bucket& bucket, const Command& command, Operation& operation) {
   CommandResult<typename Operation::Reply> result;
-  auto handled = authorize_and_handle(bucket, key, operation);
+  auto handled = authorize_and_handle(bucket, command, operation);
   if (handled) {
     result.reply = std::move(*handled);
   } else {
@@ -81,6 +101,7 @@ Result<Bytes> execute_operation(Bucket& bucket, std::optional<KeyId> key, Operat
   if (handled ? Operation::kIsMutation || kIsOneOf<Operation, GetBucket> : is_quota_refusal(result.outcome)) {
     const std::uint64_t expiry_ms = bucket.get_state().next_expiry_ms;
     if (expiry_ms != 0) result.reclaim_delay_ms = expiry_ms - std::min(expiry_ms, bucket.get_time_ms());
+    if (result.reclaim_delay_ms && !bucket.are_bounds_confirmed()) result.reclaim_delay_ms = kUnconfirmedReclaimDelayMs;
     if (needs_recount(bucket)) result.reclaim_delay_ms = 0;
     result.has_releases = bucket.get_state().release_count != 0;
   }
@@ -101,7 +122,7 @@ Result<Bytes> execute_bucket_command(Transaction& transaction, const Bytes& comm
                       bucket::kChunkSize);
   }
   bucket::Bucket bucket(transaction, data);
-  return std::visit([&](auto& operation) { return bucket::execute_operation(bucket, decoded->key, operation); },
+  return std::visit([&](auto& operation) { return bucket::execute_operation(bucket, *decoded, operation); },
                     decoded->operation);
 }
 

@@ -1,3 +1,4 @@
+#include "ownership/shards.h"
 #include "volume/bucket/bucket.h"
 
 namespace fhv::bucket {
@@ -26,7 +27,7 @@ std::string find_start_key(const ListEntries& command, Table table) {
   } else if (command.lists_uploads && command.after_upload != 0) {
     start = make_upload_key(command.after, command.after_upload) + '\0';
   }
-  return std::max(start, make_key(table, command.prefix));
+  return std::max(start, make_key(table, std::max(command.prefix, command.from)));
 }
 
 ListEntry describe_entry(Bucket& bucket, const ListEntries& command, std::string_view name, const KeyValue& stored) {
@@ -44,8 +45,15 @@ ListEntry describe_entry(Bucket& bucket, const ListEntries& command, std::string
 
 }  // namespace
 
+std::string get_first_listed_key(const ListEntries& command) {
+  const std::string start = find_start_key(command, Table::uploads);
+  // Any range can answer that nothing follows the key space.
+  return std::string(start < make_key(Table::uploads, kKeySpaceEnd) ? get_object_key(start) : "");
+}
+
 Handled<ListReply> handle_command(Bucket& bucket, ListEntries& command) {
-  const std::size_t longest = std::max({command.prefix.size(), command.delimiter.size(), command.after.size()});
+  const std::size_t longest = std::max({command.prefix.size(), command.delimiter.size(), command.after.size(),
+                                        std::max<std::size_t>(command.from.size(), 1) - 1});
   if (longest > kMaxObjectKeySize || command.prefix.contains('\0')) {
     return bucket.reject("listing argument of {} bytes exceeds {}, or the prefix has a NUL", longest,
                          kMaxObjectKeySize);
@@ -54,11 +62,16 @@ Handled<ListReply> handle_command(Bucket& bucket, ListEntries& command) {
     return bucket.reject("max_count {} is not between 1 and {}", command.max_count, kMaxPageSize);
   }
   const Table table = command.lists_uploads ? Table::uploads : Table::objects;
-  const std::string end = get_prefix_end(make_key(table, command.prefix));
+  std::string end = get_prefix_end(make_key(table, command.prefix));
   std::string start = find_start_key(command, table);
+  ListReply reply;
+  if (is_split(bucket.get_transaction().get_properties()) && bucket.get_range().bounds.end != kKeySpaceEnd) {
+    const std::string bounds_end = make_key(table, bucket.get_range().bounds.end);
+    if (start < bounds_end && bounds_end < end) reply.next_key = bucket.get_range().bounds.end;
+    end = std::min(end, bounds_end);
+  }
   std::size_t batch_size = command.delimiter.empty() ? kMaxBatchSize : kMinimumBatchSize;
   std::size_t scanned_bytes = 0;
-  ListReply reply;
   for (std::size_t scan_count = 0; start < end; ++scan_count) {
     const bool has_budget = scan_count < kMaxScanCount && scanned_bytes < kMaxScannedBytes;
     const std::size_t max_count = has_budget ? command.max_count : reply.entries.size();
@@ -70,7 +83,7 @@ Handled<ListReply> handle_command(Bucket& bucket, ListEntries& command) {
       if (stored.key < start) continue;
       reply.is_truncated = reply.entries.size() == max_count;
       if (reply.is_truncated) return reply;
-      const std::string_view name = std::string_view(stored.key).substr(1, stored.key.find('\0') - 1);
+      const std::string_view name = get_object_key(stored.key);
       const std::string_view common_prefix = find_common_prefix(command, name);
       const bool is_prefix = !common_prefix.empty();
       reply.entries.push_back(is_prefix ? ListEntry{std::string(common_prefix), true}

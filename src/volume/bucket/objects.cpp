@@ -1,3 +1,4 @@
+#include "base/try.h"
 #include "ownership/shards.h"
 #include "volume/bucket/bucket.h"
 
@@ -5,23 +6,36 @@ namespace fhv::bucket {
 namespace {
 
 constexpr std::size_t kMaxDigestSize = 64;
+constexpr std::uint64_t kObjectRecordOverhead = 80;
 constexpr std::uint64_t kClockSlewDivisor = 16;
 // A greater lead comes from a clock that was wrong, and would date objects in the future for weeks.
 constexpr std::uint64_t kMaxClockLeadMs = 86'400'000;
 
 // Uncharges an object whose index entry is being replaced or deleted, and frees or retires its extents.
-void free_object(Bucket& bucket, std::string_view key, const ObjectInfo& info) {
-  if (bucket.get_state().object_count != 0) bucket.get_state().object_count -= 1;
-  bucket.release_quota(get_charge(key, info));
-  if (Recount* recount = find_recount(bucket, make_key(Table::objects, key))) {
-    recount->object_count -= 1;
-    recount->used_bytes -= get_charge(key, info);
+void free_object(Bucket& bucket, std::string_view key, const ObjectRecord& record) {
+  uncharge_object(bucket, key, record.info);
+  if (has_blob_record(record.info)) {
+    retire_blob(bucket, key, record.info);
+  } else if (record.info.blob != 0) {
+    bucket.get_transaction().punch_extent(record.get_extent());
   }
-  if (has_blob_record(info)) {
-    retire_blob(bucket, info);
-  } else if (info.blob != 0) {
-    bucket.get_transaction().punch_extent({info.blob, 0, info.size});
-  }
+}
+
+// A slice carries no tombstones.
+bool may_have_been_deleted(Bucket& bucket, std::string_view key) {
+  const std::optional<SplitState>& split = bucket.get_state().split;
+  return (split && split->arrival_ms != 0 && bucket.get_time_ms() < split->arrival_ms + kTombstonePeriodMs) ||
+         bucket.get_transaction().has_tombstone(make_key(Table::objects, key));
+}
+
+// Paces the writers of a range whose split lags, well before it has twice the shard size.
+Handled<void> check_fill(Bucket& bucket, const PutObject& command) {
+  const VolumeProperties& properties = bucket.get_transaction().get_properties();
+  const StateRecord& state = bucket.get_state();
+  if (!command.may_wait || !state.is_paced || properties.is_kept_whole ||
+      state.movable_bytes < get_split_size(bucket) + get_shard_size(properties) / 4)
+    return {};
+  return std::unexpected(Outcome::range_full);
 }
 
 std::uint64_t get_next_second(std::uint64_t time_ms) { return (time_ms / 1000 + 1) * 1000; }
@@ -55,7 +69,7 @@ std::uint64_t choose_modification_time(Bucket& bucket, std::string_view key, std
   // whose object is dated in the future, so that lead applies only as far as it orders the versions of one key.
   const std::uint64_t excess_ms = clock.time_ms - std::min(clock.time_ms, bucket.get_time_ms() + 1000);
   const std::uint64_t lead_ms = clock.lead_ms - std::min(clock.lead_ms, excess_ms);
-  if (lead_ms < clock.lead_ms && bucket.get_transaction().has_tombstone(make_key(Table::objects, key)))
+  if (lead_ms < clock.lead_ms && may_have_been_deleted(bucket, key))
     earliest_ms = std::max(earliest_ms, get_next_second(bucket.get_state().deleted_unix_ms));
   return std::min(clock.time_ms, std::max(start_ms + lead_ms, earliest_ms));
 }
@@ -73,9 +87,7 @@ std::uint64_t get_start_time(Bucket& bucket, const PutObject& command) {
   const std::uint64_t bound_ms = std::min(latest_ms, get_next_second(bucket.get_state().deleted_unix_ms));
   if (writer_ms >= bound_ms) return writer_ms;
   const bool may_lack_tombstone = now_ms - writer_ms > kTombstonePeriodMs;
-  return may_lack_tombstone || bucket.get_transaction().has_tombstone(make_key(Table::objects, command.key))
-             ? bound_ms
-             : writer_ms;
+  return may_lack_tombstone || may_have_been_deleted(bucket, command.key) ? bound_ms : writer_ms;
 }
 
 void record_deleted_time(Bucket& bucket, std::string_view key) {
@@ -84,12 +96,13 @@ void record_deleted_time(Bucket& bucket, std::string_view key) {
   if (record) time_ms = std::max({time_ms, record->info.modified_unix_ms, record->copied_unix_ms});
 }
 
-Handled<StoredReply> put_staged_object(Bucket& bucket, PutObject& command, const std::optional<ObjectInfo>& replaced) {
+Handled<StoredReply> put_staged_object(Bucket& bucket, PutObject& command,
+                                       const std::optional<ObjectRecord>& replaced) {
   auto blob = load_blob(bucket, command.blob, BlobRecord::State::staged);
   if (!blob) return std::unexpected(Outcome::blob_expired);
   if (blob->range.object != command.blob) return bucket.reject("blob {} was staged as a part", command.blob);
   // The object whose quota the blob was staged with can have been deleted since.
-  const std::uint64_t freed_bytes = blob->charged_bytes + (replaced ? get_charge(command.key, *replaced) : 0);
+  const std::uint64_t freed_bytes = blob->charged_bytes + (replaced ? get_charge(command.key, replaced->info) : 0);
   if (auto fits = bucket.check_quota(get_charge(blob->range.length, command.key, command.attributes), freed_bytes);
       !fits)
     return std::unexpected(fits.error());
@@ -128,7 +141,8 @@ std::vector<Segment> map_selection(const std::vector<Segment>& layout, Segment s
 }
 
 bool is_current_version(const Transaction& transaction, const ContentVersion& version, const ObjectInfo& info) {
-  return info.blob != 0 && version == get_content_version(transaction.get_volume_id(), info);
+  const std::optional<ShardParent>& parent = transaction.get_properties().parent;
+  return info.blob != 0 && version == get_content_version(parent ? parent->root : transaction.get_volume_id(), info);
 }
 
 // A bandwidth limit counts the bytes that the owner sends, so it rules out the caller's cache.
@@ -136,13 +150,17 @@ bool can_use_cache(const Transaction& transaction, const ContentVersion& cached_
   return is_current_version(transaction, cached_version, info) && transaction.get_properties().bandwidth_limit == 0;
 }
 
-Handled<void> attach_first_chunk(Bucket& bucket, ObjectReply& reply) {
+Handled<void> attach_first_chunk(Bucket& bucket, std::uint64_t extent_object, ObjectReply& reply) {
   if (reply.remainder.empty()) return {};
   Segment& first = reply.remainder.front();
   const std::uint64_t length = std::min<std::uint64_t>(first.length, kChunkSize);
-  const auto redirect = attach_or_redirect(bucket, {reply.info.blob, first.offset, length});
-  if (!redirect) return std::unexpected(redirect.error());
-  reply.redirect = *redirect;
+  const ExtentRange range{extent_object, first.offset, length};
+  if (has_blob_record(reply.info)) {
+    FHV_TRY_VALUE(return, redirect, attach_or_redirect(bucket, range));
+    reply.redirect = redirect;
+  } else {
+    FHV_TRY(return, attach_chunk(bucket, range));
+  }
   reply.attached = {first.offset, length};
   first = {first.offset + length, first.length - length};
   if (first.length == 0) reply.remainder.erase(reply.remainder.begin());
@@ -150,6 +168,39 @@ Handled<void> attach_first_chunk(Bucket& bucket, ObjectReply& reply) {
 }
 
 }  // namespace
+
+std::uint64_t get_movable_bytes(std::string_view key, const ObjectInfo& info) {
+  std::uint64_t byte_count = kObjectRecordOverhead + key.size();
+  for (const Header& header : info.attributes.headers) byte_count += header.name.size() + header.value.size();
+  return byte_count + (info.size <= kMaxRootOnlySize && !has_blob_record(info) ? info.size : 0);
+}
+
+void charge_object(Bucket& bucket, std::string_view key, const ObjectInfo& info) {
+  StateRecord& state = bucket.get_state();
+  state.object_count += 1;
+  state.used_bytes += get_charge(key, info);
+  if (state.movable_bytes) {
+    state.is_paced = state.is_paced || *state.movable_bytes < get_split_size(bucket);
+    *state.movable_bytes += get_movable_bytes(key, info);
+  }
+  if (Recount* recount = find_recount(bucket, make_key(Table::objects, key))) {
+    recount->object_count += 1;
+    recount->used_bytes += get_charge(key, info);
+    if (recount->movable_bytes) *recount->movable_bytes += get_movable_bytes(key, info);
+  }
+}
+
+void uncharge_object(Bucket& bucket, std::string_view key, const ObjectInfo& info) {
+  StateRecord& state = bucket.get_state();
+  if (state.object_count != 0) state.object_count -= 1;
+  bucket.release_quota(get_charge(key, info));
+  if (state.movable_bytes) *state.movable_bytes -= std::min(*state.movable_bytes, get_movable_bytes(key, info));
+  if (Recount* recount = find_recount(bucket, make_key(Table::objects, key))) {
+    recount->object_count -= 1;
+    recount->used_bytes -= get_charge(key, info);
+    if (recount->movable_bytes) *recount->movable_bytes -= get_movable_bytes(key, info);
+  }
+}
 
 Handled<void> check_object_key(Bucket& bucket, std::string_view key) {
   if (!key.empty() && key.size() <= kMaxObjectKeySize && !key.contains('\0')) return {};
@@ -170,8 +221,8 @@ Handled<void> check_attributes(Bucket& bucket, const Attributes& attributes) {
   return {};
 }
 
-Handled<std::optional<ObjectInfo>> find_replaced_object(Bucket& bucket, std::string_view key,
-                                                        const Condition& condition) {
+Handled<std::optional<ObjectRecord>> find_replaced_object(Bucket& bucket, std::string_view key,
+                                                          const Condition& condition) {
   if (auto valid = check_object_key(bucket, key); !valid) return std::unexpected(valid.error());
   auto record = bucket.load<ObjectRecord>(make_key(Table::objects, key));
   if (!record) {
@@ -183,23 +234,18 @@ Handled<std::optional<ObjectInfo>> find_replaced_object(Bucket& bucket, std::str
       (condition.if_unchanged && *condition.if_unchanged != record->info)) {
     return std::unexpected(Outcome::precondition_failed);
   }
-  return std::move(record->info);
+  return record;
 }
 
 StoredReply publish_object(Bucket& bucket, std::string_view key, ObjectRecord record,
-                           const std::optional<ObjectInfo>& replaced, std::uint64_t start_ms, std::uint64_t copied_ms) {
+                           const std::optional<ObjectRecord>& replaced, std::uint64_t start_ms,
+                           std::uint64_t copied_ms) {
   if (replaced) free_object(bucket, key, *replaced);
-  bucket.get_state().object_count += 1;
-  const auto previous = replaced ? bucket.load<ObjectRecord>(make_key(Table::objects, key)) : std::nullopt;
-  record.info.modified_unix_ms = choose_modification_time(bucket, key, start_ms, copied_ms, previous);
+  record.info.modified_unix_ms = choose_modification_time(bucket, key, start_ms, copied_ms, replaced);
   // An upload that is still open must follow a predecessor's copy too.
-  record.copied_unix_ms = std::max(copied_ms, previous ? previous->copied_unix_ms : 0);
+  record.copied_unix_ms = std::max(copied_ms, replaced ? replaced->copied_unix_ms : 0);
   record.info.published_unix_ms = bucket.get_state().object_clock.time_ms;
-  bucket.get_state().used_bytes += get_charge(key, record.info);
-  if (Recount* recount = find_recount(bucket, make_key(Table::objects, key))) {
-    recount->object_count += 1;
-    recount->used_bytes += get_charge(key, record.info);
-  }
+  charge_object(bucket, key, record.info);
   bucket.store(make_key(Table::objects, key), record);
   return {record.info.modified_unix_ms};
 }
@@ -212,15 +258,19 @@ Handled<StoredReply> handle_command(Bucket& bucket, PutObject& command) {
 
   const Bytes& data = bucket.get_request_data();
   const std::uint64_t charge = get_charge(data.size(), command.key, command.attributes);
-  if (auto fits = bucket.check_quota(charge, *replaced ? get_charge(command.key, **replaced) : 0); !fits) {
+  if (auto fits = bucket.check_quota(charge, *replaced ? get_charge(command.key, (*replaced)->info) : 0); !fits) {
     return std::unexpected(fits.error());
   }
+  if (!*replaced || (*replaced)->info.size < data.size()) FHV_TRY(return, check_fill(bucket, command));
   ObjectRecord record{.info = {.attributes = std::move(command.attributes), .size = data.size()}};
   if (data.size() <= kMaxInlineSize) {
     record.inline_data = data;
   } else {
-    record.info.blob = bucket.get_transaction().get_sequence();
-    bucket.get_transaction().write_extent(record.info.blob, 0, data);
+    const bool is_root = !has_parent(bucket.get_transaction().get_properties());
+    record.info.blob =
+        is_root ? bucket.get_transaction().get_sequence() : make_range_shard_id(bucket.get_transaction());
+    if (!is_root) record.extent_object = make_local_id(bucket);
+    bucket.get_transaction().write_extent(record.get_extent().object, 0, data);
   }
   const bool needs_shard =
       !is_sharded(bucket.get_transaction().get_properties()) && needs_data_shard(bucket, data.size());
@@ -232,8 +282,10 @@ Handled<StoredReply> handle_command(Bucket& bucket, PutObject& command) {
 Handled<ObjectReply> handle_command(Bucket& bucket, GetObject& command) {
   if (auto valid = check_object_key(bucket, command.key); !valid) return std::unexpected(valid.error());
   auto record = bucket.load<ObjectRecord>(make_key(Table::objects, command.key));
-  if (!record) return std::unexpected(bucket.get_state().is_closed ? Outcome::bucket_closed : Outcome::no_such_object);
+  if (!record && bucket.get_state().is_closed) return std::unexpected(Outcome::bucket_closed);
+  if (!record) return std::unexpected(is_closing(bucket) ? Outcome::bucket_closing : Outcome::no_such_object);
 
+  const std::uint64_t extent_object = record->get_extent().object;
   ObjectReply reply{.info = std::move(record->info)};
   reply.selection = {0, reply.info.size};
   std::vector<Segment> layout{reply.selection};
@@ -258,7 +310,8 @@ Handled<ObjectReply> handle_command(Bucket& bucket, GetObject& command) {
   } else {
     reply.remainder = map_selection(layout, reply.selection);
     if (command.defers_data) return reply;
-    if (auto attached = attach_first_chunk(bucket, reply); !attached) return std::unexpected(attached.error());
+    if (auto attached = attach_first_chunk(bucket, extent_object, reply); !attached)
+      return std::unexpected(attached.error());
   }
   return reply;
 }
@@ -272,7 +325,8 @@ Handled<CheckVersions::Reply> handle_command(Bucket& bucket, CheckVersions& comm
   reply.is_current.reserve(command.objects.size());
   for (const auto& [key, version] : command.objects) {
     if (auto valid = check_object_key(bucket, key); !valid) return std::unexpected(valid.error());
-    const auto record = bucket.load<ObjectRecord>(make_key(Table::objects, key));
+    const auto record =
+        bucket.serves_key(key) ? bucket.load<ObjectRecord>(make_key(Table::objects, key)) : std::nullopt;
     reply.is_current.push_back(record && is_current_version(bucket.get_transaction(), version, record->info) ? 1 : 0);
     if (reply.is_current.back() != 0) reply.current_bytes += record->info.size;
   }
@@ -290,13 +344,16 @@ Handled<NoReply> handle_command(Bucket& bucket, RecordCopy& command) {
   return {};
 }
 
-Handled<NoReply> handle_command(Bucket& bucket, DeleteObjects& command) {
+Handled<DeleteObjects::Reply> handle_command(Bucket& bucket, DeleteObjects& command) {
   const bool is_conditional = command.condition.requires_absence || command.condition.if_match;
   const std::size_t max_count = is_conditional ? 1 : kMaxDeleteCount;
   if (command.keys.size() > max_count) {
     return bucket.reject("cannot delete {} objects at once; the limit is {}", command.keys.size(), max_count);
   }
+  DeleteObjects::Reply reply{static_cast<std::uint32_t>(command.keys.size())};
   for (const std::string& key : command.keys) {
+    if (!bucket.serves_key(key)) break;
+    --reply.skipped_count;
     const auto deleted = find_replaced_object(bucket, key, command.condition);
     if (!deleted) return std::unexpected(deleted.error());
     if (!*deleted) continue;  // compute_footprint covers the key without a tombstone.
@@ -305,7 +362,7 @@ Handled<NoReply> handle_command(Bucket& bucket, DeleteObjects& command) {
     free_object(bucket, key, **deleted);
     bucket.delete_named_key(make_key(Table::objects, key));
   }
-  return {};
+  return reply;
 }
 
 }  // namespace fhv::bucket

@@ -56,12 +56,16 @@ bool delete_parts(Bucket& bucket, BlobId upload, std::uint64_t& cursor, std::int
 }
 
 void reclaim_blob(Bucket& bucket, BlobId id, BlobRecord& blob, std::int64_t& budget) {
+  // Only the range that serves the key may end the blob (R23).
+  if (!blob.object_key.empty() && is_in_transit(bucket, blob.object_key))
+    return store_blob(bucket, id, blob, bucket.get_time_ms() + kRetirementGraceMs);
   // The second period starts only now, so a reader can still renew its lease after an outage of the bucket.
   if (blob.state == State::retired && std::exchange(blob.reader_expiry_ms, 0) != 0 &&
       blob.expiry_ms < blob.retired_ms + kMaxRetirementMs) {
     return store_blob(bucket, id, blob, bucket.get_time_ms() + kReaderLeaseMs);
   }
   bucket.set_retained_bytes(blob, 0);
+  unindex_blob(bucket, id, blob);
   if (blob.state == State::upload) abort_upload(bucket, id, blob);
   if (blob.state == State::retired) bucket.get_transaction().delete_key(make_key(Table::manifests, id));
   if (blob.state != State::part_index) blob.state = State::dead;
@@ -84,6 +88,7 @@ void reclaim_expired_blobs(Bucket& bucket) {
   std::uint64_t& next_expiry_ms = bucket.get_state().next_expiry_ms;
   std::int64_t budget = kStepBudget;
   for (std::size_t blob_count = 0; next_expiry_ms != 0 && next_expiry_ms <= now_ms; ++blob_count) {
+    if (!bucket.are_bounds_confirmed()) return;
     // Starting at next_expiry_ms skips the tombstones of earlier entries.
     const std::vector<KeyValue> entries = bucket.get_transaction().scan_keys(
         make_key(Table::expirations, next_expiry_ms), get_prefix_end(make_key(Table::expirations)), 1);

@@ -16,20 +16,31 @@ inline constexpr std::uint8_t kFormatVersion = 1;
 enum class Table : char {
   available_shards = 'a',  // shard index -> empty, for each data shard that holds less than the shard size
   blobs = 'b',             // blob id -> BlobRecord
-  shard_blobs = 'd',       // In a data shard: generation, sequence -> ShardBlobRecord
+  settings = 'c',          // name -> value
+  shard_blobs = 'd',       // generation, sequence -> ShardBlobRecord. For a pinned blob: extent object, offset
   expirations = 'e',       // expiry time, blob id -> empty
+  ranges = 'g',            // shard index -> DirectoryRecord
   shard_usage = 'h',       // shard index -> ShardUsageRecord
+  verdicts = 'i',          // donor's shard index -> VerdictRecord
   keys = 'k',              // key id -> KeyRecord
   locations = 'l',         // extent object, end offset -> LocationRecord
   manifests = 'm',         // blob id -> ManifestRecord
+  range = 'n',             // -> RangeRecord
   objects = 'o',           // object key -> ObjectRecord
   parts = 'p',             // upload id, part number -> PartRecord
   allowances = 'q',        // In a key volume: volume id -> AllowanceRecord
   releases = 'r',          // shard index, generation, sequence -> LocationRecord
   state = 's',             // -> StateRecord
+  transient_blobs = 't',   // object key, NUL, blob id -> empty, for each staged or retired blob with an object_key
   uploads = 'u',           // object key, NUL, upload id -> UploadRecord
   tenant = 'z',            // In a key volume: -> TenantRecord
 };
+
+// The keys of these are an object key, alone or followed by NUL. A slice consists of their rows and of the blobs that
+// those refer to, so whatever else belongs to an object, such as its versions, needs a table of this form. Ascending.
+inline constexpr Table kKeyedTables[] = {Table::objects, Table::transient_blobs, Table::uploads};
+// A range shard has copies of the root's. Ascending.
+inline constexpr Table kSettingsTables[] = {Table::settings, Table::keys};
 
 inline std::string format_number(std::uint64_t number) {
   std::string bytes(sizeof number, '\0');
@@ -53,6 +64,17 @@ inline std::string make_key(Table table, std::uint64_t id, std::uint64_t second_
 inline std::string make_upload_key(std::string_view object_key, BlobId upload) {
   return make_key(Table::uploads, object_key) + '\0' + format_number(upload);
 }
+inline std::string make_transient_key(std::string_view object_key, BlobId blob) {
+  return make_key(Table::transient_blobs, object_key) + '\0' + format_number(blob);
+}
+inline std::string make_location_key(const ExtentRange& range) {
+  return make_key(Table::locations, range.object, range.offset + range.length);
+}
+inline std::string make_shard_blob_key(ShardBlobId id) {
+  return make_key(Table::shard_blobs, id.generation, id.sequence);
+}
+// Precondition: `key` is of one of kKeyedTables.
+inline std::string_view get_object_key(std::string_view key) { return key.substr(1, key.find('\0') - 1); }
 
 // Returns the lowest key above all keys that start with `prefix`. Precondition: `prefix` starts with a Table.
 inline std::string get_prefix_end(std::string prefix) {
@@ -84,17 +106,33 @@ struct Recount {
   std::string cursor;  // The totals cover the lower keys.
   std::uint64_t object_count = 0;
   std::uint64_t used_bytes = 0;
+  std::optional<std::uint64_t> movable_bytes;  // An owner of release 0.4 drops it.
   bool operator==(const Recount&) const = default;
 };
 
-// An empty volume has no StateRecord, which equals the default one with a counted_generation of 0.
+struct SplitState {
+  // What has left in slices, less what has arrived. With these, no transfer changes the totals of any range.
+  std::int64_t departed_bytes = 0;
+  std::int64_t departed_object_count = 0;
+  std::uint64_t local_id_count = 0;
+  std::uint64_t arrival_ms = 0;  // Of the latest slice.
+  std::optional<SettingsEpoch> closing_attempt;
+  // The following are of a root.
+  std::uint64_t closing_ms = 0;
+  SettingsEpoch published_settings_epoch;
+  // The quota at the latest recall. If it is absent, reserved_bytes may not cover what the range shards use.
+  std::optional<std::uint64_t> recalled_quota;
+  bool operator==(const SplitState&) const = default;
+};
+
+// An empty volume has no StateRecord, which equals the default one with counted_generation and movable_bytes of 0.
 struct StateRecord {
   std::uint8_t version = kFormatVersion;
   bool is_closed = false;
   std::uint64_t object_count = 0;
   std::uint64_t used_bytes = 0;
   std::uint64_t next_expiry_ms = 0;  // No entry of Table::expirations is earlier; 0 if there is none.
-  std::uint64_t shard_bytes = 0;     // The sum of Table::shard_usage.
+  std::uint64_t shard_bytes = 0;     // The sum of Table::shard_usage, or of a data shard's blobs since release 0.5.
   std::uint64_t release_count = 0;
   std::uint32_t known_data_shard_count = 0;  // Later shards have yet to enter Table::available_shards.
   ShardBlobId highest_freed_id;              // Of a data shard.
@@ -103,7 +141,7 @@ struct StateRecord {
   std::uint64_t tenant_quota = 0;    // Of a key volume.
   std::uint64_t reserved_bytes = 0;  // The sum of Table::allowances.
   Overhead overhead;
-  // The following five are of a key volume.
+  // The following five are of a key volume, and the first also of the root of a split bucket.
   std::uint64_t tenant_overhead_bytes = 0;          // The sum of Table::allowances.
   std::optional<std::uint64_t> shortage_ms;         // When an allowance was last refused for lack of free quota.
   std::optional<std::uint64_t> bucket_count_bound;  // The last count, plus the creations since.
@@ -114,6 +152,11 @@ struct StateRecord {
   std::optional<Generation> counted_generation;
   std::optional<Recount> recount;
   std::uint64_t deleted_unix_ms = 0;  // The latest time at which a deleted object was modified or copied.
+  // The sum of get_movable_bytes. An owner of release 0.4 drops it, like the following fields.
+  std::optional<std::uint64_t> movable_bytes;
+  bool is_paced = false;  // It has been below the size at which it splits, unlike a large bucket of release 0.4.
+  SettingsEpoch settings_epoch;
+  std::optional<SplitState> split;
   bool operator==(const StateRecord&) const = default;
 };
 
@@ -124,6 +167,10 @@ struct ObjectRecord {
   ObjectInfo info;
   Bytes inline_data;
   std::uint64_t copied_unix_ms = 0;  // Of the latest RecordCopy of it or a predecessor, to the second.
+  // Unless 0, the extents of an object without a BlobRecord are in this one, and info.blob only names the version.
+  std::uint64_t extent_object = 0;
+
+  ExtentRange get_extent() const { return {extent_object != 0 ? extent_object : info.blob, 0, info.size}; }
 };
 
 struct BlobRecord {
@@ -141,7 +188,7 @@ struct BlobRecord {
   std::uint64_t expiry_ms = 0;      // Its entry in Table::expirations; 0 if it has none.
   std::uint64_t charged_bytes = 0;  // The quota that a staged blob or an upload holds.
   std::uint64_t retired_ms = 0;
-  std::string object_key;              // Of an upload.
+  std::string object_key;              // Of an upload, or of a blob in Table::transient_blobs.
   std::uint64_t revision = 0;          // Of an upload.
   std::uint64_t retained_bytes = 0;    // The overhead of a staged or retired blob.
   std::uint64_t reader_expiry_ms = 0;  // The end of the first period of a reader's lease; 0 in the second.
@@ -190,6 +237,24 @@ struct AllowanceRecord {
   std::uint8_t version = kFormatVersion;
   Allowance allowance;
   std::uint64_t overhead_bytes = 0;
+};
+
+// A root without this record has all keys, and a range shard none.
+struct RangeRecord {
+  std::uint8_t version = kFormatVersion;
+  RangeState state;
+};
+
+// On the latest slice of one donor, which sends no other before it has learned this.
+struct VerdictRecord {
+  std::uint8_t version = kFormatVersion;
+  BoundsVersion slice;
+  bool is_accepted = false;
+};
+
+struct DirectoryRecord {
+  std::uint8_t version = kFormatVersion;
+  RangeEntry entry;
 };
 
 struct KeyRecord {

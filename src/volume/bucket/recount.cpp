@@ -1,6 +1,8 @@
 // Counts a bucket's totals again, in bounded steps. An accepted loss can omit a mutation and keep later totals that
-// include it, and an owner before release 0.4 returns only a part of an object's charge.
+// include it, and an owner before release 0.4 returns only a part of an object's charge. One before release 0.5 does
+// not count the movable bytes.
 
+#include "ownership/shards.h"
 #include "volume/bucket/bucket.h"
 
 namespace fhv::bucket {
@@ -15,6 +17,7 @@ void count_record(Recount& recount, std::string_view, const BlobRecord& blob) {
 void count_record(Recount& recount, std::string_view key, const ObjectRecord& object) {
   recount.object_count += 1;
   recount.used_bytes += get_charge(key.substr(1), object.info);
+  *recount.movable_bytes += get_movable_bytes(key.substr(1), object.info);
 }
 
 // Returns true once the cursor has passed `table`.
@@ -34,7 +37,12 @@ bool count_table(Bucket& bucket, Recount& recount, Table table) {
 }  // namespace
 
 bool needs_recount(Bucket& bucket) {
-  return bucket.get_state().counted_generation != bucket.get_transaction().get_loss_generation();
+  const Transaction& transaction = bucket.get_transaction();
+  const VolumeProperties& properties = transaction.get_properties();
+  if (bucket.get_state().counted_generation != transaction.get_loss_generation() || bucket.get_state().recount)
+    return true;
+  return !bucket.get_state().movable_bytes && !properties.is_kept_whole && !is_data_shard(properties) &&
+         transaction.get_allocated_bytes() >= get_shard_size(properties) / 2;
 }
 
 Recount* find_recount(Bucket& bucket, std::string_view key) {
@@ -46,13 +54,15 @@ void advance_recount(Bucket& bucket) {
   if (!needs_recount(bucket)) return;
   StateRecord& state = bucket.get_state();
   const Generation loss_generation = bucket.get_transaction().get_loss_generation();
-  if (!state.recount || state.recount->loss_generation != loss_generation) state.recount = Recount{loss_generation};
+  if (!state.recount || state.recount->loss_generation != loss_generation || !state.recount->movable_bytes)
+    state.recount = Recount{.loss_generation = loss_generation, .movable_bytes = 0};
   Recount& recount = *state.recount;
   if (!count_table<BlobRecord>(bucket, recount, Table::blobs) ||
       !count_table<ObjectRecord>(bucket, recount, Table::objects))
     return;
   state.object_count = recount.object_count;
   state.used_bytes = recount.used_bytes;
+  state.movable_bytes = recount.movable_bytes;
   state.counted_generation = loss_generation;
   state.recount.reset();
 }

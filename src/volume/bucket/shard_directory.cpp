@@ -1,5 +1,6 @@
 // The root's records of its data shards: which has room, which holds a range of a blob, and what each has yet to free.
 
+#include "base/try.h"
 #include "ownership/shards.h"
 #include "volume/bucket/bucket.h"
 
@@ -17,38 +18,19 @@ std::string make_release_key(std::uint32_t shard, ShardBlobId id) {
   return make_key(Table::releases, shard, id.generation) + format_number(id.sequence);
 }
 
-// Returns the end of the shards, from known_data_shard_count + 1 on, that one command treats as new and empty.
-std::uint32_t get_new_shards_end(Bucket& bucket) {
-  return std::min<std::uint32_t>(count_shards(bucket.get_transaction().get_properties()),
-                                 bucket.get_state().known_data_shard_count + 1 + kMaxCandidateCount);
-}
-
-void change_usage(Bucket& bucket, std::uint32_t shard, std::uint64_t added_bytes, std::uint64_t freed_bytes) {
-  Transaction& transaction = bucket.get_transaction();
-  const std::uint64_t shard_size = get_shard_size(transaction.get_properties());
-  auto usage = bucket.load<ShardUsageRecord>(make_key(Table::shard_usage, shard)).value_or(ShardUsageRecord{});
-  const bool had_room = usage.assigned_bytes < shard_size;
-  usage.assigned_bytes += added_bytes - freed_bytes;
-  bucket.get_state().shard_bytes += added_bytes - freed_bytes;
-  bucket.store(make_key(Table::shard_usage, shard), usage);
-  const bool has_room = usage.assigned_bytes < shard_size;
-  if (had_room && !has_room) transaction.delete_key(make_key(Table::available_shards, shard));
-  if (has_room && !had_room) transaction.put_value(make_key(Table::available_shards, shard), {});
-}
-
-}  // namespace
-
-bool needs_data_shard(Bucket& bucket, std::uint64_t size) {
+// Returns the data shards after known_data_shard_count that one command treats as new and empty.
+std::vector<std::uint32_t> list_new_shards(Bucket& bucket) {
   const VolumeProperties& properties = bucket.get_transaction().get_properties();
-  if (size <= kMaxRootOnlySize || properties.is_kept_whole) return false;
-  // The allocated bytes omit reservations, and the difference is too low while releases are pending.
-  const StateRecord& state = bucket.get_state();
-  const std::uint64_t reserved_bytes = state.used_bytes - std::min(state.used_bytes, state.shard_bytes);
-  return std::max(reserved_bytes, bucket.get_transaction().get_allocated_bytes()) >= get_shard_size(properties);
+  std::vector<std::uint32_t> shards;
+  for (std::uint32_t shard = bucket.get_state().known_data_shard_count + 1;
+       shard < count_shards(properties) && shards.size() < kMaxCandidateCount; ++shard) {
+    if (has_shard_type(properties, shard, ShardType::data)) shards.push_back(shard);
+  }
+  return shards;
 }
 
-Handled<std::uint32_t> choose_shard(Bucket& bucket, const StageBlob& command) {
-  if (!needs_data_shard(bucket, command.size)) return 0;
+// Returns 0 for no data shard. Writes nothing.
+Handled<std::uint32_t> draw_shard(Bucket& bucket, const AssignShard& command) {
   Transaction& transaction = bucket.get_transaction();
   std::vector<std::uint32_t> candidates;
   const std::string table = make_key(Table::available_shards);
@@ -56,31 +38,67 @@ Handled<std::uint32_t> choose_shard(Bucket& bucket, const StageBlob& command) {
   for (const KeyValue& entry : transaction.scan_keys(table, get_prefix_end(table), max_count)) {
     candidates.push_back(static_cast<std::uint32_t>(parse_number(std::string_view(entry.key).substr(1))));
   }
-  const std::uint32_t end = get_new_shards_end(bucket);
-  for (std::uint32_t shard = bucket.get_state().known_data_shard_count + 1; shard < end; ++shard) {
-    candidates.push_back(shard);
-  }
+  std::ranges::copy(list_new_shards(bucket), std::back_inserter(candidates));
   const auto is_avoided = [&](std::uint32_t shard) { return std::ranges::count(command.avoided_shards, shard) != 0; };
   const std::size_t unusable_count = std::erase_if(candidates, is_avoided);
   // Every put takes the same number of sequences, so the sequence itself could select one candidate forever.
   const std::uint64_t draw = transaction.get_sequence() * 0x9e3779b97f4a7c15 >> 32;
   if (!candidates.empty()) return candidates[draw % candidates.size()];
   if (!command.may_overfill && unusable_count < kMaxUnusableCount) return std::unexpected(Outcome::shards_full);
-  const auto shard = static_cast<std::uint32_t>(draw % count_shards(transaction.get_properties()));
+  std::vector<std::uint32_t> shards = list_shard_indexes(transaction.get_properties(), ShardType::data);
+  shards.insert(shards.begin(), 0);
+  const std::uint32_t shard = shards[draw % shards.size()];
   return is_avoided(shard) ? 0 : shard;
 }
 
-ShardBlob assign_range(Bucket& bucket, const ExtentRange& range, std::uint32_t shard) {
+}  // namespace
+
+void change_shard_usage(Bucket& bucket, std::uint32_t shard, std::uint64_t added_bytes, std::uint64_t freed_bytes) {
   Transaction& transaction = bucket.get_transaction();
-  const std::uint32_t end = get_new_shards_end(bucket);
-  for (std::uint32_t& known_count = bucket.get_state().known_data_shard_count; known_count + 1 < end;) {
-    transaction.put_value(make_key(Table::available_shards, ++known_count), {});
+  const std::uint64_t shard_size = get_shard_size(transaction.get_properties());
+  auto usage = bucket.load<ShardUsageRecord>(make_key(Table::shard_usage, shard)).value_or(ShardUsageRecord{});
+  const bool had_room = usage.assigned_bytes < shard_size;
+  freed_bytes = std::min(freed_bytes, usage.assigned_bytes);
+  usage.assigned_bytes += added_bytes - freed_bytes;
+  bucket.get_state().shard_bytes += added_bytes - freed_bytes;
+  bucket.store(make_key(Table::shard_usage, shard), usage);
+  const bool has_room = usage.assigned_bytes < shard_size;
+  if (!has_room && (had_room || added_bytes != 0)) transaction.delete_key(make_key(Table::available_shards, shard));
+  if (has_room && !had_room) transaction.put_value(make_key(Table::available_shards, shard), {});
+}
+
+bool needs_data_shard(Bucket& bucket, std::uint64_t size) {
+  const VolumeProperties& properties = bucket.get_transaction().get_properties();
+  if (size <= kMaxRootOnlySize || properties.is_kept_whole) return false;
+  if (is_split(properties)) return true;
+  // The allocated bytes omit reservations, and the difference is too low while releases are pending.
+  const StateRecord& state = bucket.get_state();
+  const std::uint64_t reserved_bytes = state.used_bytes - std::min(state.used_bytes, state.shard_bytes);
+  return std::max(reserved_bytes, bucket.get_transaction().get_allocated_bytes()) >= get_shard_size(properties);
+}
+
+Handled<std::optional<ShardBlob>> choose_shard(Bucket& bucket, const AssignShard& command) {
+  FHV_TRY_VALUE(return, shard, draw_shard(bucket, command));
+  if (shard == 0) return std::nullopt;
+  Transaction& transaction = bucket.get_transaction();
+  for (const std::uint32_t new_shard : list_new_shards(bucket)) {
+    transaction.put_value(make_key(Table::available_shards, new_shard), {});
+    bucket.get_state().known_data_shard_count = new_shard;
   }
-  change_usage(bucket, shard, range.length, 0);
-  const ShardBlob blob{shard, {transaction.get_generation(), transaction.get_sequence()}};
-  bucket.store(make_key(Table::locations, range.object, range.offset + range.length),
-               LocationRecord{.blob = blob, .length = range.length});
-  return blob;
+  return ShardBlob{shard, {transaction.get_generation(), transaction.get_sequence()}};
+}
+
+Handled<BlobReply> handle_command(Bucket& bucket, AssignShard& command) {
+  FHV_TRY_VALUE(return, shard_blob, choose_shard(bucket, command));
+  return BlobReply{.shard_blob = shard_blob,
+                   .shard_size = command.may_overfill ? 0 : get_shard_size(bucket.get_transaction().get_properties())};
+}
+
+Handled<NoReply> handle_command(Bucket& bucket, ReportShardUsage& command) {
+  if (!has_shard_type(bucket.get_transaction().get_properties(), command.shard, ShardType::data))
+    return bucket.reject("shard {} is not a data shard", command.shard);
+  change_shard_usage(bucket, command.shard, command.used_bytes, UINT64_MAX);
+  return {};
 }
 
 Handled<std::optional<ShardSegment>> attach_or_redirect(Bucket& bucket, const ExtentRange& range) {
@@ -148,7 +166,8 @@ Handled<NoReply> handle_command(Bucket& bucket, ConfirmReleases& command) {
     release_count -= std::min<std::uint64_t>(release_count, 1);
     freed_bytes += release->length;
   }
-  if (freed_bytes != 0) change_usage(bucket, shard, 0, freed_bytes);
+  if (freed_bytes != 0 && !is_split(bucket.get_transaction().get_properties()))
+    change_shard_usage(bucket, shard, 0, freed_bytes);
   if (ids.empty()) {
     // An accepted loss can leave a count that differs from the table.
     const std::string table = make_key(Table::releases);
@@ -159,12 +178,13 @@ Handled<NoReply> handle_command(Bucket& bucket, ConfirmReleases& command) {
 
 Handled<ListShardBlobs::Reply> handle_command(Bucket& bucket, ListShardBlobs& command) {
   const std::uint32_t shard = get_shard_index(bucket.get_transaction().get_properties());
-  const std::string table = make_key(shard == 0 ? Table::locations : Table::shard_blobs);
+  const bool lists_own = command.lists_pinned || is_data_shard(bucket.get_transaction().get_properties());
+  const std::string table = make_key(lists_own ? Table::shard_blobs : Table::locations);
   const std::vector<KeyValue> entries =
       bucket.get_transaction().scan_keys(table + command.cursor, get_prefix_end(table), kMaxPageSize);
   ListShardBlobs::Reply reply;
   for (const KeyValue& entry : entries) {
-    if (shard != 0) {
+    if (lists_own) {
       const std::string_view id = std::string_view(entry.key).substr(1);
       reply.blobs.push_back({shard, {parse_number(id), parse_number(id.substr(sizeof(Generation)))}});
     } else if (const auto location = bucket.parse<LocationRecord>(entry.value)) {

@@ -1,3 +1,4 @@
+#include "ownership/shards.h"
 #include "volume/bucket/bucket.h"
 
 namespace fhv::bucket {
@@ -11,7 +12,9 @@ constexpr std::size_t kMaxUpdatedUploadCount = 8;
 // Queues `range` for reclamation under this mutation's own id, so a command can call it once.
 void queue_reclamation(Bucket& bucket, State state, ExtentRange range) {
   BlobRecord blob{.state = state, .range = range};
-  store_blob(bucket, bucket.get_transaction().get_sequence(), blob, bucket.get_time_ms());
+  const bool is_root = !has_parent(bucket.get_transaction().get_properties());
+  store_blob(bucket, is_root ? bucket.get_transaction().get_sequence() : make_local_id(bucket), blob,
+             bucket.get_time_ms());
 }
 
 }  // namespace
@@ -63,7 +66,7 @@ Handled<StoredReply> handle_command(Bucket& bucket, PutPart& command) {
   }
   auto upload = load_upload(bucket, command.key, command.upload);
   if (!upload) return std::unexpected(upload.error());
-  const auto blob = load_blob(bucket, command.blob, State::staged);
+  auto blob = load_blob(bucket, command.blob, State::staged);
   if (!blob) return std::unexpected(Outcome::blob_expired);
   if (blob->range.object != command.upload) {
     return bucket.reject("blob {} was not staged for upload {}", command.blob, command.upload);
@@ -80,6 +83,7 @@ Handled<StoredReply> handle_command(Bucket& bucket, PutPart& command) {
   const std::uint64_t unix_ms = bucket.get_unix_ms();
   const Segment segment{blob->range.offset, blob->range.length};
   bucket.store(part_key, PartRecord{.part = {command.number, segment, unix_ms, command.etag, command.checksum}});
+  unindex_blob(bucket, command.blob, *blob);
   erase_blob(bucket, command.blob, *blob);
   upload->charged_bytes += blob->charged_bytes;
   upload->revision += 1;

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <map>
+
+#include "client/bucket_client.h"
+
+namespace fhv::bucket {
+
+// One thread's guess of which range has each key of a split bucket. A wrong guess is refused, and so costs only time.
+class RangeRouter {
+ public:
+  explicit RangeRouter(std::shared_ptr<VolumeClient> root) : root_(std::move(root)) {}
+
+  // Returns the index of a shard.
+  std::uint32_t find_range(std::string_view key) const { return std::prev(ranges_.upper_bound(key))->second; }
+  // Call it after range `index` has refused `key`. Yields once find_range names a range that has served the key since.
+  // Fails with `busy` if the key is still between two ranges at `deadline`.
+  Task<Status> locate_key(std::string key, std::uint32_t index, Instant deadline);
+
+ private:
+  void assign_bounds(const KeyBounds& bounds, std::uint32_t index);
+  // Concurrent callers of each share one query, which updates the guess.
+  Task<Result<RangeStatus>> describe_range(std::uint32_t index);
+  Task<Status> refresh_ranges(bool asks_every_range);
+  Task<Result<RangeStatus>> query_range(std::uint32_t index);
+  Task<Status> query_directory();
+  Task<Status> query_all_ranges();
+
+  const std::shared_ptr<VolumeClient> root_;
+  // Each key belongs to the last entry at or below it.
+  std::map<std::string, std::uint32_t, std::less<>> ranges_{{"", 0}};
+  std::map<std::uint32_t, Future<Result<RangeStatus>>> descriptions_;
+  std::map<bool, Future<Status>> refreshes_;
+  TaskScope scope_;
+};
+
+}  // namespace fhv::bucket

@@ -1,0 +1,70 @@
+#include "node/range_work.h"
+
+#include "node/owner_role.h"
+#include "node/range_balancer.h"
+#include "node/range_coordinator.h"
+
+namespace fhv {
+namespace {
+
+// Bounds the reads that a stream of mutations causes.
+constexpr Duration kMinCheckInterval = 10ms;
+// Less than any object takes.
+constexpr std::uint64_t kMinObjectBytes = 32;
+
+bool may_need_work(Volume& volume) {
+  const VolumeProperties& properties = volume.get_configuration().properties;
+  if (properties.kind != VolumeKind::bucket || properties.is_kept_whole || is_data_shard(properties)) return false;
+  const std::uint64_t shard_size = get_shard_size(properties);
+  return is_split(properties) ||
+         volume.get_copy().allocated_bytes >=
+             std::min(shard_size / 4, kMinObjectBytes * bucket::get_split_object_count(shard_size));
+}
+
+}  // namespace
+
+class RangeWork::Workers {
+ public:
+  explicit Workers(Volume& volume) : volume_(volume) {}
+
+  void notify() {
+    is_notified_ = true;
+    if (!std::exchange(is_forwarding_, true)) volume_.spawn(forward_notifications());
+  }
+
+ private:
+  Task<> forward_notifications() {
+    for (; std::exchange(is_notified_, false); co_await sleep_for(kMinCheckInterval)) {
+      balancer_loop_.notify();
+      if (!has_parent(volume_.get_configuration().properties)) coordinator_loop_.notify();
+    }
+    is_forwarding_ = false;
+  }
+
+  // The balancer of a root can request work of the coordinator.
+  Task<Result<Progress>> run_balancer_step() {
+    const Result<Progress> progress = co_await balancer_.run_step();
+    if (progress != Progress::idle && !has_parent(volume_.get_configuration().properties)) coordinator_loop_.notify();
+    co_return progress;
+  }
+
+  Volume& volume_;
+  bool is_notified_ = false;
+  bool is_forwarding_ = false;
+  LocalVolume range_{volume_};
+  LocalVolume root_{volume_};
+  bucket::RangeBalancer balancer_{range_, [this](std::string_view step) { volume_.get_node().observe_step(step); }};
+  bucket::RangeCoordinator coordinator_{volume_.get_node().transport, root_};
+  StepLoop balancer_loop_{volume_, "the transfer of keys", [this] { return run_balancer_step(); }};
+  StepLoop coordinator_loop_{volume_, "the work on its range shards", [this] { return coordinator_.run_step(); }};
+};
+
+RangeWork::RangeWork(Volume& volume) : volume_(volume) {}
+RangeWork::~RangeWork() = default;
+
+void RangeWork::notify_change() {
+  if (!workers_ && may_need_work(volume_)) workers_ = std::make_unique<Workers>(volume_);
+  if (workers_) workers_->notify();
+}
+
+}  // namespace fhv

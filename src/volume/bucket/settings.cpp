@@ -1,0 +1,164 @@
+// The settings of a root, their copies in the range shards, and the closing of a bucket.
+
+#include <map>
+
+#include "ownership/shards.h"
+#include "volume/bucket/bucket.h"
+
+namespace fhv::bucket {
+namespace {
+
+constexpr std::size_t kMaxSettingCount = 32;
+
+// An empty `end` is unbounded.
+std::vector<KeyValue> scan_settings(Bucket& bucket, const std::string& start, const std::string& end,
+                                    std::size_t max_count) {
+  std::vector<KeyValue> rows;
+  for (const Table table : kSettingsTables) {
+    const std::string table_end = get_prefix_end(make_key(table));
+    std::ranges::move(
+        bucket.get_transaction().scan_keys(std::max(start, make_key(table)),
+                                           end.empty() ? table_end : std::min(end, table_end), max_count - rows.size()),
+        std::back_inserter(rows));
+  }
+  return rows;
+}
+
+std::vector<KeyValue> list_named_settings(Bucket& bucket) {
+  return scan_settings(bucket, make_key(Table::settings), get_prefix_end(make_key(Table::settings)), kMaxSettingCount);
+}
+
+bool is_access_key(std::string_view key) { return key.starts_with(std::to_underlying(Table::keys)); }
+
+// Returns the value of `row` in a SettingsPage, or nullopt for an access key that must be added again.
+std::optional<Bytes> export_setting(Bucket& bucket, const KeyValue& row) {
+  if (!is_access_key(row.key)) return row.value;
+  auto record = bucket.parse<KeyRecord>(row.value);
+  if (!record || precedes_loss(bucket.get_transaction(), *record)) return std::nullopt;
+  record->generation = 0;
+  return encode(*record);
+}
+
+void import_setting(Bucket& bucket, Setting row) {
+  if (!is_access_key(row.name)) return bucket.get_transaction().put_value(std::move(row.name), std::move(row.value));
+  auto record = bucket.parse<KeyRecord>(row.value);
+  if (!record) return;
+  record->generation = bucket.get_transaction().get_generation();
+  bucket.store(std::move(row.name), *record);
+}
+
+// An outgoing slice counts as the donor's, since its recipient may have been found empty before.
+bool is_range_empty(Bucket& bucket) {
+  return !has_object(bucket, join_bounds(bucket.get_range().bounds, bucket.get_range().outgoing));
+}
+
+// A repair can give the range keys whose records are stale until then.
+bool is_repair_pending(Bucket& bucket) { return !bucket.are_bounds_confirmed() || bucket.get_range().is_fenced(); }
+
+}  // namespace
+
+SettingsEpoch get_settings_epoch(Bucket& bucket) {
+  const Transaction& transaction = bucket.get_transaction();
+  if (has_parent(transaction.get_properties())) return bucket.get_state().settings_epoch;
+  return std::max(bucket.get_state().settings_epoch, {std::max<Generation>(transaction.get_loss_generation(), 1), 0});
+}
+
+SettingsEpoch raise_settings_epoch(Bucket& bucket) {
+  return bucket.get_state().settings_epoch = {bucket.get_transaction().get_generation(),
+                                              bucket.get_transaction().get_sequence()};
+}
+
+bool is_closing(Bucket& bucket) { return bucket.get_state().split && bucket.get_state().split->closing_attempt; }
+
+Handled<SettingsEpoch> handle_command(Bucket& bucket, PutSetting& command) {
+  auto& [name, value] = command.setting;
+  if (name.empty() || name.size() > kMaxSettingNameSize || value.size() > kMaxSettingSize) {
+    return bucket.reject("a setting has a name of 1 to {} bytes and a value of at most {}, not {} and {}",
+                         kMaxSettingNameSize, kMaxSettingSize, name.size(), value.size());
+  }
+  std::string key = make_key(Table::settings, name);
+  if (value.empty()) {
+    if (bucket.get_transaction().get_value(key)) bucket.get_transaction().delete_key(std::move(key));
+  } else if (bucket.get_transaction().get_value(key) || list_named_settings(bucket).size() < kMaxSettingCount) {
+    bucket.get_transaction().put_value(std::move(key), std::move(value));
+  } else {
+    return bucket.reject("a bucket has at most {} settings", kMaxSettingCount);
+  }
+  return raise_settings_epoch(bucket);
+}
+
+Handled<GetSettings::Reply> handle_command(Bucket& bucket, GetSettings&) {
+  GetSettings::Reply reply{get_settings_epoch(bucket)};
+  for (KeyValue& row : list_named_settings(bucket)) reply.settings.push_back({row.key.substr(1), std::move(row.value)});
+  return reply;
+}
+
+Handled<SettingsPage> handle_command(Bucket& bucket, ReadSettings& command) {
+  SettingsPage page{.epoch = get_settings_epoch(bucket),
+                    .start = command.start,
+                    .closing_attempt = bucket.get_split_state().closing_attempt,
+                    .is_metered = bucket.is_metered()};
+  const std::vector<KeyValue> rows = scan_settings(bucket, command.start, "", kMaxPageSize);
+  if (rows.size() == kMaxPageSize) page.end = rows.back().key + '\0';
+  for (const KeyValue& row : rows) {
+    if (std::optional<Bytes> value = export_setting(bucket, row)) page.rows.push_back({row.key, std::move(*value)});
+  }
+  return page;
+}
+
+Handled<ApplySettings::Reply> handle_command(Bucket& bucket, ApplySettings& command) {
+  SettingsPage& page = command.page;
+  StateRecord& state = bucket.get_state();
+  if (page.epoch < state.settings_epoch) return ApplySettings::Reply{.is_outdated = true};
+  std::map<std::string, std::optional<Bytes>> stored;
+  for (const KeyValue& row : scan_settings(bucket, page.start, page.end, SIZE_MAX))
+    stored[row.key] = export_setting(bucket, row);
+  for (Setting& row : page.rows) {
+    if (row.name.empty() || std::ranges::count(kSettingsTables, static_cast<Table>(row.name.front())) == 0)
+      return bucket.reject("key {:?} is not a setting", row.name.substr(0, kMaxSettingNameSize));
+    const auto previous = stored.extract(row.name);
+    if (!previous || !previous.mapped() || previous.mapped()->view() != row.value.view())
+      import_setting(bucket, std::move(row));
+  }
+  for (const auto& [key, value] : stored) bucket.get_transaction().delete_key(key);
+  // A revocation must reach a full node, and check_space admits whatever writes the RangeRecord.
+  if (std::exchange(state.settings_epoch, page.epoch) != page.epoch) bucket.edit_range();
+  bucket.get_split_state().closing_attempt = page.closing_attempt;
+  if (page.is_metered && !state.allowance) {
+    state.allowance.emplace();
+    state.is_allowance_suspended = true;
+  }
+  return ApplySettings::Reply{.is_prepared =
+                                  page.closing_attempt && !is_repair_pending(bucket) && is_range_empty(bucket)};
+}
+
+Handled<SettingsEpoch> handle_command(Bucket& bucket, BeginClosing&) {
+  SplitState& split = bucket.get_split_state();
+  if (!split.closing_attempt) {
+    split.closing_attempt = raise_settings_epoch(bucket);
+    split.closing_ms = bucket.get_time_ms();
+  }
+  return *split.closing_attempt;
+}
+
+Handled<SettingsEpoch> handle_command(Bucket& bucket, CancelClosing& command) {
+  SplitState& split = bucket.get_split_state();
+  if (bucket.get_state().is_closed || split.closing_attempt != command.attempt) return get_settings_epoch(bucket);
+  split.closing_attempt.reset();
+  return raise_settings_epoch(bucket);
+}
+
+Handled<NoReply> handle_command(Bucket& bucket, CloseBucket& command) {
+  if (!command.is_forced && !bucket.get_state().is_closed) {
+    // An accepted loss can leave object_count wrong in either direction.
+    if (!is_range_empty(bucket)) return std::unexpected(Outcome::bucket_not_empty);
+    if (is_split(bucket.get_transaction().get_properties()) &&
+        (bucket.get_split_state().closing_attempt != command.attempt || is_repair_pending(bucket) ||
+         bucket.get_range().version.epoch > command.attempt))
+      return std::unexpected(Outcome::settings_changed);
+  }
+  bucket.get_state().is_closed = true;
+  return {};
+}
+
+}  // namespace fhv::bucket

@@ -1,0 +1,81 @@
+#pragma once
+
+// A bucket's settings are its access keys, its named values, and whether it is being closed. The root changes them, and
+// each change raises their epoch. Every range shard has a copy, which it reads in the transaction of each request. So a
+// change holds at every gateway once publish_settings (client/bucket_settings.h) has succeeded after it.
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/bytes.h"
+#include "ownership/configuration.h"
+
+namespace fhv::bucket {
+
+inline constexpr std::size_t kMaxSettingNameSize = 64;
+inline constexpr std::size_t kMaxSettingSize = 256 * kKiB;
+
+// The root's position at the latest change. It also rises with an accepted loss.
+using SettingsEpoch = HistoryPosition;
+
+struct Setting {
+  std::string name;
+  Bytes value;
+};
+
+// To the root. An empty value removes the setting.
+struct PutSetting {
+  static constexpr bool kIsMutation = true;
+  using Reply = SettingsEpoch;
+  Setting setting;
+};
+
+// To the root. A gateway that caches the result passes its epoch in Command::settings_epoch.
+struct GetSettings {
+  static constexpr bool kIsMutation = false;
+  struct Reply {
+    SettingsEpoch epoch;
+    std::vector<Setting> settings;  // The named values.
+  };
+};
+
+// All stored settings with keys in [start, end).
+struct SettingsPage {
+  SettingsEpoch epoch;
+  std::string start;
+  std::string end;  // Empty in the last page.
+  std::vector<Setting> rows;
+  std::optional<SettingsEpoch> closing_attempt;
+  bool is_metered = false;
+};
+
+struct ReadSettings {
+  static constexpr bool kIsMutation = false;
+  using Reply = SettingsPage;
+  std::string start;
+};
+
+// To a range shard.
+struct ApplySettings {
+  static constexpr bool kIsMutation = true;
+  struct Reply {
+    bool is_outdated = false;  // The shard has a page of a higher epoch, so the caller reads this one again.
+    bool is_prepared = false;  // It has no object, and takes none while the page's closing attempt lasts.
+  };
+  SettingsPage page;
+};
+
+// To the root. While an attempt lasts, commands for object keys fail with `bucket_closing`. Yields the attempt.
+struct BeginClosing {
+  static constexpr bool kIsMutation = true;
+  using Reply = SettingsEpoch;
+};
+
+struct CancelClosing {
+  static constexpr bool kIsMutation = true;
+  using Reply = SettingsEpoch;
+  SettingsEpoch attempt;
+};
+
+}  // namespace fhv::bucket

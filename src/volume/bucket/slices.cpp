@@ -1,0 +1,204 @@
+// The donor's and the recipient's steps in the transfer of a slice (R31).
+
+#include "ownership/shards.h"
+#include "volume/bucket/slice_page.h"
+
+namespace fhv::bucket {
+namespace {
+
+using Verdict = AttachSlice::Verdict;
+
+// A small shard still splits in several slices, so that it can stop at its half.
+constexpr std::uint64_t kMinSlicesPerShard = 8;
+// The records of an object with a blob in a data shard.
+constexpr std::size_t kRecordsPerLargeObject = 3;
+
+// Returns the end of the lowest keys that fill about one page.
+std::string choose_slice_end(Bucket& bucket, bool keeps_last_object) {
+  const KeyBounds& bounds = bucket.get_range().bounds;
+  const std::uint64_t max_bytes =
+      std::min(kMaxPageBytes, get_shard_size(bucket.get_transaction().get_properties()) / kMinSlicesPerShard);
+  const std::string end = make_key(Table::objects, bounds.end);
+  std::string last_key;
+  std::size_t record_count = 0;
+  std::uint64_t byte_count = 0;
+  for (std::string start = make_key(Table::objects, bounds.start); start < end;) {
+    const std::vector<KeyValue> rows = bucket.get_transaction().scan_keys(start, end, kScanBatchSize);
+    start = rows.size() < kScanBatchSize ? end : rows.back().key + '\0';
+    for (const KeyValue& row : rows) {
+      if (record_count != 0) last_key = get_object_key(row.key);
+      if (record_count >= kMaxPageRecordCount || byte_count >= max_bytes) return last_key;
+      const ObjectInfo info = bucket.parse<ObjectRecord>(row.value).value_or(ObjectRecord{}).info;
+      record_count += has_blob_record(info) ? kRecordsPerLargeObject + info.part_count : 1;
+      byte_count += row.key.size() + row.value.size() + (has_own_extent(info) ? info.size : 0);
+    }
+  }
+  return keeps_last_object ? last_key : bounds.end;
+}
+
+bool has_outgoing_slice(Bucket& bucket, const BoundsVersion& version) {
+  const RangeState& range = bucket.get_range();
+  return bucket.are_bounds_confirmed() && !range.is_fenced() && range.version == version && !range.outgoing.is_empty();
+}
+
+void raise_version(Bucket& bucket, std::uint64_t min_count = 0) {
+  RangeState& range = bucket.edit_range();
+  range.version.count = std::max(range.version.count, min_count) + 1;
+  range.is_published = false;
+}
+
+// Runs `transfer`, and keeps its changes of the totals out of what the range accounts for.
+void keep_accounted_totals(Bucket& bucket, const auto& transfer) {
+  const StateRecord& state = bucket.get_state();
+  const std::uint64_t used_bytes = state.used_bytes;
+  const std::uint64_t object_count = state.object_count;
+  transfer();
+  bucket.get_split_state().departed_bytes += static_cast<std::int64_t>(used_bytes - state.used_bytes);
+  bucket.get_split_state().departed_object_count += static_cast<std::int64_t>(object_count - state.object_count);
+}
+
+void trim_page(Bucket& bucket) {
+  if (bucket.get_range().stale.empty() || !bucket.are_bounds_confirmed() || bucket.get_range().is_fenced()) return;
+  RangeState& range = bucket.edit_range();
+  SlicePage page = collect_page(bucket, range.stale.back(), range.trim_cursor);
+  range.trim_cursor = page.next_cursor;
+  if (range.trim_cursor.empty()) range.stale.pop_back();
+  pin_blobs(bucket, page);
+  const auto erase_records = [&] { erase_page(bucket, std::move(page)); };
+  if (range.are_stale_keys_charged) {
+    keep_accounted_totals(bucket, erase_records);
+  } else {
+    erase_records();
+  }
+}
+
+// Precondition: the range has no stale keys.
+void discard_slice(Bucket& bucket, KeyBounds slice) {
+  RangeState& range = bucket.edit_range();
+  range.stale.push_back(std::move(slice));
+  range.are_stale_keys_charged = true;
+  trim_page(bucket);
+}
+
+bool is_receiving(const RangeState& range, const Slice& slice) {
+  return !range.incoming.is_empty() && range.donor == slice.donor;
+}
+
+// Returns false, without a write, if the range cannot take the page.
+bool receive_page(Bucket& bucket, const AttachSlice& command) {
+  RangeStatus status = describe_range(bucket);
+  if (command.records.empty() || command.is_first == is_receiving(status.state, command.slice)) return false;
+  if (!command.is_first) status.state.incoming = {};
+  // The index entries of a record take about as much as it does.
+  const std::uint64_t needed_bytes = 2 * command.records.size() + command.data.size();
+  if (!status.is_idle() || !can_join(status.state.bounds, command.slice.bounds) ||
+      get_settings_epoch(bucket) == SettingsEpoch() || bucket.get_transaction().get_free_bytes() < needed_bytes)
+    return false;
+  const Result<SliceRecords> page = decode<SliceRecords>(command.records);
+  bool is_imported = false;
+  keep_accounted_totals(bucket, [&] { is_imported = page && import_page(bucket, *page, command.data); });
+  return is_imported;
+}
+
+Verdict decide_slice(Bucket& bucket, const AttachSlice& command) {
+  const Slice& slice = command.slice;
+  const RangeState& range = bucket.get_range();
+  if (!bucket.are_bounds_confirmed() || range.is_fenced()) return Verdict::undecided;
+  // A repair fences every shard that a slice of an earlier epoch can name, so one that it has missed is newer.
+  const bool is_new = has_parent(bucket.get_transaction().get_properties()) && range.version == BoundsVersion();
+  if (!is_new && range.version.epoch != slice.version.epoch) return Verdict::undecided;
+  const std::string verdict_key = make_key(Table::verdicts, slice.donor);
+  if (const auto verdict = bucket.load<VerdictRecord>(verdict_key); verdict && verdict->slice >= slice.version)
+    return verdict->slice == slice.version && verdict->is_accepted ? Verdict::accepted : Verdict::refused;
+
+  const bool is_received = receive_page(bucket, command);
+  RangeState& next = bucket.edit_range();
+  next.version.epoch = slice.version.epoch;
+  if (is_received && !command.is_last) {
+    next.incoming = slice.bounds;
+    next.donor = slice.donor;
+    return Verdict::undecided;
+  }
+  bucket.store(verdict_key, VerdictRecord{.slice = slice.version, .is_accepted = is_received});
+  if (!is_received) {
+    if (is_receiving(next, slice)) discard_slice(bucket, std::exchange(next.incoming, {}));
+    return Verdict::refused;
+  }
+  next.incoming = {};
+  next.bounds = join_bounds(next.bounds, slice.bounds);
+  raise_version(bucket, slice.version.count);
+  bucket.get_split_state().arrival_ms = bucket.get_time_ms();
+  return Verdict::accepted;
+}
+
+}  // namespace
+
+bool is_in_transit(Bucket& bucket, std::string_view key) {
+  if (bucket.serves_key(key)) return false;
+  const RangeState& range = bucket.get_range();
+  return range.outgoing.contains(key) || range.incoming.contains(key) ||
+         std::ranges::any_of(range.stale, [&](const KeyBounds& bounds) { return bounds.contains(key); });
+}
+
+Handled<RangeStatus> handle_command(Bucket& bucket, DetachSlice& command) {
+  const RangeStatus status = describe_range(bucket);
+  const KeyBounds& bounds = status.state.bounds;
+  if (command.recipient == get_shard_index(bucket.get_transaction().get_properties()))
+    return bucket.reject("shard {} cannot be the recipient of its own slice", command.recipient);
+  if (!status.is_idle() || status.state.version != command.version || bounds.is_empty()) return status;
+  if (command.start && (!bounds.contains(*command.start) || command.start->contains('\0'))) return status;
+  const KeyBounds slice = command.start ? KeyBounds{*command.start, bounds.end}
+                                        : KeyBounds{bounds.start, choose_slice_end(bucket, command.is_split)};
+  if (slice.is_empty()) return status;
+  RangeState& range = bucket.edit_range();
+  range.bounds = command.start ? KeyBounds{bounds.start, slice.start} : KeyBounds{slice.end, bounds.end};
+  range.outgoing = slice;
+  range.recipient = command.recipient;
+  range.is_splitting = command.is_split;
+  raise_version(bucket);
+  return describe_range(bucket);
+}
+
+Handled<ReadSlice::Reply> handle_command(Bucket& bucket, ReadSlice& command) {
+  if (!has_outgoing_slice(bucket, command.version)) return std::unexpected(Outcome::wrong_range);
+  SlicePage page = collect_page(bucket, bucket.get_range().outgoing, command.cursor);
+  if (!page.unpinned.empty()) return ReadSlice::Reply{.needs_pinning = true};
+  std::string next_cursor = std::move(page.next_cursor);
+  return ReadSlice::Reply{export_page(bucket, std::move(page)), std::move(next_cursor)};
+}
+
+Handled<RangeStatus> handle_command(Bucket& bucket, PinSlice& command) {
+  if (!has_outgoing_slice(bucket, command.version)) return std::unexpected(Outcome::wrong_range);
+  // A full node must be able to give keys away, and check_space admits whatever writes the RangeRecord.
+  SlicePage page = collect_page(bucket, bucket.edit_range().outgoing, command.cursor);
+  if (command.includes_small_objects) convert_small_objects(bucket, page);
+  pin_blobs(bucket, page);
+  return describe_range(bucket);
+}
+
+Handled<AttachSlice::Reply> handle_command(Bucket& bucket, AttachSlice& command) {
+  if (command.slice.bounds.is_empty()) return bucket.reject("the slice of shard {} has no keys", command.slice.donor);
+  const Verdict verdict = decide_slice(bucket, command);
+  return AttachSlice::Reply{verdict, describe_range(bucket).fill_percent};
+}
+
+Handled<RangeStatus> handle_command(Bucket& bucket, FinishSlice& command) {
+  if (!has_outgoing_slice(bucket, command.version)) return describe_range(bucket);
+  raise_version(bucket);
+  RangeState& range = bucket.edit_range();
+  KeyBounds slice = std::exchange(range.outgoing, {});
+  if (command.is_accepted) {
+    discard_slice(bucket, std::move(slice));
+  } else {
+    range.bounds = join_bounds(range.bounds, slice);
+    range.is_splitting = false;
+  }
+  return describe_range(bucket);
+}
+
+Handled<RangeStatus> handle_command(Bucket& bucket, TrimRange&) {
+  trim_page(bucket);
+  return describe_range(bucket);
+}
+
+}  // namespace fhv::bucket
