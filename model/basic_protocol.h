@@ -48,6 +48,8 @@ class BasicProtocol {
     return transitions_.back().state;
   }
 
+  std::vector<Transition>& get_transitions() { return transitions_; }
+
   const Options options_;
   ModelState state_{};  // The state that is being expanded.
 

@@ -24,6 +24,7 @@ struct Options {
   int revival = 0;          // Searches RevivalProtocol instead.
   int loss_limit = 1;       // Its old disks between two passes of an orchestrator.
   int offload_limit = 0;    // Unless 0, searches OffloadProtocol instead, with that many mutations.
+  int slice_limit = 0;      // Unless 0, searches SplitProtocol instead, with that many slices.
   int lineage = 0;          // Searches LineageProtocol instead.
   int replacement_limit = 3;   // Its restarts with another disk.
   int client_count = 1;        // Its clients that survive and present their position.
@@ -81,6 +82,12 @@ struct Options {
   int sweep_ignores_offloads = 0;
   int sweep_without_confirmation = 0;
   int shard_serves_holes = 0;
+  int timeout_returns_slice = 0;
+  int forgets_refusals = 0;
+  int serves_after_loss = 0;
+  int repairs_without_fence = 0;
+  int attaches_in_any_epoch = 0;
+  int repair_ignores_versions = 0;
   int no_open_history = 0;
   int no_branch_points = 0;
   int no_branch_summary = 0;

@@ -13,6 +13,7 @@
 #include "rack_protocol.h"
 #include "retirement_protocol.h"
 #include "revival_protocol.h"
+#include "split_protocol.h"
 
 namespace fhv::model {
 namespace {
@@ -106,6 +107,7 @@ SearchResult search_protocol(const Options& options) {
 }  // namespace
 
 SearchResult search_states(const Options& options) {
+  if (options.slice_limit != 0) return search_protocol<SplitProtocol>(options);
   if (options.rack_count != 0) return search_protocol<RackProtocol>(options);
   if (options.retired_count != 0) return search_protocol<RetirementProtocol>(options);
   if (options.inventory_ballot_limit != 0) return search_protocol<InventoryProtocol>(options);
