@@ -272,31 +272,18 @@ Task<Result<VolumeStatus>> send_update(Transport& transport, const LocatedVolume
   co_return reply;
 }
 
-// A range shard serves without its root, so none may outlast it. Closing the root first stops new ones.
-Task<Status> delete_range_shards(Transport& transport, const LocatedVolume& root, std::string initiator) {
-  const std::string name = root.get_configuration().properties.name;
-  const bool can_serve =
-      !is_lost(root) && root.get_volume().lost_mutation_count == 0 && root.get_volume().state != VolumeState::detached;
-  if (can_serve) FHV_TRY(co_return, co_await close_bucket_by_force(transport, root.get_configuration()));
-  const ScanOptions options{.names = {name}, .waits_for_all = true};
-  const FleetView view = co_await scan_fleet(transport, options);
-  const Configuration& map =
-      view.volumes.contains(root.id) ? view.volumes.at(root.id).configuration : root.get_configuration();
-  Status status;
-  std::vector<Task<Status>> deletions;
-  for (const std::uint32_t index : list_shard_indexes(map.properties, ShardType::range)) {
-    const auto shard = view.volumes.find(get_shard_id(root.id, map.properties, index));
-    if (shard == view.volumes.end() && view.nodes.can_hide_volume())
-      status = make_error(ErrorCode::unreachable, "no node reported shard {} of volume '{}'", index, name);
-    if (shard == view.volumes.end() || !is_live(shard->second)) continue;
-    deletions.push_back(send_correction(
-        transport, view,
-        {.target = get_owner_target(shard->second.configuration), .verb = Verb::erase, .initiator = initiator}));
+// A range shard serves without its root, so it is closed before that is deleted, unless it cannot serve anyway.
+Task<Status> close_serving_ranges(Transport& transport, const LocatedVolume& root) {
+  std::set<std::uint32_t> stopped_indexes;
+  for (const ShardSet set(root.view, root.get_volume()); const VolumeView* shard : set.get_shards()) {
+    const bool is_stopped = is_reported(*shard)
+                                ? shard->lost_mutation_count != 0 || shard->state == VolumeState::detached ||
+                                      (shard->state == VolumeState::unknown &&
+                                       is_lost(select_volume(root.view, shard->configuration.volume)))
+                                : root.view.nodes.list_unreachable().empty();
+    if (is_stopped) stopped_indexes.insert(get_shard_index(shard->configuration.properties));
   }
-  if (status) status = co_await await_first_failure(std::move(deletions), kMaxConcurrentShardCount);
-  if (status) co_return status;
-  co_return make_partial_failure(status.error(),
-                                 fmt::format("bucket '{}' is only partly deleted, so repeat the command", name));
+  return close_bucket_by_force(transport, root.get_configuration(), std::move(stopped_indexes));
 }
 
 std::vector<const VolumeView*> list_named_roots(const FleetView& view, const std::string& name) {
@@ -511,7 +498,7 @@ Task<Status> delete_volume(Transport& transport, std::string name, std::string i
   });
   FHV_TRY(co_return, co_await record_name_state(transport, located->view.nodes, located->get_configuration(),
                                                 NameState::deleting));
-  if (has_range_shards(properties)) FHV_TRY(co_return, co_await delete_range_shards(transport, *located, initiator));
+  if (has_range_shards(properties)) FHV_TRY(co_return, co_await close_serving_ranges(transport, *located));
   FHV_TRY(co_return, co_await delete_located_volume(transport, *located, initiator, deletes_snapshots));
   const Status recorded =
       co_await record_name_state(transport, located->view.nodes, located->get_configuration(), NameState::deleted);

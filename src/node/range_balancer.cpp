@@ -34,6 +34,7 @@ Task<Result<Progress>> RangeBalancer::run_step() {
   const RangeState& state = status.state;
   const bool is_root = !has_parent(range_.get_configuration().properties);
   if (status.is_closed) co_return Progress::idle;
+  has_urgent_work_ = !status.is_idle();
   if (!status.is_confirmed() && !is_root) {
     FHV_TRY(co_return, co_await open_root());
     FHV_TRY_VALUE(co_return, root_status, co_await run_operation(*root_, DescribeRange{}));

@@ -17,6 +17,8 @@ class RangeBalancer {
 
   // The caller repeats it, also after a failure, until it yields `idle`.
   Task<Result<Progress>> run_step();
+  // True if a request or a promise depends on what the last step found to do.
+  bool has_urgent_work() const { return has_urgent_work_; }
 
  private:
   Task<Result<Progress>> choose_transfer(const RangeStatus& status);
@@ -39,6 +41,7 @@ class RangeBalancer {
   std::optional<std::string> previous_last_key_;  // When the range was less full.
   std::uint64_t observed_fill_percent_ = 0;
   bool is_growing_at_end_ = false;
+  bool has_urgent_work_ = true;
   Instant next_transfer_time_ = Instant::min();
   Duration transfer_backoff_{};
 };

@@ -22,6 +22,10 @@ constexpr Duration kRetryDelay = 500ms;
 Task<Result<Progress>> RangeCoordinator::run_step() {
   FHV_TRY_VALUE(co_return, status, co_await run_operation(root_, DescribeRange{}));
   if (status.is_closed) co_return Progress::idle;
+  const bool needs_repair = !status.is_confirmed() || status.state.is_fenced();
+  const bool has_unfinished_change =
+      status.has_unpublished_settings || status.needs_recall || status.is_closing_abandoned;
+  has_urgent_work_ = needs_repair || has_unfinished_change || status.closing_attempt;
   const VolumeProperties& properties = root_.get_configuration().properties;
   const std::size_t range_shard_count = count_range_shards(properties);
   const bool needs_growth =
@@ -32,8 +36,7 @@ Task<Result<Progress>> RangeCoordinator::run_step() {
     next_growth_time_ = get_time() + draw_jitter(growth_backoff_);
     FHV_TRY(co_return, added);
   }
-  const bool needs_repair = !status.is_confirmed() || status.state.is_fenced();
-  if (!needs_repair && !status.has_unpublished_settings && !status.needs_recall && !status.is_closing_abandoned)
+  if (!needs_repair && !has_unfinished_change)
     co_return needs_growth || status.closing_attempt ? Progress::waiting : Progress::idle;
   if (get_time() < next_attempt_time_) co_return Progress::waiting;
   const Status finished = co_await (needs_repair ? run_repair() : finish_changes(status));

@@ -15,6 +15,8 @@ class RangeCoordinator {
 
   // The caller repeats it, also after a failure, until it yields `idle`.
   Task<Result<Progress>> run_step();
+  // True if a request or a promise depends on what the last step found to do.
+  bool has_urgent_work() const { return has_urgent_work_; }
 
  private:
   Task<Status> add_range_shards(std::size_t range_shard_count);
@@ -23,6 +25,7 @@ class RangeCoordinator {
 
   Transport& transport_;
   VolumeClient& root_;
+  bool has_urgent_work_ = true;
   Instant next_growth_time_ = Instant::min();
   Duration growth_backoff_ = 100ms;
   Instant next_attempt_time_ = Instant::min();

@@ -9,6 +9,9 @@ namespace {
 
 // Bounds the reads that a stream of mutations causes.
 constexpr Duration kMinCheckInterval = 10ms;
+// Work that no request waits for, and that cannot proceed, is repeated ever more rarely in an idle bucket.
+constexpr Duration kMinIdleRetryDelay = 30s;
+constexpr Duration kMaxIdleRetryDelay = 15min;
 // Less than any object takes.
 constexpr std::uint64_t kMinObjectBytes = 32;
 
@@ -27,12 +30,17 @@ class RangeWork::Workers {
  public:
   explicit Workers(Volume& volume) : volume_(volume) {}
 
+  void record_change() {
+    last_change_time_ = get_time();
+    notify();
+  }
+
+ private:
   void notify() {
     is_notified_ = true;
     if (!std::exchange(is_forwarding_, true)) volume_.spawn(forward_notifications());
   }
 
- private:
   Task<> forward_notifications() {
     for (; std::exchange(is_notified_, false); co_await sleep_for(kMinCheckInterval)) {
       balancer_loop_.notify();
@@ -45,10 +53,31 @@ class RangeWork::Workers {
   Task<Result<Progress>> run_balancer_step() {
     const Result<Progress> progress = co_await balancer_.run_step();
     if (progress != Progress::idle && !has_parent(volume_.get_configuration().properties)) coordinator_loop_.notify();
-    co_return progress;
+    co_return postpone_if_idle(progress, balancer_.has_urgent_work());
+  }
+
+  Task<Result<Progress>> run_coordinator_step() {
+    const Result<Progress> progress = co_await coordinator_.run_step();
+    co_return postpone_if_idle(progress, coordinator_.has_urgent_work());
+  }
+
+  Result<Progress> postpone_if_idle(Result<Progress> progress, bool is_urgent) {
+    if (progress == Progress::advanced) last_change_time_ = get_time();
+    const Duration idle_time = get_time() - last_change_time_;
+    if (progress == Progress::idle || is_urgent || idle_time < kMinIdleRetryDelay) return progress;
+    if (!std::exchange(is_retry_scheduled_, true)) volume_.spawn(notify_after(std::min(idle_time, kMaxIdleRetryDelay)));
+    return Progress::idle;
+  }
+
+  Task<> notify_after(Duration delay) {
+    co_await sleep_for(delay);
+    is_retry_scheduled_ = false;
+    notify();
   }
 
   Volume& volume_;
+  Instant last_change_time_;
+  bool is_retry_scheduled_ = false;
   bool is_notified_ = false;
   bool is_forwarding_ = false;
   LocalVolume range_{volume_};
@@ -56,7 +85,7 @@ class RangeWork::Workers {
   bucket::RangeBalancer balancer_{range_, [this](std::string_view step) { volume_.get_node().observe_step(step); }};
   bucket::RangeCoordinator coordinator_{volume_.get_node().transport, root_};
   StepLoop balancer_loop_{volume_, "the transfer of keys", [this] { return run_balancer_step(); }};
-  StepLoop coordinator_loop_{volume_, "the work on its range shards", [this] { return coordinator_.run_step(); }};
+  StepLoop coordinator_loop_{volume_, "the work on its range shards", [this] { return run_coordinator_step(); }};
 };
 
 RangeWork::RangeWork(Volume& volume) : volume_(volume) {}
@@ -64,7 +93,7 @@ RangeWork::~RangeWork() = default;
 
 void RangeWork::notify_change() {
   if (!workers_ && may_need_work(volume_)) workers_ = std::make_unique<Workers>(volume_);
-  if (workers_) workers_->notify();
+  if (workers_) workers_->record_change();
 }
 
 }  // namespace fhv

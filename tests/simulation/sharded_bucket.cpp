@@ -196,7 +196,7 @@ Task<Status> check_ranges(Transport& transport, VolumeClient& root, Report& repo
                        totals.object_count, totals.used_bytes, expected.object_count, expected.used_bytes);
 }
 
-Task<Status> compare_blobs(Transport& transport, VolumeId root_id, std::size_t object_count, bool has_lost_writes,
+Task<Status> compare_blobs(Transport& transport, VolumeId root_id, std::size_t part_count, bool has_lost_writes,
                            Report& report) {
   const std::unique_ptr<Client> client = create_client(transport, {60s});
   S3Process process(transport, *client);
@@ -219,9 +219,9 @@ Task<Status> compare_blobs(Transport& transport, VolumeId root_id, std::size_t o
   if (has_lost_writes) std::erase_if(expected, [&](const auto& blob) { return !initially_stored.contains(blob); });
   FHV_TRY_VALUE(co_return, stored, co_await list_stored_blobs(*root));
   if (!stored.empty()) report.increment_counter("compared_shard_blobs", stored.size());
-  if (stored == expected && (has_lost_writes || stored.size() <= object_count)) co_return Status();
-  co_return make_error(ErrorCode::corrupt, "the shards hold {} blobs, and the root refers to {} for {} objects",
-                       stored.size(), expected.size(), object_count);
+  if (stored == expected && (has_lost_writes || stored.size() <= part_count)) co_return Status();
+  co_return make_error(ErrorCode::corrupt, "the shards hold {} blobs, and the root refers to {} for {} parts",
+                       stored.size(), expected.size(), part_count);
 }
 
 Task<> store_status(Task<Status> task, std::optional<Status>& status) { status = co_await task; }
@@ -283,7 +283,9 @@ Task<> S3Process::reclaim_space(std::shared_ptr<VolumeClient> root) {
   bool has_work = true;
   const bucket::RangeVisitor check_range = [&](std::uint32_t, VolumeClient& range) -> Task<Status> {
     FHV_TRY_VALUE(co_return, state, co_await bucket::execute_operation(range, bucket::GetBucket{}));
-    if (!state.reclaim_delay_ms && !state.has_releases) co_return Status();
+    // The delay can still be that of an upload which has ended.
+    if (state.reclaim_delay_ms.value_or(UINT64_MAX) > bucket::kUploadIdleMs / 2 && !state.has_releases)
+      co_return Status();
     has_work = true;
     state_->gateway.reclaimer.observe_result({root, &range}, state);
     co_return Status();
@@ -316,8 +318,10 @@ void check_shard_blobs(SimulatedCluster& cluster, const Scenario& scenario, cons
   log_message(LogLevel::info, "PHASE reclamation in {}", format_configuration(root));
   const std::unique_ptr<SimulatedCaller> caller = cluster.create_caller("op");
   std::optional<Status> status;
-  caller->spawn(store_status(
-      compare_blobs(caller->get_transport(), root.volume, scenario.cell_count, has_lost_writes, report), status));
+  caller->spawn(
+      store_status(compare_blobs(caller->get_transport(), root.volume,
+                                 scenario.cell_count * (may_split(root.properties) ? 2 : 1), has_lost_writes, report),
+                   status));
   cluster.simulator.run_until([&] { return status.has_value(); }, kReclamationTimeout);
   if (status && *status) return;
   report.record_violation("shard blobs differ from the root's: {}: {}", format_configuration(root),

@@ -183,7 +183,7 @@ struct CloseBucket {
   static constexpr bool kIsMutation = true;
   using Reply = NoReply;
   SettingsEpoch attempt;   // A split bucket needs the attempt for which every range shard is prepared.
-  bool is_forced = false;  // Closes the root whatever the bucket holds. It takes no access key.
+  bool is_forced = false;  // Closes one range, whatever it holds. It takes no access key.
 };
 
 struct StoredReply {

@@ -35,8 +35,8 @@ bool accepts_command(const VolumeProperties& properties) {
   if (kIsOneOf<Operation, DetachSlice, AttachSlice, FenceRange>) return is_split(properties);
   if (kIsOneOf<Operation, BeginClosing>) return has_range_shards(properties);
   if (!has_parent(properties)) return !kIsOneOf<Operation, ApplySettings>;
-  return !kIsOneOf<Operation, CloseBucket, PutKey, SetTenantQuota, RequestAllowance, AdmitCreation, AssignShard,
-                   ReportShardUsage, PublishRange, PutSetting, GetSettings, ReadSettings, CancelClosing>;
+  return !kIsOneOf<Operation, PutKey, SetTenantQuota, RequestAllowance, AdmitCreation, AssignShard, ReportShardUsage,
+                   PublishRange, PutSetting, GetSettings, ReadSettings, CancelClosing>;
 }
 
 template <typename Operation>
@@ -55,7 +55,8 @@ Handled<typename Operation::Reply> authorize_and_handle(Bucket& bucket, const Co
                          is_range_shard(properties) ? "only" : "not");
   }
   const std::optional<std::string> routing_key = is_split(properties) ? find_routing_key(operation) : std::nullopt;
-  if (routing_key && !bucket.serves_key(*routing_key)) return std::unexpected(Outcome::wrong_range);
+  if (routing_key && !bucket.serves_key(*routing_key))
+    return std::unexpected(bucket.get_range().is_deleted ? Outcome::bucket_closing : Outcome::wrong_range);
   if (const std::optional<KeyId> key = command.key) {
     if (kManagesKeys) return bucket.reject("access key {:016X} cannot manage keys", key->value);
     if (kIsOneOf<Operation, SettleAllowance, SetTenantQuota, RequestAllowance, ListAllowances, AdmitCreation,

@@ -46,6 +46,7 @@ struct RangeState {
   bool are_stale_keys_charged = false;            // Another range has taken their charges over as part of a slice.
   bool is_published = false;                      // The root's directory has `version`.
   std::uint32_t requested_range_shard_count = 0;  // Of a root.
+  bool is_deleted = false;                        // A range shard whose bucket is being deleted with its objects.
 
   bool is_fenced() const { return fence > version.epoch; }
   bool operator==(const RangeState&) const = default;

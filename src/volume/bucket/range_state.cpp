@@ -58,7 +58,8 @@ bool Bucket::are_bounds_confirmed() {
 }
 
 bool Bucket::serves_key(std::string_view key) {
-  return !is_split(transaction_.get_properties()) || (are_bounds_confirmed() && get_range().bounds.contains(key));
+  return !is_split(transaction_.get_properties()) ||
+         (are_bounds_confirmed() && !get_range().is_deleted && get_range().bounds.contains(key));
 }
 
 // What no split moves, such as the large objects of a root, counts for at most half of the shard size.
@@ -87,7 +88,7 @@ RangeStatus describe_range(Bucket& bucket) {
       .needs_recount = needs_recount(bucket),
       .has_space = transaction.get_free_bytes() >= std::min(get_shard_size(properties) / 2, kGiB),
       .closing_attempt = split.closing_attempt,
-      .is_closed = state.is_closed};
+      .is_closed = state.is_closed || bucket.get_range().is_deleted};
   if (!has_range_shards(properties)) return status;
   status.is_closing_abandoned = split.closing_attempt && now_ms >= split.closing_ms + kClosingTimeoutMs;
   status.has_unpublished_settings = split.published_settings_epoch < get_settings_epoch(bucket);
@@ -124,7 +125,7 @@ Handled<RangeStatus> handle_command(Bucket& bucket, FenceRange& command) {
 
 Handled<RangeStatus> handle_command(Bucket& bucket, SetBounds& command) {
   const RangeState& range = bucket.get_range();
-  if (!range.is_fenced() || range.fence != command.epoch ||
+  if (range.is_deleted || !range.is_fenced() || range.fence != command.epoch ||
       command.loss_generation != bucket.get_transaction().get_loss_generation())
     return describe_range(bucket);
   // A loss can have restored records anywhere. The others spare the scan of their tombstones.

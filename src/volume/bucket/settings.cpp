@@ -149,6 +149,11 @@ Handled<SettingsEpoch> handle_command(Bucket& bucket, CancelClosing& command) {
 }
 
 Handled<NoReply> handle_command(Bucket& bucket, CloseBucket& command) {
+  if (has_parent(bucket.get_transaction().get_properties())) {
+    if (!command.is_forced) return bucket.reject("only the root can close an empty bucket");
+    bucket.edit_range().is_deleted = true;
+    return {};
+  }
   if (!command.is_forced && !bucket.get_state().is_closed) {
     // An accepted loss can leave object_count wrong in either direction.
     if (!is_range_empty(bucket)) return std::unexpected(Outcome::bucket_not_empty);

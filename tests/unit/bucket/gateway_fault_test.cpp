@@ -129,7 +129,7 @@ TEST_F(GatewayFault, VersionStaysOnlyUntilItsLastGetHasEnded) {
       BucketHandle handle(gateway, access_key, "data");
       EXPECT_TRUE(co_await handle.open_volume());
       TaskScope scope;
-      scope.spawn(handle.renew_reader_lease(id));
+      scope.spawn(handle.renew_reader_lease(id, "a"));
       co_await sleep_for(timeout);
     }(*process->gateway, key, blob, duration));
   }
@@ -148,7 +148,7 @@ TEST_F(GatewayFault, GetKeepsAVersionThatIsDeletedDuringAPartition) {
   GatewayProcess reader(*cluster, "reader");
   reader.caller->spawn([](Gateway& gateway, AccessKey access_key, bucket::BlobId id) -> Task<> {
     BucketHandle handle(gateway, access_key, "data");
-    co_await handle.renew_reader_lease(id);
+    co_await handle.renew_reader_lease(id, "a");
   }(*reader.gateway, key, blob));
   cluster->simulator.run_for(3s);
   for (const SimulatedHost& host : cluster->hosts) cluster->network.block_link("reader", host.get_name());
