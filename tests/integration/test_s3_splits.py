@@ -28,7 +28,7 @@ class SplittingBucket:
     def __init__(self, endpoint, name, *arguments, key=None):
         self.cluster, self.name, self.objects = endpoint.cluster, name, {}
         self.cluster.run("volume", "create", name, "--kind", "bucket", "--shard-size", SHARD_SIZE, *arguments)
-        self.key = key or self.cluster.run("key", "create", "--volume", name)
+        self.key = key or self.cluster.run_json("key", "create", "--volume", name)
         self.client = endpoint.create_client(self.key)
 
     def put_object(self, key, size=OBJECT_SIZE, **arguments):
@@ -131,10 +131,10 @@ def test_large_objects_and_open_uploads_follow_their_keys(endpoint, other_endpoi
 
 
 def test_revocation_and_forced_deletion_reach_every_range(endpoint):
-    tenant_key = endpoint.cluster.run("key", "create", "--tenant", "recreating")
+    tenant_key = endpoint.cluster.run_json("key", "create", "--tenant", "recreating")
     bucket = SplittingBucket(endpoint, "recreated", "--tenant", "recreating", key=tenant_key)
     bucket.put_random_objects(100)
-    key = endpoint.cluster.run("key", "create", "--volume", "recreated")
+    key = endpoint.cluster.run_json("key", "create", "--volume", "recreated")
     client = endpoint.create_client(key)
     bucket.verify_objects(client)
     endpoint.cluster.run("key", "revoke", key["access_key"])
@@ -151,7 +151,7 @@ def test_revocation_and_forced_deletion_reach_every_range(endpoint):
 def test_quota_is_exact_across_ranges(endpoint, scope):
     name = f"{scope}-quota"
     bucket = SplittingBucket(endpoint, name, "--tenant", name,
-                             key=endpoint.cluster.run("key", "create", "--tenant", name))
+                             key=endpoint.cluster.run_json("key", "create", "--tenant", name))
     bucket.put_random_objects(60)
     command = ["volume", "resize"] if scope == "bucket" else ["tenant", "quota"]
     for object_count, deleted_count in [(130, 50), (90, 30), (90, 0)]:

@@ -153,23 +153,22 @@ Task<Result<std::vector<bucket::ListEntry>>> list_range(VolumeClient& range, boo
   co_return page.entries;
 }
 
-// Waits until no range has changed for kSettlingTime, and then aborts the abandoned uploads.
+// Aborts the abandoned uploads, until no range has had one or has changed for kSettlingTime.
 Task<Status> settle_ranges(VolumeClient& root) {
-  for (std::vector<bucket::RangeState> previous;; co_await sleep_for(kSettlingTime)) {
-    FHV_TRY_VALUE(co_return, statuses, co_await bucket::describe_ranges(root));
-    std::vector<bucket::RangeState> states;
-    for (const auto& [index, status] : statuses) {
-      if (status.is_idle()) states.push_back(status.state);
-    }
-    if (std::exchange(previous, states) == states && states.size() == statuses.size()) break;
-  }
-  const bucket::RangeVisitor abort_uploads = [](std::uint32_t, VolumeClient& range) -> Task<Status> {
-    FHV_TRY_VALUE(co_return, uploads, co_await list_range(range, /*lists_uploads=*/true));
-    for (const bucket::ListEntry& entry : uploads)
+  std::map<std::uint32_t, bucket::RangeState> states;
+  bool has_changed = true;
+  const bucket::RangeVisitor abort_uploads = [&](std::uint32_t index, VolumeClient& range) -> Task<Status> {
+    FHV_TRY_VALUE(co_return, status, co_await bucket::run_operation(range, bucket::DescribeRange{}));
+    const auto uploads = co_await list_range(range, /*lists_uploads=*/true);
+    has_changed |= std::exchange(states[index], status.state) != status.state || !status.is_idle() || !uploads ||
+                   !uploads->empty();
+    for (const bucket::ListEntry& entry : uploads.value_or(std::vector<bucket::ListEntry>()))
       FHV_TRY(co_return, co_await bucket::execute_operation(range, bucket::AbortUpload{entry.name, entry.upload}));
     co_return Status();
   };
-  co_return co_await bucket::visit_ranges(root, abort_uploads);
+  for (; std::exchange(has_changed, false); co_await sleep_for(kSettlingTime))
+    FHV_TRY(co_return, co_await bucket::visit_ranges(root, abort_uploads));
+  co_return Status();
 }
 
 Task<Status> check_ranges(Transport& transport, VolumeClient& root, Report& report) {

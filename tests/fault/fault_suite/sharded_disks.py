@@ -3,6 +3,7 @@
 import math
 
 from fault_suite.clients import FIRST_LARGE_KEY, KEY_OFFSETS, LARGE_KEY_STRIDE, get_offset
+from fault_suite.split_load import SPLIT_SHARD_SIZE
 
 SMALL_SHARD_SIZE = KEY_OFFSETS[-1]
 LARGE_SHARD_SIZE = 4 * math.lcm(SMALL_SHARD_SIZE, LARGE_KEY_STRIDE)
@@ -20,5 +21,6 @@ def list_sharded_specs(options, key_count, large_key_count=0, owner_names=()):
     shard_nodes = [{"owner": name} for name in owner_names]
     disks = [{"name": f"sharded{options.seed}-{index}", "kind": "block", "size": max(size, 3 * shard_size),
               "shard_size": shard_size, "shard_nodes": shard_nodes} for index in range(options.sharded_disks)]
-    return disks + [{"name": f"sharded{options.seed}-bucket{index}", "kind": "bucket", "shard_size": BUCKET_SHARD_SIZE,
-                     "shard_nodes": shard_nodes[:1]} for index in range(options.sharded_buckets)]
+    bucket_shard_sizes = [BUCKET_SHARD_SIZE] * options.sharded_buckets + [SPLIT_SHARD_SIZE] * options.split_buckets
+    return disks + [{"name": f"sharded{options.seed}-bucket{index}", "kind": "bucket", "shard_size": bucket_shard_size,
+                     "shard_nodes": shard_nodes[:1]} for index, bucket_shard_size in enumerate(bucket_shard_sizes)]

@@ -16,6 +16,7 @@ from fault_suite.checker import check_history
 from fault_suite.clients import FIRST_LARGE_KEY, BlockClient, BucketClient, FileClient
 from fault_suite.history import CHAIN_KEY, CONFLICT, EMPTY, LOG_KEY, OK, History
 from fault_suite.nfs_tenant import NfsTenant
+from fault_suite.split_load import SPLIT_SHARD_SIZE, run_split_load
 from harness import Cluster, wait_until
 from harness.s3 import S3Endpoint
 
@@ -121,6 +122,8 @@ class Workload:
         self.retry_timeouts = retry_timeouts
         self.has_sharded_disks = any(spec["kind"] == "block" and "shard_size" in spec for spec in specs)
         self.has_sharded_trees = any(spec["kind"] == "file" and "shard_size" in spec for spec in specs)
+        self.split_names = [spec["name"] for spec in specs
+                            if spec["kind"] == "bucket" and spec.get("shard_size") == SPLIT_SHARD_SIZE]
         self.final_steps = []  # Each runs during `check`, and returns a part of the report.
         create_volumes(cluster, specs)
         self.clients = {spec["name"]: self.create_clients(spec, retry_timeouts) for spec in specs}
@@ -156,7 +159,7 @@ class Workload:
             elif kind == "bucket":
                 clients.append(BucketClient(*identity, self.get_endpoint(kind, retry_timeout).create_client(key)))
                 clients[-1].has_shards = "shard_size" in spec
-                if clients[-1].has_shards and not self.has_large_keys:
+                if spec.get("shard_size", 0) > SPLIT_SHARD_SIZE and not self.has_large_keys:
                     clients[-1].value_padding = MAX_ROOT_OBJECT_SIZE
             else:
                 self.servers.append(self.cluster.start_mount(name, "--retry-timeout", retry_timeout))
@@ -256,6 +259,8 @@ class Workload:
         self.stop_requested.clear()
         self.scan_volumes()
         self.start_thread(self.run_scanner)
+        for name in self.split_names:
+            self.start_thread(run_split_load, self, name)
         for name in self.active_names:
             for client in self.list_tenants(name):
                 self.start_thread(self.run_tenant, client)

@@ -8,7 +8,7 @@
 namespace fhv::bucket {
 
 inline constexpr std::uint64_t kQuota = 16 * kMiB;
-inline constexpr std::uint64_t kMaxEmptySize = 64;  // The StateRecord of a bucket without objects.
+inline constexpr std::uint64_t kMaxEmptySize = 74;  // The StateRecord of a bucket without objects.
 
 inline Bytes make_data(std::size_t size, char value) { return Bytes::copy_from(std::string(size, value)); }
 

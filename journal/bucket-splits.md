@@ -1,0 +1,29 @@
+# Splitting a bucket by key range
+
+## Problem
+
+A root held the whole index and every object up to 128 KiB, so one bucket could outgrow a node and decide a drain's time.
+
+## Options
+
+Only the last was built. None has been measured yet.
+
+| option | cost |
+|---|---|
+| Seed a copy under a new id, change the bounds in a generation, and trim both sides | Copies the whole parent, also for an appended range, and an oversized root several times. It cannot merge. No loss can rewind its bounds |
+| Copy half of the keys, catch up, and hand them over at once | Needs change tracking, and interrupts half of the range |
+| Pass slices of up to 512 records between two live shards (R31) | Each slice takes three replicated writes. The bounds are content, so an accepted loss can rewind them, and can take recently moved objects with it |
+
+After a loss, a range therefore serves nothing until a repair has fenced all ranges, and has given each key to the one that had it last (R32).
+
+## Decisions
+
+- A blob's bytes never move, since a slice would then be refused for seconds. The donor becomes their data shard.
+- The root still chooses data shards and issues their blob ids, so a data shard keeps one highest freed id.
+- A slice stays charged to the range that stored it first, so no transfer involves the quota.
+- A range does not know the deletions that preceded a slice, so the slice's arrival counts as a write of all its keys (R11).
+
+## Wrong guesses
+
+- A forced deletion first erased the range shards, and then the root. The simulator showed that this breaks R22. It now closes them first.
+- A range that could not split retried for ever, so an idle fleet never became quiet. Idle retries now back off to 15 minutes.
