@@ -4,7 +4,7 @@
 #include "base/try.h"
 #include "cli/fleet_output.h"
 #include "cli/units.h"
-#include "fleet/split_buckets.h"
+#include "fleet/key_ranges.h"
 #include "fleet/volumes.h"
 #include "io/task_pool.h"
 

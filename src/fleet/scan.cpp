@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/try.h"
+#include "fleet/key_ranges.h"
 #include "fleet/names.h"
 #include "fleet/peer_drains.h"
 #include "fleet/shards.h"
@@ -550,7 +551,8 @@ class RecordQuery {
 
 Task<FleetView> scan_fleet(Transport& transport, ScanOptions options) {
   FleetView view{.nodes = NodeTable(transport.list_nodes())};
-  co_await RecordQuery(transport, view, std::move(options)).query_fleet();
+  co_await RecordQuery(transport, view, options).query_fleet();
+  if (options.confirms_authority) co_await mark_overlapping_ranges(transport, view, options.timeout);
   co_return view;
 }
 

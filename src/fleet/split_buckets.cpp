@@ -8,30 +8,7 @@
 namespace fhv {
 namespace {
 
-using RangeStatuses = std::map<std::uint32_t, bucket::RangeStatus>;
-
 constexpr ClientOptions kClientOptions{.retry_timeout = 10s};
-
-// `earlier` ended before `later` began. A range with the same version in both had those bounds in between.
-std::string compare_bounds(const RangeStatuses& earlier, const RangeStatuses& later) {
-  std::multimap<std::string, std::uint32_t> indexes_by_start;
-  bool is_complete = true;
-  for (const auto& [index, status] : later) {
-    const bool is_stable =
-        earlier.contains(index) && earlier.at(index).state.version == status.state.version && status.is_confirmed();
-    is_complete &= is_stable && status.state.outgoing.is_empty() && !status.state.is_fenced();
-    if (is_stable && !status.state.bounds.is_empty()) indexes_by_start.emplace(status.state.bounds.start, index);
-  }
-  std::string end;
-  std::uint32_t previous_index = 0;
-  for (const auto& [start, index] : indexes_by_start) {
-    if (start < end) return fmt::format("shards {} and {} both serve the key {:?}", previous_index, index, start);
-    if (start > end && is_complete) break;
-    end = later.at(index).state.bounds.end;
-    previous_index = index;
-  }
-  return is_complete && end != bucket::kKeySpaceEnd ? fmt::format("no shard serves the key {:?}", end) : "";
-}
 
 template <typename Operation>
 Task<Status> run_on_range(VolumeClient& root, std::uint32_t index, Operation operation) {
@@ -59,8 +36,9 @@ Task<Status> close_bucket_by_force(Transport& transport, Configuration root, std
   RoutedVolume volume(context, kClientOptions, std::move(root));
   FHV_TRY(co_return, co_await run_on_ranges(volume, skipped_indexes, bucket::DescribeRange{}));
   const Status closed = co_await run_on_ranges(volume, skipped_indexes, bucket::CloseBucket{.is_forced = true});
-  co_return closed ? closed
-                   : make_partial_failure(closed.error(), "only some shards are closed, so repeat the command");
+  co_return closed
+      ? closed
+      : make_partial_failure(closed.error(), "the bucket may be closed; its owner then finishes the deletion");
 }
 
 Task<Status> apply_bucket_quota(Transport& transport, Configuration root) {
@@ -69,14 +47,6 @@ Task<Status> apply_bucket_quota(Transport& transport, Configuration root) {
   const Result<std::uint64_t> recalled = co_await bucket::recall_allowances(volume);
   if (recalled) co_return Status();
   co_return make_partial_failure(recalled.error(), "the quota is changed, but does not limit every shard yet");
-}
-
-Task<Result<std::string>> find_bounds_violation(Transport& transport, Configuration root) {
-  RoutingContext context{transport};
-  RoutedVolume volume(context, kClientOptions, std::move(root));
-  FHV_TRY_VALUE(co_return, earlier, co_await bucket::describe_ranges(volume));
-  FHV_TRY_VALUE(co_return, later, co_await bucket::describe_ranges(volume));
-  co_return compare_bounds(earlier, later);
 }
 
 }  // namespace fhv

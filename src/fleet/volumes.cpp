@@ -498,7 +498,9 @@ Task<Status> delete_volume(Transport& transport, std::string name, std::string i
   });
   FHV_TRY(co_return, co_await record_name_state(transport, located->view.nodes, located->get_configuration(),
                                                 NameState::deleting));
-  if (has_range_shards(properties)) FHV_TRY(co_return, co_await close_serving_ranges(transport, *located));
+  // Otherwise the root's owner refuses unless the bucket is closed, or no key opens it.
+  if (has_range_shards(properties) && deletes_snapshots)
+    FHV_TRY(co_return, co_await close_serving_ranges(transport, *located));
   FHV_TRY(co_return, co_await delete_located_volume(transport, *located, initiator, deletes_snapshots));
   const Status recorded =
       co_await record_name_state(transport, located->view.nodes, located->get_configuration(), NameState::deleted);

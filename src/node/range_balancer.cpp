@@ -33,8 +33,9 @@ Task<Result<Progress>> RangeBalancer::run_step() {
   FHV_TRY_VALUE(co_return, status, co_await run_operation(range_, DescribeRange{}));
   const RangeState& state = status.state;
   const bool is_root = !has_parent(range_.get_configuration().properties);
-  if (status.is_closed) co_return Progress::idle;
   has_urgent_work_ = !status.is_idle();
+  if (state.is_deleted && !is_root) FHV_TRY(co_return, co_await report_deletion());
+  if (status.is_closed) co_return Progress::idle;
   if (!status.is_confirmed() && !is_root) {
     FHV_TRY(co_return, co_await open_root());
     FHV_TRY_VALUE(co_return, root_status, co_await run_operation(*root_, DescribeRange{}));
@@ -57,6 +58,9 @@ Task<Result<Progress>> RangeBalancer::run_step() {
     co_return co_await give_slices(command);
   } else if (!state.is_published && state.version != BoundsVersion()) {
     FHV_TRY(co_return, co_await publish_bounds(state));
+  } else if (state.version != reclaimed_version_ && state.version != BoundsVersion()) {
+    FHV_TRY(co_return, co_await start_reclamation());
+    reclaimed_version_ = state.version;
   } else {
     co_return status.is_idle() ? co_await choose_transfer(status) : Progress::idle;
   }
@@ -194,6 +198,27 @@ Task<Status> RangeBalancer::publish_bounds(const RangeState& state) {
   FHV_TRY(co_return, co_await run_operation(*root_, command));
   FHV_TRY(co_return, co_await run_operation(range_, RecordProgress{.published_version = state.version}));
   co_return Status();
+}
+
+Task<Status> RangeBalancer::start_reclamation() {
+  FHV_TRY_VALUE(co_return, result, co_await execute_operation(range_, GetBucket{}));
+  if (!result.reclaim_delay_ms && !result.has_releases) co_return Status();
+  // The reclaimer's mutations are concurrent, which range_ does not permit.
+  const Configuration& configuration = range_.get_configuration();
+  FHV_TRY_VALUE(co_return, root, co_await range_.open_shard(get_root_id(configuration)));
+  FHV_TRY_VALUE(co_return, range, co_await open_bucket_shard(*root, get_shard_index(configuration.properties)));
+  reclaimer_.observe_result({root, range.get()}, result);
+  co_return Status();
+}
+
+// The caller of a forced deletion skips a root that does not serve, and can stop before it has deleted that.
+Task<Status> RangeBalancer::report_deletion() {
+  Status status = co_await open_root();
+  if (status) {
+    const Result<NoReply> closed = co_await run_operation(*root_, CloseBucket{.is_forced = true});
+    if (!closed) status = std::unexpected(closed.error());
+  }
+  co_return status || status.error().code == ErrorCode::not_found ? Status() : status;
 }
 
 Task<Status> RangeBalancer::open_root() {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "client/bucket_reclaimer.h"
 #include "node/owner_work.h"
 #include "node/slice_transfer.h"
 
@@ -32,6 +33,8 @@ class RangeBalancer {
   // A split continues until it is balanced, and a merge until the range is empty.
   Task<Result<Progress>> give_slices(DetachSlice command);
   Task<Status> publish_bounds(const RangeState& state);
+  Task<Status> start_reclamation();
+  Task<Status> report_deletion();
   Task<Status> open_root();
   Task<Result<std::shared_ptr<VolumeClient>>> open_recipient(std::uint32_t index);
 
@@ -44,6 +47,9 @@ class RangeBalancer {
   bool has_urgent_work_ = true;
   Instant next_transfer_time_ = Instant::min();
   Duration transfer_backoff_{};
+  std::optional<BoundsVersion> reclaimed_version_;  // reclaimer_ knows of the blobs that had arrived by then.
+  const StepObserver reclamation_observer_{};
+  Reclaimer reclaimer_{reclamation_observer_};
 };
 
 }  // namespace fhv::bucket

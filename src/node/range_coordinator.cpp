@@ -16,11 +16,14 @@ constexpr std::size_t kGrowthDivisor = 4;
 // An attempt queries the whole fleet, and fails throughout a rolling upgrade.
 constexpr Duration kMaxGrowthBackoff = 30s;
 constexpr Duration kRetryDelay = 500ms;
+// The time that the caller of a forced deletion gets to finish it, before each attempt of the root's owner.
+constexpr Duration kDeletionDelay = 10s;
 
 }  // namespace
 
 Task<Result<Progress>> RangeCoordinator::run_step() {
   FHV_TRY_VALUE(co_return, status, co_await run_operation(root_, DescribeRange{}));
+  if (status.state.is_deleted) co_return co_await finish_deletion();
   if (status.is_closed) co_return Progress::idle;
   const bool needs_repair = !status.is_confirmed() || status.state.is_fenced();
   const bool has_unfinished_change =
@@ -43,6 +46,16 @@ Task<Result<Progress>> RangeCoordinator::run_step() {
   if (finished) co_return Progress::advanced;
   next_attempt_time_ = get_time() + kRetryDelay;
   co_return std::unexpected(finished.error());
+}
+
+// Success ends this generation, which cancels the task. An orchestrator then deletes the shards.
+Task<Result<Progress>> RangeCoordinator::finish_deletion() {
+  has_urgent_work_ = true;
+  co_await sleep_for(kDeletionDelay);
+  const Configuration root = root_.get_configuration();
+  FHV_TRY(co_return, co_await delete_volume(transport_, root.properties.name, "interrupted deletion", root.volume,
+                                            /*deletes_snapshots=*/true));
+  co_return Progress::idle;
 }
 
 // Success ends this generation, which cancels the task.

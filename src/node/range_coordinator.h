@@ -19,6 +19,7 @@ class RangeCoordinator {
   bool has_urgent_work() const { return has_urgent_work_; }
 
  private:
+  Task<Result<Progress>> finish_deletion();
   Task<Status> add_range_shards(std::size_t range_shard_count);
   Task<Status> run_repair();
   Task<Status> finish_changes(const RangeStatus& status);

@@ -189,7 +189,7 @@ MUTATIONS = [
     force_false("R23-unsealed-blob-read", "volume/bucket/data_shard.cpp", "!blob->is_sealed", "bucket_test"),
     Mutation("R23-shard-blob-id-reused", "volume/bucket/shard_directory.cpp", "transaction.get_generation()", "1",
              "bucket_test"),
-    Mutation("R23-release-confirmed-unfreed", "gateway/s3/shard_reclaimer.cpp", "(*shard, releases.ids)",
+    Mutation("R23-release-confirmed-unfreed", "client/shard_reclaimer.cpp", "(*shard, releases.ids)",
              "(*shard, {})", "bucket_test"),
     force_false("R16-first-rack-hides-name", "fleet/view.cpp", "entry.second >= kMemberCount", "fleet_test"),
     Mutation("R24-registered-name-reused", "fleet/creation.cpp", "hidden_names.insert(entry.name);", "", "fleet_test"),

@@ -227,7 +227,7 @@ void check_accepted_loss(SimulatedCluster& cluster, Oracle& oracle, Report& repo
 
 // Both copies of a volume return with old disks, or one with an empty disk, which exceeds the fault budget. Each volume
 // must then serve all its acknowledged writes or report their loss (R18).
-void check_double_rollback(SimulatedCluster& cluster, const Scenario& scenario, Oracle& oracle, Report& report,
+void check_double_rollback(SimulatedCluster& cluster, Oracle& oracle, Report& report,
                            Workload& workload, DiskLoss& disk_loss) {
   const Configuration latest = cluster.simulator.draw_element(oracle.get_volumes()).second.get_latest();
   log_message(LogLevel::info, "PHASE rollback of {} and {}", latest.owner.name, latest.mirror.name);
@@ -259,7 +259,7 @@ void check_double_rollback(SimulatedCluster& cluster, const Scenario& scenario, 
   std::set<VolumeId> root_ids;
   for (const VolumeId id : stopped_volumes) root_ids.insert(get_root_id(oracle.get_volumes().at(id).get_latest()));
   for (const VolumeId id : root_ids)
-    check_shard_blobs(cluster, scenario, oracle.get_volumes().at(id).get_latest(), /*has_lost_writes=*/true, report);
+    check_shard_blobs(cluster, oracle.get_volumes().at(id).get_latest(), /*has_lost_writes=*/true, report);
 }
 
 }  // namespace
@@ -286,7 +286,7 @@ void check_convergence(SimulatedCluster& cluster, const Scenario& scenario, Orac
   caller.reset();
   for (const auto& [id, history] : oracle.get_volumes()) {
     if (report.violation.empty() && history.is_live())
-      check_shard_blobs(cluster, scenario, history.get_latest(), /*has_lost_writes=*/false, report);
+      check_shard_blobs(cluster, history.get_latest(), /*has_lost_writes=*/false, report);
   }
   if (tree != nullptr) {
     tree->check_space();
@@ -297,7 +297,7 @@ void check_convergence(SimulatedCluster& cluster, const Scenario& scenario, Orac
   if (scenario.erases_drained_nodes) return check_names(cluster, oracle, report);
   if (!report.violation.empty()) return;
   if (cluster.simulator.draw_chance(0.25)) {
-    check_double_rollback(cluster, scenario, oracle, report, workload, disk_loss);
+    check_double_rollback(cluster, oracle, report, workload, disk_loss);
     if (tree != nullptr && report.violation.empty()) tree->check_remaining_content();
     return;
   }

@@ -104,7 +104,10 @@ Task<> Operators::run_action(Transport& transport, OperatorAction action, Config
       co_await await_with_timeout(rebalance_fleet(transport, {}, {}), 5s);
       co_return;
     case OperatorAction::scan:
-      co_await scan_fleet(transport, {.confirms_authority = true});
+      for (const FleetView view = co_await scan_fleet(transport, {.confirms_authority = true});
+           const auto& [id, volume] : view.volumes) {
+        if (volume.damage.contains("both serve")) report_.record_violation("ranges overlap: {}", volume.damage);
+      }
       co_return;
     case OperatorAction::verify:
       if (scenario_.sweeps_buckets && is_sharded_bucket(configuration.properties))
@@ -127,7 +130,8 @@ Task<> Operators::run_action(Transport& transport, OperatorAction action, Config
       co_return;
     }
     case OperatorAction::erase:
-      co_await delete_volume(transport, temporary.name, "operator");
+      co_await delete_volume(transport, temporary.name, "operator", {},
+                             /*deletes_snapshots=*/may_split(temporary) && random_.draw_chance(0.5));
       co_return;
     case OperatorAction::update:
       if (may_have_shards(configuration.properties) && random_.draw_chance(0.7))

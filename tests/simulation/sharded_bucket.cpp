@@ -1,6 +1,6 @@
 #include "simulation/sharded_bucket.h"
 
-#include "fleet/split_buckets.h"
+#include "fleet/key_ranges.h"
 #include "fleet/volumes.h"
 #include "gateway/s3/multi_range_commands.h"
 #include "gateway/s3/shard_sweep.h"
@@ -188,15 +188,28 @@ Task<Status> check_ranges(Transport& transport, VolumeClient& root, Report& repo
   FHV_TRY(co_return, co_await bucket::visit_ranges(root, add_objects));
   FHV_TRY_VALUE(co_return, own, co_await bucket::run_operation(root, bucket::GetBucket{}));
   FHV_TRY_VALUE(co_return, totals, co_await bucket::add_range_totals(root, own));
-  if (totals.object_count == expected.object_count &&
-      (totals.used_bytes == expected.used_bytes || report.counters.contains("ranges.repaired")))
-    co_return Status();
+  if (totals.object_count == expected.object_count && totals.used_bytes == expected.used_bytes) co_return Status();
   co_return make_error(ErrorCode::corrupt, "the totals are {} objects and {} bytes, but the listing has {} and {}",
                        totals.object_count, totals.used_bytes, expected.object_count, expected.used_bytes);
 }
 
-Task<Status> compare_blobs(Transport& transport, VolumeId root_id, std::size_t part_count, bool has_lost_writes,
-                           Report& report) {
+// Yields the number of blobs that the listed objects can have in other shards: one per part, or else per object.
+Task<Result<std::size_t>> count_parts(VolumeClient& root) {
+  std::size_t part_count = 0;
+  const bucket::RangeVisitor add_parts = [&](std::uint32_t, VolumeClient& range) -> Task<Status> {
+    FHV_TRY_VALUE(co_return, objects, co_await list_range(range, /*lists_uploads=*/false));
+    for (const bucket::ListEntry& entry : objects) {
+      const bucket::GetObject command{.key = entry.name, .includes_data = false};
+      FHV_TRY_VALUE(co_return, object, co_await bucket::run_operation(range, command));
+      if (bucket::has_blob_record(object.info)) part_count += std::max(object.info.part_count, 1U);
+    }
+    co_return Status();
+  };
+  FHV_TRY(co_return, co_await bucket::visit_ranges(root, add_parts));
+  co_return part_count;
+}
+
+Task<Status> compare_blobs(Transport& transport, VolumeId root_id, bool has_lost_writes, Report& report) {
   const std::unique_ptr<Client> client = create_client(transport, {60s});
   S3Process process(transport, *client);
   FHV_TRY_VALUE(co_return, root, co_await client->open_volume_by_id(root_id));
@@ -218,7 +231,12 @@ Task<Status> compare_blobs(Transport& transport, VolumeId root_id, std::size_t p
   if (has_lost_writes) std::erase_if(expected, [&](const auto& blob) { return !initially_stored.contains(blob); });
   FHV_TRY_VALUE(co_return, stored, co_await list_stored_blobs(*root));
   if (!stored.empty()) report.increment_counter("compared_shard_blobs", stored.size());
+  FHV_TRY_VALUE(co_return, part_count, co_await count_parts(*root));
   if (stored == expected && (has_lost_writes || stored.size() <= part_count)) co_return Status();
+  for (const auto& [shard, id] : stored) {
+    log_message(LogLevel::info, "shard {} holds the {} blob {:x}/{}", shard,
+                expected.contains({shard, id}) ? "referenced" : "unreferenced", id.generation, id.sequence);
+  }
   co_return make_error(ErrorCode::corrupt, "the shards hold {} blobs, and the root refers to {} for {} parts",
                        stored.size(), expected.size(), part_count);
 }
@@ -282,7 +300,7 @@ Task<> S3Process::reclaim_space(std::shared_ptr<VolumeClient> root) {
   bool has_work = true;
   const bucket::RangeVisitor check_range = [&](std::uint32_t, VolumeClient& range) -> Task<Status> {
     FHV_TRY_VALUE(co_return, state, co_await bucket::execute_operation(range, bucket::GetBucket{}));
-    // The delay can still be that of an upload which has ended.
+    // The delay can still be that of an upload which has ended. One that has not would show in the totals.
     if (state.reclaim_delay_ms.value_or(UINT64_MAX) > bucket::kUploadIdleMs / 2 && !state.has_releases)
       co_return Status();
     has_work = true;
@@ -311,16 +329,12 @@ Task<> sweep_bucket(Transport& transport, VolumeId root_id, Report& report) {
     report.increment_counter("sweeps.during_faults");
 }
 
-void check_shard_blobs(SimulatedCluster& cluster, const Scenario& scenario, const Configuration& root,
-                       bool has_lost_writes, Report& report) {
+void check_shard_blobs(SimulatedCluster& cluster, const Configuration& root, bool has_lost_writes, Report& report) {
   if (!is_sharded_bucket(root.properties) || has_parent(root.properties) || root.is_deleted) return;
   log_message(LogLevel::info, "PHASE reclamation in {}", format_configuration(root));
   const std::unique_ptr<SimulatedCaller> caller = cluster.create_caller("op");
   std::optional<Status> status;
-  caller->spawn(
-      store_status(compare_blobs(caller->get_transport(), root.volume,
-                                 scenario.cell_count * (may_split(root.properties) ? 2 : 1), has_lost_writes, report),
-                   status));
+  caller->spawn(store_status(compare_blobs(caller->get_transport(), root.volume, has_lost_writes, report), status));
   cluster.simulator.run_until([&] { return status.has_value(); }, kReclamationTimeout);
   if (status && *status) return;
   report.record_violation("shard blobs differ from the root's: {}: {}", format_configuration(root),

@@ -44,9 +44,8 @@ Task<> grow_bucket(Transport& transport, Configuration root, Report& report);
 Task<> sweep_bucket(Transport& transport, VolumeId root_id, Report& report);
 
 // R31: the bounds of the ranges are disjoint and cover all keys, and the totals are those of the listed objects.
-// R23: after reclamation, the data shards hold exactly the blobs that the ranges refer to, at most one per object. With
+// R23: after reclamation, the data shards hold exactly the blobs that the ranges refer to, at most one per part. With
 // `has_lost_writes`, a sweep runs first, and the blobs that the shards lacked before it may be missing.
-void check_shard_blobs(SimulatedCluster& cluster, const Scenario& scenario, const Configuration& root,
-                       bool has_lost_writes, Report& report);
+void check_shard_blobs(SimulatedCluster& cluster, const Configuration& root, bool has_lost_writes, Report& report);
 
 }  // namespace fhv::simulation

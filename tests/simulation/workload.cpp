@@ -220,7 +220,7 @@ Task<bool> Workload::run_request(ClientProcess& process, VolumeClient& volume, C
 
   const auto find_shard = [&](std::size_t cell) -> std::size_t {
     const VolumeProperties& properties = oracle_.get_volumes().at(id).get_latest().properties;
-    if (may_split(properties)) return cell;  // Any two objects can be in different shards.
+    if (has_range_shards(properties)) return cell;  // Any two objects can be in different shards.
     return properties.kind == VolumeKind::block ? find_shard_range(properties, cell * request.cell_size, 1).index : 0;
   };
   // One shard's refusal says nothing about the other parts.

@@ -253,7 +253,7 @@ Task<S3Result<std::optional<Bytes>>> BucketHandle::follow_redirect(const bucket:
 Task<> BucketHandle::renew_reader_lease(bucket::BlobId blob, std::string object_key) {
   co_await sleep_for(kFirstRenewalDelay);
   const bucket::RenewBlob renewal{.blob = blob, .reader = draw_random(), .key = std::move(object_key)};
-  BucketRange range = get_range();
+  bucket::BucketRange range = get_range();
   const std::shared_ptr<void> release_guard(nullptr, [&reclaimer = gateway_.reclaimer, &range, &renewal](void*) {
     if (range.root) reclaimer.release_reader(range, renewal);
   });

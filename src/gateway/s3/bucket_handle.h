@@ -95,7 +95,7 @@ class BucketHandle {
       }
       if (result && result->outcome == bucket::Outcome::ok) co_return std::move(result->data);
       if (result && result->outcome == bucket::Outcome::shards_full) {
-        std::ignore = co_await report_shard_usage(*volume_, **shard);
+        std::ignore = co_await bucket::report_shard_usage(*volume_, **shard);
         co_return translate_outcome(result->outcome, name_);
       }
       if (result)
@@ -120,7 +120,7 @@ class BucketHandle {
   // Precondition: execute has succeeded.
   const std::shared_ptr<VolumeClient>& get_volume() const { return volume_; }
   // The range that has answered the latest command for an object key. The precondition is the same.
-  BucketRange get_range() const { return {volume_, last_range_ != nullptr ? last_range_ : volume_.get()}; }
+  bucket::BucketRange get_range() const { return {volume_, last_range_ != nullptr ? last_range_ : volume_.get()}; }
 
  private:
   struct Attempts {

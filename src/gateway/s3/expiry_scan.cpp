@@ -15,7 +15,7 @@ constexpr std::size_t kConcurrentBucketCount = 8;
 struct Scan {
   Transport& transport;
   Client& client;
-  Reclaimer& reclaimer;
+  bucket::Reclaimer& reclaimer;
   RoutingContext routing{transport};
 };
 
@@ -36,7 +36,7 @@ Task<Status> check_bucket(Scan& scan, const Configuration& configuration) {
 }  // namespace
 
 // An unavailable bucket is left to the next scan.
-Task<> run_expiry_scans(Transport& transport, Client& client, Reclaimer& reclaimer) {
+Task<> run_expiry_scans(Transport& transport, Client& client, bucket::Reclaimer& reclaimer) {
   Scan scan{transport, client, reclaimer};
   for (Duration delay = kFirstScanDelay;; delay = kScanInterval) {
     co_await sleep_for(delay);

@@ -2,9 +2,9 @@
 
 #include <set>
 
+#include "client/bucket_reclaimer.h"
 #include "gateway/s3/object_cache.h"
 #include "gateway/s3/range_routers.h"
-#include "gateway/s3/reclaimer.h"
 #include "gateway/s3/shard_grower.h"
 #include "gateway/s3/signature.h"
 #include "gateway/s3/unavailable_shards.h"
@@ -17,7 +17,7 @@ struct GatewayOptions {
   std::vector<std::string> domains;    // In lower case. A Host of BUCKET.DOMAIN names a bucket.
   std::uint64_t default_quota = 0;     // For buckets that tenants create; 0 is unlimited.
   std::shared_ptr<ObjectCache> cache;  // Shared by the threads. Never null.
-  StepObserver step_observer;
+  bucket::StepObserver step_observer;
   std::uint64_t max_bucket_count = UINT64_MAX;  // Per tenant, for CreateBucket.
 };
 
@@ -32,7 +32,7 @@ struct Gateway {
   const GatewayOptions options;
   Authenticator authenticator{options.cluster_secret};
   RangeRouters routers;
-  Reclaimer reclaimer{options.step_observer};
+  bucket::Reclaimer reclaimer{options.step_observer};
   ShardGrower grower{transport, options.step_observer};
   UnavailableShards unavailable_shards;
   VersionChecker version_checker;

@@ -1,6 +1,29 @@
 #include "gateway/s3/multi_range_commands.h"
 
 namespace fhv::s3 {
+namespace {
+
+using PartFunction = std::function<Task<S3Status>(std::vector<std::string> sorted_keys)>;
+
+// Divides `keys` by the ranges that probably have them, and runs the parts concurrently. No keys are one part.
+Task<S3Status> run_per_range(BucketHandle& bucket, std::vector<std::string> keys, const PartFunction& run_part) {
+  std::ranges::sort(keys);
+  if (keys.empty() || !bucket.get_volume() || !has_range_shards(bucket.get_volume()->get_configuration().properties))
+    co_return co_await run_part(std::move(keys));
+  const bucket::RangeRouter& router = bucket.get_gateway().routers.get_router(bucket.get_volume());
+  std::map<std::uint32_t, std::vector<std::string>> parts;
+  for (std::string& key : keys) parts[router.find_range(key)].push_back(std::move(key));
+  std::vector<Task<S3Status>> tasks;
+  for (auto& [index, part] : parts) tasks.push_back(run_part(std::move(part)));
+  S3Status result;
+  // SlowDown says that nothing has changed, so any other error takes precedence.
+  for (S3Status& status : co_await await_all(std::move(tasks))) {
+    if (!status && (result || result.error().has_kind(kSlowDown))) result = std::move(status);
+  }
+  co_return result;
+}
+
+}  // namespace
 
 // The owner bounds the work of each command, so a page can take several even within one range.
 Task<S3Result<bucket::ListReply>> list_entries(BucketHandle& bucket, bucket::ListEntries command) {
@@ -21,13 +44,36 @@ Task<S3Result<bucket::ListReply>> list_entries(BucketHandle& bucket, bucket::Lis
   }
 }
 
+Task<S3Result<bool>> offer_range_bases(BucketHandle& bucket, CallerConnection& connection,
+                                       std::vector<std::string> keys) {
+  if (keys.size() < 2) co_return false;
+  if (!has_range_shards(bucket.get_volume()->get_configuration().properties)) co_return false;
+  std::size_t range_count = 0;
+  const PartFunction offer_bases = [&](std::vector<std::string> part) -> Task<S3Status> {
+    for (auto key = part.begin(); key != part.end(); ++range_count) {
+      const bucket::FindBounds command{*key};
+      FHV_TRY_VALUE(co_return, result, co_await bucket.execute(command));
+      bucket.get_range().volume->record_base(connection);
+      key = std::lower_bound(std::next(key), part.end(), result.reply.end);
+    }
+    co_return S3Status();
+  };
+  FHV_TRY(co_return, co_await run_per_range(bucket, std::move(keys), offer_bases));
+  co_return range_count > 1;
+}
+
 Task<S3Status> delete_keys(BucketHandle& bucket, bucket::DeleteObjects command, bool& has_deleted) {
-  do {
-    FHV_TRY_VALUE(co_return, result, co_await bucket.execute(command));
-    has_deleted = true;
-    command.keys.erase(command.keys.begin(), command.keys.end() - result.reply.skipped_count);
-  } while (!command.keys.empty());
-  co_return S3Status();
+  const PartFunction delete_part = [&](std::vector<std::string> keys) -> Task<S3Status> {
+    bucket::DeleteObjects part = command;
+    part.keys = std::move(keys);
+    do {
+      FHV_TRY_VALUE(co_return, result, co_await bucket.execute(part));
+      has_deleted = true;
+      part.keys.erase(part.keys.begin(), part.keys.end() - result.reply.skipped_count);
+    } while (!part.keys.empty());
+    co_return S3Status();
+  };
+  co_return co_await run_per_range(bucket, std::exchange(command.keys, {}), delete_part);
 }
 
 }  // namespace fhv::s3

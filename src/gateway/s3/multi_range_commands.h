@@ -9,7 +9,13 @@ namespace fhv::s3 {
 // Yields a page of command.max_count entries, or the last one.
 Task<S3Result<bucket::ListReply>> list_entries(BucketHandle& bucket, bucket::ListEntries command);
 
-// Sets `has_deleted` once a part of `command` has taken effect. Sorted keys need the fewest commands.
+// Precedes a request's mutations of `keys`. A connection needs a base in each range that it writes to, and has few
+// probes for their proofs (R11). This offers all of them, and yields true if they are several, for which the caller
+// then obtains one proof.
+Task<S3Result<bool>> offer_range_bases(BucketHandle& bucket, CallerConnection& connection,
+                                       std::vector<std::string> keys);
+
+// Sets `has_deleted` once a part of `command` has taken effect. The ranges run their parts concurrently.
 Task<S3Status> delete_keys(BucketHandle& bucket, bucket::DeleteObjects command, bool& has_deleted);
 
 }  // namespace fhv::s3

@@ -165,7 +165,6 @@ Task<S3Status> execute_deletions(BucketHandle& bucket, std::span<Deletion> delet
     bucket::DeleteObjects command;
     for (const Deletion* deletion : group) command.keys.push_back(deletion->key);
     if (!group.empty()) command.condition = group.front()->condition;
-    std::ranges::sort(command.keys);
     S3Status result = co_await delete_keys(bucket, std::move(command), has_deleted);
     if (result) continue;
     if (result.error().has_kind(kPreconditionFailed) || result.error().has_kind(kNoSuchKey)) {
@@ -223,6 +222,16 @@ Task<S3Status> delete_object(Context& context) {
 Task<S3Status> delete_objects(Context& context) {
   FHV_TRY(co_return, co_await context.bucket.open_volume());
   FHV_TRY_VALUE(co_return, batch, co_await read_deletions(context));
+  std::vector<std::string> keys;
+  for (const Deletion& deletion : batch.deletions) {
+    if (deletion.status) keys.push_back(deletion.key);
+  }
+  FHV_TRY_VALUE(co_return, needs_proof,
+                co_await offer_range_bases(context.bucket, context.connection, std::move(keys)));
+  if (needs_proof) {
+    if (const Status confirmed = co_await context.confirm_connection(); !confirmed)
+      co_return translate_error(confirmed.error(), context.request.bucket, false);
+  }
   FHV_TRY(co_return, co_await execute_deletions(context.bucket, batch.deletions));
 
   XmlWriter writer("DeleteResult");

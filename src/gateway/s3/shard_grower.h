@@ -3,14 +3,15 @@
 #include <unordered_map>
 
 #include "client/client.h"
-#include "gateway/s3/step_observer.h"
+#include "client/step_observer.h"
 
 namespace fhv::s3 {
 
 // Adds data shards to buckets whose shards are full. Any number of gateways may do that at once.
 class ShardGrower {
  public:
-  ShardGrower(Transport& transport, const StepObserver& observer) : transport_(transport), observer_(observer) {}
+  ShardGrower(Transport& transport, const bucket::StepObserver& observer)
+      : transport_(transport), observer_(observer) {}
 
   // Adds shards beyond those that `root` now knows, unless that is in progress or has recently failed.
   void start_growth(const std::shared_ptr<VolumeClient>& root);
@@ -27,7 +28,7 @@ class ShardGrower {
   Task<> remove_growth(VolumeId volume);
 
   Transport& transport_;
-  const StepObserver& observer_;
+  const bucket::StepObserver& observer_;
   std::unordered_map<VolumeId, Growth> growths_;
   TaskScope scope_;
 };

@@ -7,7 +7,7 @@
 #include <map>
 
 #include "base/try.h"
-#include "gateway/s3/shard_reclaimer.h"
+#include "client/shard_reclaimer.h"
 
 namespace fhv::s3 {
 namespace {
@@ -64,7 +64,7 @@ Task<Result<std::vector<Candidate>>> list_candidates(VolumeClient& root, std::ui
   FHV_TRY_VALUE(co_return, shard, co_await bucket::open_bucket_shard(root, index));
   // Freeing it keeps a gateway that staged a blob in the lost history from opening it later.
   if (is_data_shard(shard->get_configuration().properties))
-    FHV_TRY(co_return, co_await free_shard_blobs(*shard, std::vector(1, fence_id)));
+    FHV_TRY(co_return, co_await bucket::free_shard_blobs(*shard, std::vector(1, fence_id)));
   std::vector<Candidate> candidates;
   FHV_TRY(co_return, co_await visit_blobs(*shard, /*lists_pinned=*/true,
                                           [&](const bucket::ShardBlob& blob) { candidates.push_back({blob.id}); }));
@@ -110,8 +110,8 @@ Task<Result<std::uint64_t>> free_unreferenced_blobs(VolumeClient& root, Candidat
     if (ids.empty()) continue;
     freed_count += ids.size();
     FHV_TRY_VALUE(co_return, shard, co_await bucket::open_bucket_shard(root, index));
-    FHV_TRY(co_return, co_await free_shard_blobs(*shard, std::move(ids)));
-    FHV_TRY(co_return, co_await report_shard_usage(root, *shard));
+    FHV_TRY(co_return, co_await bucket::free_shard_blobs(*shard, std::move(ids)));
+    FHV_TRY(co_return, co_await bucket::report_shard_usage(root, *shard));
   }
   co_return freed_count;
 }

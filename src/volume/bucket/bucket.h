@@ -250,6 +250,7 @@ std::uint64_t get_split_size(Bucket& bucket);
 RangeStatus describe_range(Bucket& bucket);
 bool has_object(Bucket& bucket, const KeyBounds& bounds);
 Handled<RangeStatus> handle_command(Bucket& bucket, DescribeRange& command);
+Handled<KeyBounds> handle_command(Bucket& bucket, FindBounds& command);
 Handled<FindLastKey::Reply> handle_command(Bucket& bucket, FindLastKey& command);
 Handled<RangeStatus> handle_command(Bucket& bucket, FenceRange& command);
 Handled<RangeStatus> handle_command(Bucket& bucket, SetBounds& command);

@@ -183,7 +183,7 @@ struct CloseBucket {
   static constexpr bool kIsMutation = true;
   using Reply = NoReply;
   SettingsEpoch attempt;   // A split bucket needs the attempt for which every range shard is prepared.
-  bool is_forced = false;  // Closes one range, whatever it holds. It takes no access key.
+  bool is_forced = false;  // Sets RangeState::is_deleted instead. It takes no access key.
 };
 
 struct StoredReply {
@@ -663,7 +663,7 @@ struct Command {
                UpdateTenantQuota, AssignShard,
                ReportShardUsage, DescribeRange, FindLastKey, DetachSlice, ReadSlice, PinSlice, AttachSlice, FinishSlice,
                TrimRange, FenceRange, SetBounds, PublishRange, ListRanges, RecordProgress, PutSetting, GetSettings,
-               ReadSettings, ApplySettings, BeginClosing, CancelClosing>
+               ReadSettings, ApplySettings, BeginClosing, CancelClosing, FindBounds>
       operation;
   bool supports_shards = true;  // Only an owner of release 0.4 reads it.
   // Of the settings on which the gateway has based the command. Later ones make it fail with `settings_changed`.

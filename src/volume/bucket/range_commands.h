@@ -1,7 +1,7 @@
 #pragma once
 
 // The commands that divide a bucket's keys among its root and its range shards, which are both called ranges here
-// (R31, journal/bucket-splits.md). They take no access key.
+// (R31, journal/bucket-splits.md). Except for FindBounds, they take no access key.
 //
 // Each range is the only authority for its own bounds. Keys change ranges in slices of a few hundred records, at
 // either end of the bounds. The donor stops serving a slice with DetachSlice. The recipient then decides once, in
@@ -46,7 +46,7 @@ struct RangeState {
   bool are_stale_keys_charged = false;            // Another range has taken their charges over as part of a slice.
   bool is_published = false;                      // The root's directory has `version`.
   std::uint32_t requested_range_shard_count = 0;  // Of a root.
-  bool is_deleted = false;                        // A range shard whose bucket is being deleted with its objects.
+  bool is_deleted = false;                        // The bucket is being deleted with its objects, for good.
 
   bool is_fenced() const { return fence > version.epoch; }
   bool operator==(const RangeState&) const = default;
@@ -85,6 +85,13 @@ struct RangeStatus {
 struct DescribeRange {
   static constexpr bool kIsMutation = false;
   using Reply = RangeStatus;
+};
+
+// Yields the bounds of the range that serves `key`.
+struct FindBounds {
+  static constexpr bool kIsMutation = false;
+  using Reply = KeyBounds;
+  std::string key;
 };
 
 inline constexpr std::uint32_t kMaxAppendedCount = 256;

@@ -103,6 +103,8 @@ bool has_object(Bucket& bucket, const KeyBounds& bounds) {
 
 Handled<RangeStatus> handle_command(Bucket& bucket, DescribeRange&) { return describe_range(bucket); }
 
+Handled<KeyBounds> handle_command(Bucket& bucket, FindBounds&) { return bucket.get_range().bounds; }
+
 Handled<FindLastKey::Reply> handle_command(Bucket& bucket, FindLastKey& command) {
   const KeyBounds& bounds = bucket.get_range().bounds;
   FindLastKey::Reply reply{find_last_key(bucket, bounds)};

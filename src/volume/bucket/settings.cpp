@@ -149,12 +149,13 @@ Handled<SettingsEpoch> handle_command(Bucket& bucket, CancelClosing& command) {
 }
 
 Handled<NoReply> handle_command(Bucket& bucket, CloseBucket& command) {
-  if (has_parent(bucket.get_transaction().get_properties())) {
-    if (!command.is_forced) return bucket.reject("only the root can close an empty bucket");
-    bucket.edit_range().is_deleted = true;
+  if (command.is_forced) {
+    if (!bucket.get_range().is_deleted) bucket.edit_range().is_deleted = true;
     return {};
   }
-  if (!command.is_forced && !bucket.get_state().is_closed) {
+  if (has_parent(bucket.get_transaction().get_properties()))
+    return bucket.reject("only the root can close an empty bucket");
+  if (!bucket.get_state().is_closed) {
     // An accepted loss can leave object_count wrong in either direction.
     if (!is_range_empty(bucket)) return std::unexpected(Outcome::bucket_not_empty);
     if (is_split(bucket.get_transaction().get_properties()) &&

@@ -4,11 +4,11 @@
 
 #include "support/manual_scheduler.h"
 #include "support/memory_bucket.h"
+#include "volume/bucket/records.h"
 
 namespace fhv::bucket {
 
 inline constexpr std::uint64_t kQuota = 16 * kMiB;
-inline constexpr std::uint64_t kMaxEmptySize = 74;  // The StateRecord of a bucket without objects.
 
 inline Bytes make_data(std::size_t size, char value) { return Bytes::copy_from(std::string(size, value)); }
 
@@ -54,7 +54,11 @@ class BucketTest : public testing::Test {
   }
   void expect_empty() {
     EXPECT_EQ(execute_ok(GetBucket{}).reply.used_bytes, 0U);
-    EXPECT_LE(bucket_.get_allocated_bytes(), kMaxEmptySize);
+    // Only the StateRecord may remain.
+    std::uint64_t state_size = 0;
+    for (const KeyValue& row : bucket_.list_rows(make_key(Table::state), get_prefix_end(make_key(Table::state))))
+      state_size += row.key.size() + row.value.size();
+    EXPECT_EQ(bucket_.get_allocated_bytes(), state_size);
   }
 
   ManualScheduler scheduler_;

@@ -24,8 +24,8 @@ TEST_F(ExpiryScan, FreesTheExpiredDataOfABucketThatNoRequestUses) {
   };
   abandon_put();
 
-  const StepObserver observer;
-  Reclaimer reclaimer(observer);
+  const bucket::StepObserver observer;
+  bucket::Reclaimer reclaimer(observer);
   TaskScope scope;
   scope.spawn(run_expiry_scans(get_transport(), *client, reclaimer));
   cluster->simulator.run_for(70s);

@@ -38,10 +38,10 @@ TEST_F(BucketOverhead, TombstonesStopPutsUntilTheyExpire) {
 }
 
 TEST_F(BucketOverhead, OnlyVersionsThatGetsKeepStopPuts) {
-  constexpr std::uint64_t kSize = kQuota / 2;
+  // Eight versions fit, beside the tombstones of their entries in Table::transient_blobs.
+  constexpr std::uint64_t kSize = kMinOverheadLimit / 8 - kKiB;
   for (int index = 0; index < 20; ++index) put_unwritten_blob(kSize);
-  for (std::uint64_t size = 0; size <= kMinOverheadLimit + kSize; size += kSize)
-    execute_ok(RenewBlob{put_unwritten_blob(kSize)});
+  for (int retired_count = 0; retired_count <= 9; ++retired_count) execute_ok(RenewBlob{put_unwritten_blob(kSize)});
   EXPECT_EQ(get_outcome(StageBlob{"key", kSize}), Outcome::overhead_exceeded);
   reclaim_after(kReaderLeaseMs);
   reclaim_after(kReaderLeaseMs);

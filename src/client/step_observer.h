@@ -3,7 +3,7 @@
 #include <functional>
 #include <string_view>
 
-namespace fhv::s3 {
+namespace fhv::bucket {
 
 // Tells a fault test when a put, a get, a release or a growth of a sharded bucket has completed a step.
 struct StepObserver {
@@ -13,4 +13,4 @@ struct StepObserver {
   std::function<void(std::string_view)> callback;
 };
 
-}  // namespace fhv::s3
+}  // namespace fhv::bucket

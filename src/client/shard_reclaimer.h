@@ -3,9 +3,9 @@
 #include <set>
 
 #include "client/bucket_client.h"
-#include "gateway/s3/step_observer.h"
+#include "client/step_observer.h"
 
-namespace fhv::s3 {
+namespace fhv::bucket {
 
 // The root or a range shard, with the root through which it reaches its data shards.
 struct BucketRange {
@@ -19,7 +19,7 @@ struct BucketRange {
 Task<Status> report_shard_usage(VolumeClient& root, VolumeClient& shard);
 
 // Ends the blobs in the data shard, and yields once their space is free.
-Task<Status> free_shard_blobs(VolumeClient& shard, std::vector<bucket::ShardBlobId> ids);
+Task<Status> free_shard_blobs(VolumeClient& shard, std::vector<ShardBlobId> ids);
 
 // Frees in the data shards what a range has released. The range keeps each release until its shard has freed the space,
 // and every step is idempotent, so any gateway can continue the work of another.
@@ -32,7 +32,7 @@ class ShardReclaimer {
 
  private:
   Task<> dispatch_releases(BucketRange range);
-  Task<> free_releases(BucketRange range, bucket::Releases releases);
+  Task<> free_releases(BucketRange range, Releases releases);
 
   const StepObserver& observer_;
   // The range's id and a shard's index for each running free_releases, or kMaxShardCount for dispatch_releases.
@@ -41,4 +41,4 @@ class ShardReclaimer {
   TaskScope scope_;
 };
 
-}  // namespace fhv::s3
+}  // namespace fhv::bucket

@@ -3,26 +3,27 @@
 #include <unordered_map>
 
 #include "client/bucket_client.h"
-#include "gateway/s3/shard_reclaimer.h"
+#include "client/shard_reclaimer.h"
 
-namespace fhv::s3 {
+namespace fhv::bucket {
 
 // Sends ReclaimSpace to buckets when their blobs expire, so that space comes back without further writes. It keeps no
 // durable state: what a stopped gateway leaves is found by the next one that opens the bucket, or by run_expiry_scans.
+// The owner of a range has one too, since no gateway knows of the blobs that arrive in a slice.
 class Reclaimer {
  public:
   explicit Reclaimer(const StepObserver& observer) : shard_reclaimer_(observer) {}
 
   // Schedules the work that a result of `range` reports.
   template <typename Reply>
-  void observe_result(const BucketRange& range, const bucket::CommandResult<Reply>& result) {
+  void observe_result(const BucketRange& range, const CommandResult<Reply>& result) {
     schedule_check(range, result.reclaim_delay_ms);
     if (result.has_releases) shard_reclaimer_.start_reclamation(range);
   }
   // Frees a staged blob in the background. If that fails, the blob's lease ends it.
-  void discard_blob(BucketRange range, bucket::DiscardBlob command);
+  void discard_blob(BucketRange range, DiscardBlob command);
   // Ends a reader's `lease` in the background. If that fails, the lease expires.
-  void release_reader(BucketRange range, bucket::RenewBlob lease);
+  void release_reader(BucketRange range, RenewBlob lease);
 
  private:
   struct Schedule {
@@ -44,4 +45,4 @@ class Reclaimer {
   TaskScope scope_;
 };
 
-}  // namespace fhv::s3
+}  // namespace fhv::bucket

@@ -1,6 +1,6 @@
-#include "gateway/s3/reclaimer.h"
+#include "client/bucket_reclaimer.h"
 
-namespace fhv::s3 {
+namespace fhv::bucket {
 namespace {
 
 constexpr std::uint64_t kRetryDelayMs = 2000;
@@ -9,11 +9,11 @@ constexpr std::uint64_t kRetryDelayMs = 2000;
 
 // Reads first, since another gateway may have done the work.
 Task<> Reclaimer::reclaim_space(const BucketRange& range) {
-  const auto state = co_await bucket::execute_operation(*range.volume, bucket::GetBucket{});
+  const auto state = co_await execute_operation(*range.volume, GetBucket{});
   if (!state && is_retryable(state.error())) schedule_check(range, kRetryDelayMs);
   if (!state) co_return;
   if (state->reclaim_delay_ms != 0) co_return observe_result(range, *state);
-  const auto result = co_await bucket::execute_operation(*range.volume, bucket::ReclaimSpace{});
+  const auto result = co_await execute_operation(*range.volume, ReclaimSpace{});
   if (result) co_return observe_result(range, *result);
   schedule_check(range, kRetryDelayMs);
 }
@@ -22,7 +22,7 @@ void Reclaimer::schedule_check(const BucketRange& range, std::optional<std::uint
   Schedule& schedule = schedules_[range.get_id()];
   if (!delay_ms) {
     if (get_time() < schedule.next_idle_check) return;
-    schedule.next_idle_check = get_time() + std::chrono::milliseconds(bucket::kLeaseMs);
+    schedule.next_idle_check = get_time() + std::chrono::milliseconds(kLeaseMs);
   }
   const Instant deadline = get_time() + std::chrono::milliseconds(delay_ms.value_or(0));
   if (deadline >= schedule.deadline) return;
@@ -40,22 +40,22 @@ Task<> Reclaimer::run_checks(BucketRange range, Schedule& schedule) {
   schedule.is_running = false;
 }
 
-void Reclaimer::discard_blob(BucketRange range, bucket::DiscardBlob command) {
+void Reclaimer::discard_blob(BucketRange range, DiscardBlob command) {
   scope_.spawn(send_release(std::move(range), std::move(command)));
 }
 
-void Reclaimer::release_reader(BucketRange range, bucket::RenewBlob lease) {
+void Reclaimer::release_reader(BucketRange range, RenewBlob lease) {
   lease.is_release = true;
   scope_.spawn(send_release(std::move(range), std::move(lease)));
 }
 
 template <typename Operation>
 Task<> Reclaimer::send_release(BucketRange range, Operation operation) {
-  auto result = co_await bucket::execute_operation(*range.volume, operation);
+  auto result = co_await execute_operation(*range.volume, operation);
   if (!result && co_await range.volume->wait_until_attached(10s)) {
-    result = co_await bucket::execute_operation(*range.volume, operation);
+    result = co_await execute_operation(*range.volume, operation);
   }
   if (result) observe_result(range, *result);
 }
 
-}  // namespace fhv::s3
+}  // namespace fhv::bucket
