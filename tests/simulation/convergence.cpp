@@ -227,8 +227,8 @@ void check_accepted_loss(SimulatedCluster& cluster, Oracle& oracle, Report& repo
 
 // Both copies of a volume return with old disks, or one with an empty disk, which exceeds the fault budget. Each volume
 // must then serve all its acknowledged writes or report their loss (R18).
-void check_double_rollback(SimulatedCluster& cluster, Oracle& oracle, Report& report,
-                           Workload& workload, DiskLoss& disk_loss) {
+void check_double_rollback(SimulatedCluster& cluster, Oracle& oracle, Report& report, Workload& workload,
+                           DiskLoss& disk_loss) {
   const Configuration latest = cluster.simulator.draw_element(oracle.get_volumes()).second.get_latest();
   log_message(LogLevel::info, "PHASE rollback of {} and {}", latest.owner.name, latest.mirror.name);
   const Member* erased_copy = cluster.simulator.draw_chance(0.5) ? &latest.owner : &latest.mirror;

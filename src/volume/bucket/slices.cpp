@@ -63,13 +63,11 @@ void trim_page(Bucket& bucket) {
   SlicePage page = collect_page(bucket, range.stale.back(), range.trim_cursor);
   range.trim_cursor = page.next_cursor;
   if (range.trim_cursor.empty()) range.stale.pop_back();
+  // The blobs of a slice are pinned already, and the recipient may have freed them since.
+  if (range.are_stale_keys_charged) return keep_accounted_totals(bucket, [&] { erase_page(bucket, std::move(page)); });
+  // The loss can include a pinning. The sweep frees the blobs that no range refers to.
   pin_blobs(bucket, page);
-  const auto erase_records = [&] { erase_page(bucket, std::move(page)); };
-  if (range.are_stale_keys_charged) {
-    keep_accounted_totals(bucket, erase_records);
-  } else {
-    erase_records();
-  }
+  erase_page(bucket, std::move(page));
 }
 
 // Precondition: the range has no stale keys.
