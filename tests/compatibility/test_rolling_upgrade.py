@@ -7,11 +7,12 @@ import subprocess
 
 import pytest
 
-from harness import BINARY, REPOSITORY, dead_hosts
+from harness import BINARY, REPOSITORY, dead_hosts, wait_until
 from harness.block_writer import BlockWriter, connect_nbd
 from harness.files import RETRY_OPTIONS
 from harness.mounts import open_on_mounts, read_with_sendfile
 from harness.s3 import S3Endpoint
+from harness.splitting_bucket import SplittingBucket
 
 pytestmark = [pytest.mark.large, pytest.mark.root]
 PREVIOUS_VERSION = "0.4.0"
@@ -99,6 +100,28 @@ def test_tenants_see_no_error_while_two_versions_run(create_cluster, previous_bi
         cluster.restart("orchestrator")
         for tenant in tenants:
             tenant.write_and_check()
+
+
+def test_oversized_bucket_splits_once_every_program_is_upgraded(create_cluster, previous_binary):
+    cluster = create_cluster(len(NODE_NAMES), binary=previous_binary)
+    old_endpoint = S3Endpoint(cluster, *RETRY_OPTIONS)
+    bucket = SplittingBucket(old_endpoint, "old")
+    bucket.put_object("d0/large", 2 << 20)
+    bucket.put_random_objects(200)
+    cluster.binary = BINARY
+    new_client = S3Endpoint(cluster, *RETRY_OPTIONS).create_client(bucket.key)
+    for name in NODE_NAMES:
+        cluster.restart(name)
+        cluster.wait_until_healthy("old")
+        bucket.put_random_objects(10)
+        for client in (bucket.client, new_client):
+            bucket.verify_objects(client)
+    assert bucket.count_ranges() == 1
+    old_endpoint.gateway.stop()
+    bucket.client = new_client
+    wait_until(lambda: bucket.count_ranges() >= 7, "the splits", 120)
+    bucket.put_random_objects(10)
+    bucket.verify_objects(new_client)
 
 
 def test_changes_of_a_previous_mount_reach_the_kernel_of_a_current_one(cluster, previous_binary):

@@ -217,6 +217,21 @@ def test_sharded_bucket_keeps_its_objects(cluster, manifest):
 
 
 @use_snapshot_samples
+def test_stored_bucket_splits(cluster, manifest):
+    cluster.run("node", "uncordon", manifest["cordoned_node"])
+    client = S3Endpoint(cluster, "--retry-timeout", "30s").create_client(manifest["sharded_bucket_key"])
+    objects = dict(contents.SHARDED_OBJECTS)
+    for index in range(2 * contents.SHARD_SIZE >> 16):
+        key = f"{random.choice(list(contents.SHARDED_OBJECTS))}-{index}"
+        objects[key] = os.urandom(1 << 16)
+        client.put_object(Bucket="sharded-bucket", Key=key, Body=objects[key])
+    wait_until(lambda: len(cluster.run_json("volume", "ranges", "sharded-bucket")["ranges"]) > 2, "the splits")
+    assert [entry["Key"] for entry in client.list_objects_v2(Bucket="sharded-bucket")["Contents"]] == sorted(objects)
+    for key, data in objects.items():
+        assert client.get_object(Bucket="sharded-bucket", Key=key)["Body"].read() == data, key
+
+
+@use_snapshot_samples
 def test_tenant_lists_its_stored_bucket(cluster, manifest):
     client = S3Endpoint(cluster, "--retry-timeout", "30s").create_client(manifest["keys"]["tenant"])
     assert [bucket["Name"] for bucket in client.list_buckets()["Buckets"]] == ["bucket"]

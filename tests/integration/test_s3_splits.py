@@ -1,17 +1,13 @@
 """Buckets that split by key range, under load, behave as whole ones do."""
 
-import concurrent.futures
 import os
 import random
 
-import botocore.exceptions
 import pytest
 
 from harness import wait_until
 from harness.s3 import S3Endpoint, expect_s3_error
-
-SHARD_SIZE = 1 << 20
-OBJECT_SIZE = 32 << 10
+from harness.splitting_bucket import OBJECT_SIZE, SHARD_SIZE, SplittingBucket, run_concurrently
 
 
 @pytest.fixture(scope="module")
@@ -22,66 +18,6 @@ def endpoint(create_module_cluster):
 @pytest.fixture(scope="module")
 def other_endpoint(endpoint):
     return S3Endpoint(endpoint.cluster, "--retry-timeout", "60s")
-
-
-class SplittingBucket:
-    def __init__(self, endpoint, name, *arguments, key=None):
-        self.cluster, self.name, self.objects = endpoint.cluster, name, {}
-        self.cluster.run("volume", "create", name, "--kind", "bucket", "--shard-size", SHARD_SIZE, *arguments)
-        self.key = key or self.cluster.run_json("key", "create", "--volume", name)
-        self.client = endpoint.create_client(self.key)
-
-    def put_object(self, key, size=OBJECT_SIZE, **arguments):
-        data = os.urandom(size)
-        self.client.put_object(Bucket=self.name, Key=key, Body=data, **arguments)
-        self.objects[key] = data
-
-    def put_random_objects(self, count, directory_count=5):
-        keys = [f"d{random.randrange(directory_count)}/{random.getrandbits(48):x}" for _ in range(count)]
-        run_concurrently(self.put_object, keys)
-
-    def fill_quota(self):
-        """Returns the number of objects once each of eight writers has been refused."""
-        def put_until_refused(_):
-            with expect_s3_error("QuotaExceeded"):
-                while True:
-                    try:
-                        self.put_object(f"{random.getrandbits(48):012x}")
-                    except botocore.exceptions.ClientError as error:
-                        if error.response["Error"]["Code"] != "SlowDown":
-                            raise
-
-        run_concurrently(put_until_refused, range(8))
-        return len(self.objects)
-
-    def delete_objects(self, keys):
-        reply = self.client.delete_objects(Bucket=self.name, Delete={"Objects": [{"Key": key} for key in keys]})
-        assert sorted(entry["Key"] for entry in reply["Deleted"]) == sorted(keys)
-        for key in list(keys):
-            del self.objects[key]
-
-    def list_shard_sizes(self):
-        return [shard["allocated_bytes"] for shard in self.cluster.get_volume(self.name)["shards"]]
-
-    def wait_for_splits(self):
-        wait_until(lambda: max(self.list_shard_sizes()) < 1.1 * SHARD_SIZE, "the splits to end")
-
-    def verify_objects(self, client):
-        for page_size in (7, 1000):
-            pages = list(client.get_paginator("list_objects_v2").paginate(Bucket=self.name, MaxKeys=page_size))
-            assert [entry["Key"] for page in pages for entry in page["Contents"]] == sorted(self.objects)
-            assert {page["KeyCount"] for page in pages[:-1]} <= {page_size}
-        contents = run_concurrently(lambda key: client.get_object(Bucket=self.name, Key=key)["Body"].read(),
-                                    self.objects)
-        assert contents == list(self.objects.values())
-        headers = client.head_bucket(Bucket=self.name)["ResponseMetadata"]["HTTPHeaders"]
-        assert int(headers.get("x-fhv-object-count", len(self.objects))) == len(self.objects)
-        self.cluster.run("verify", self.name)
-
-
-def run_concurrently(function, arguments):
-    with concurrent.futures.ThreadPoolExecutor(8) as executor:
-        return list(executor.map(function, arguments))
 
 
 def test_bucket_splits_shrinks_and_is_deleted(endpoint, other_endpoint):
@@ -161,9 +97,42 @@ def test_quota_is_exact_across_ranges(endpoint, scope):
             bucket.delete_objects(sorted(bucket.objects)[:deleted_count])
 
 
-def test_increasing_keys_split(endpoint):
+def test_one_deletion_of_a_new_connection_spans_many_ranges(endpoint):
+    bucket = SplittingBucket(endpoint, "wide")
+    run_concurrently(lambda index: bucket.put_object(f"{index * 7919 % 1000:03}", 128 << 10), range(150))
+    assert len(bucket.list_shard_sizes()) > 15
+    bucket.client = S3Endpoint(endpoint.cluster, "--retry-timeout", "60s").create_client(bucket.key)
+    bucket.delete_objects(list(bucket.objects))
+    assert "Contents" not in bucket.client.list_objects_v2(Bucket="wide")
+
+
+def test_increasing_keys_with_expiry_reuse_their_shards(endpoint):
     bucket = SplittingBucket(endpoint, "log")
-    for index in range(250):
-        bucket.put_object(f"2027/{index:06}")
-    bucket.wait_for_splits()
+    period_size = SHARD_SIZE // OBJECT_SIZE
+    shard_counts = []
+    for period in range(12):
+        for index in range(period_size):
+            bucket.put_object(f"{period:03}/{index:03}")
+        assert max(bucket.list_shard_sizes()) < 2 * SHARD_SIZE
+        if period >= 2:
+            bucket.delete_objects([key for key in bucket.objects if key.startswith(f"{period - 2:03}/")])
+        if period % 4 == 3:
+            wait_until(lambda: bucket.count_ranges() <= 5, "the merges of the emptied ranges")
+            shard_counts.append(len(bucket.list_shard_sizes()))
+    assert shard_counts[-1] < 12, shard_counts
     bucket.verify_objects(bucket.client)
+
+
+@pytest.mark.large
+def test_bucket_of_small_objects_grows_to_five_times_a_node(create_cluster):
+    capacity, shard_size, object_size = 256 << 20, 16 << 20, 128 << 10
+    endpoint = S3Endpoint(create_cluster(24, arguments=["--capacity", str(capacity)]), "--retry-timeout", "60s")
+    bucket = SplittingBucket(endpoint, "large", shard_size=shard_size)
+    while len(bucket.objects) * object_size < 5 * capacity:
+        bucket.put_random_objects(256, size=object_size)
+        assert max(bucket.list_shard_sizes()) < 2 * shard_size
+    assert run_concurrently(lambda key: bucket.client.get_object(Bucket="large", Key=key)["Body"].read(),
+                            bucket.objects) == list(bucket.objects.values())
+    while bucket.objects:
+        bucket.delete_objects(list(bucket.objects)[:1000])
+    wait_until(lambda: sum(bucket.list_shard_sizes()) < shard_size / 16, "the space of the deleted objects")

@@ -34,9 +34,9 @@ def parse_options(arguments):
                                    help="the directory of a running cluster to use")
         if name not in ("recovery", "upgrade", "names"):
             subparser.add_argument("--sharded-disks", type=int, default=0, help="add disks of a few shards each")
+            subparser.add_argument("--split-buckets", type=int, default=0, help="add buckets that split and merge")
         if name in ("s1", "s2", "s3"):
             subparser.add_argument("--sharded-buckets", type=int, default=0, help="add buckets with a few data shards")
-            subparser.add_argument("--split-buckets", type=int, default=0, help="add buckets that split and merge")
             subparser.add_argument("--hook", help="with --cluster: a shell command that performs `freeze NODE`, "
                                    "`resume NODE` and `throttle RATE NODE...`, and returns when that is done")
         subparser.set_defaults(cluster=None, hook=None, sharded_disks=0, sharded_buckets=0, split_buckets=0)

@@ -104,13 +104,13 @@ class OperatorLoad:
                                                   ("resize", "--size", f"{1024 + volume['generation']}M")])
         self.workload.record_command(verb, "volume", verb, volume["name"], *arguments)
 
-    def change_sharded_disk(self, volume):
-        """Detaching one shard would not make the whole disk refuse I/O, as the checker expects of a detachment."""
+    def change_shard(self, volume):
+        """Detaching one shard would not make the whole volume refuse I/O, as the checker expects."""
         shard = self.generator.choice(volume["shards"])
         choice = self.generator.random()
         if choice > 0.85 and shard["state"] == "attached" and shard["generation"] > 1:
             self.send_stale_verb({**shard, "name": volume["name"]})
-        elif choice < 0.2 and len(volume["shards"]) < MAX_SHARD_COUNT:
+        elif choice < 0.2 and volume["kind"] == "block" and len(volume["shards"]) < MAX_SHARD_COUNT:
             self.workload.record_command("growth", "volume", "resize", volume["name"],
                                          "--size", volume["size"] + volume["shards"][-1]["size"])
         else:
@@ -122,8 +122,9 @@ class OperatorLoad:
             choice = self.generator.random()
             if not volume or volume["state"] != "attached" or volume["move"]:
                 continue
-            if volume["kind"] == "block" and len(list_shards(volume)) > 1:
-                self.change_sharded_disk(volume)
+            is_sharded_disk = volume["kind"] == "block" and len(list_shards(volume)) > 1
+            if is_sharded_disk or volume["name"] in self.workload.split_names:
+                self.change_shard(volume)
             elif choice < 0.1:
                 self.detach_briefly(volume)
             elif choice < 0.25 and volume["generation"] > 1:

@@ -1,0 +1,76 @@
+// What the owners of a split bucket finish without a gateway or an operator, and what a scan finds.
+
+#include "gateway_fixture.h"
+
+namespace fhv::s3 {
+namespace {
+
+constexpr std::uint64_t kShardSize = 64 * kKiB;
+
+class SplitFleet : public SimulatedFleet {
+ protected:
+  SplitFleet() {
+    start_cluster(5, 5, 0);
+    const VolumeSpec spec{{.name = "data", .kind = VolumeKind::bucket, .shard_size = kShardSize}};
+    EXPECT_TRUE(caller->run_task(create_volume(get_transport(), spec, "test")));
+    process.emplace(*cluster, "client");
+    root = process->caller->run_task(process->client->open_volume("data")).value();
+  }
+  ~SplitFleet() override {
+    const ProcessContext context(process->caller->get_process());
+    root.reset();
+  }
+
+  // Bypasses the gateway, so that only the owners know of the effect.
+  template <typename Operation>
+  auto execute(std::uint32_t index, Operation operation, Bytes data = {}) {
+    VolumeClient& range = *process->caller->run_task(bucket::open_bucket_shard(*root, index)).value();
+    return process->caller->run_task(bucket::execute_operation(range, std::move(operation), std::move(data))).value();
+  }
+  // Shard 1 then has the lowest keys.
+  void split_root() {
+    for (const char* key : {"d", "b", "c", "e", "a"})
+      execute(0, bucket::PutObject{key}, Bytes::copy_from(std::string(kShardSize / 4, 'x')));
+    cluster->simulator.run_for(2s);
+    ASSERT_TRUE(execute(1, bucket::DescribeRange{}).reply.serves_key("a"));
+  }
+  VolumeView scan_root() {
+    const FleetView view = caller->run_task(scan_fleet(get_transport(), {.confirms_authority = true}));
+    return view.volumes.at(root->get_configuration().volume);
+  }
+
+  std::optional<GatewayProcess> process;
+  std::shared_ptr<VolumeClient> root;
+};
+
+TEST_F(SplitFleet, ScanListsTheOwnersOfOverlappingRanges) {
+  split_root();
+  EXPECT_EQ(scan_root().authoritative.size(), 1U);
+  const HistoryPosition epoch{root->get_configuration().generation, 0};
+  execute(1, bucket::FenceRange{epoch});
+  execute(1, bucket::SetBounds{epoch, 0, bucket::make_full_bounds()});
+  const VolumeView volume = scan_root();
+  EXPECT_EQ(volume.authoritative.size(), 2U);
+  EXPECT_TRUE(volume.damage.starts_with("shards 1 and 0 both serve the key")) << volume.damage;
+}
+
+TEST_F(SplitFleet, ClosingOneRangeByForceDeletesTheBucket) {
+  split_root();
+  execute(1, bucket::CloseBucket{.is_forced = true});
+  cluster->simulator.run_for(1min);
+  EXPECT_TRUE(scan_root().configuration.is_deleted);
+}
+
+TEST_F(SplitFleet, RecipientFreesABlobThatExpiresAfterItsArrival) {
+  const bucket::StageBlob stage{.key = "a", .size = kShardSize / 8, .is_required = true};
+  const bucket::BlobId blob = execute(0, stage).reply.blob;
+  execute(0, bucket::WriteChunk{blob, 0, "a"}, Bytes::copy_from(std::string(stage.size, 'x')));
+  split_root();
+  const bucket::ListShardBlobs listing{.lists_pinned = true};
+  EXPECT_EQ(execute(0, listing).reply.blobs.size(), 1U);
+  cluster->simulator.run_for(2 * std::chrono::milliseconds(bucket::kLeaseMs));
+  EXPECT_EQ(execute(0, listing).reply.blobs.size(), 0U);
+}
+
+}  // namespace
+}  // namespace fhv::s3

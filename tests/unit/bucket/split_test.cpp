@@ -1,0 +1,103 @@
+// The steps of a slice's transfer between a root and one range shard, in orders that only faults produce.
+
+#include "bucket_fixture.h"
+#include "client/bucket_settings.h"
+
+namespace fhv::bucket {
+namespace {
+
+using Verdict = AttachSlice::Verdict;
+
+class BucketSplit : public BucketTest {
+ protected:
+  BucketSplit() {
+    bucket_.edit_configuration().properties.size_bytes = 0;
+    Configuration& root = bucket_.edit_configuration();
+    append_shard_group(root, 2, 1, ShardType::range);
+    shard_.edit_configuration() = {
+        .volume = {3}, .generation = 1, .properties = make_shard_properties(root.volume, root.properties, 1)};
+    EXPECT_TRUE(scheduler_.run_task(copy_settings(bucket_, shard_)));
+  }
+
+  template <typename Operation>
+  auto execute_on_shard(Operation operation) {
+    return scheduler_.run_task(execute_operation(shard_, std::move(operation))).value();
+  }
+  // Detaches the root's keys from `start` on, and returns the only page of that slice.
+  AttachSlice detach_slice(std::string start) {
+    const BoundsVersion version = execute_ok(DescribeRange{}).reply.state.version;
+    const RangeState state = execute_ok(DetachSlice{version, 1, std::move(start)}).reply.state;
+    execute_ok(PinSlice{state.version});
+    const auto page = execute_ok(ReadSlice{state.version});
+    return {{0, state.version, state.outgoing}, page.reply.records, page.data, true, true};
+  }
+
+  MemoryBucket shard_;
+};
+
+TEST_F(BucketSplit, KeyIsServedByAtMostOneRangeAtEachStep) {
+  execute_ok(PutObject{"a"}, make_data(10, 'a'));
+  execute_ok(PutObject{"key"}, make_data(4 * kKiB, 'k'));
+  const AttachSlice page = detach_slice("b");
+  EXPECT_EQ(get_outcome(PutObject{"key"}), Outcome::wrong_range);
+  EXPECT_EQ(execute_on_shard(GetObject{"key"}).outcome, Outcome::wrong_range);
+  EXPECT_EQ(execute_on_shard(page).reply.verdict, Verdict::accepted);
+  EXPECT_EQ(execute_on_shard(GetObject{"key"}).data, make_data(4 * kKiB, 'k'));
+  EXPECT_EQ(get_outcome(GetObject{"key"}), Outcome::wrong_range);
+  execute_ok(FinishSlice{page.slice.version, true});
+  EXPECT_EQ(read_object({"a"}), std::string(10, 'a'));
+  EXPECT_EQ(execute_on_shard(GetObject{"a"}).outcome, Outcome::wrong_range);
+  EXPECT_LT(bucket_.get_allocated_bytes(), kKiB);
+}
+
+TEST_F(BucketSplit, LatePageFollowsTheFirstVerdict) {
+  execute_ok(PutObject{"key"}, make_data(10, 'o'));
+  const AttachSlice refused = detach_slice("b");
+  EXPECT_EQ(execute_on_shard(AttachSlice{refused.slice}).reply.verdict, Verdict::refused);
+  execute_ok(FinishSlice{refused.slice.version, false});
+  EXPECT_EQ(execute_on_shard(refused).reply.verdict, Verdict::refused);
+  EXPECT_EQ(execute_on_shard(GetObject{"key"}).outcome, Outcome::wrong_range);
+
+  const AttachSlice accepted = detach_slice("b");
+  EXPECT_EQ(execute_on_shard(accepted).reply.verdict, Verdict::accepted);
+  execute_on_shard(DeleteObjects{{"key"}});
+  EXPECT_EQ(execute_on_shard(accepted).reply.verdict, Verdict::accepted);
+  EXPECT_EQ(execute_on_shard(AttachSlice{accepted.slice}).reply.verdict, Verdict::accepted);
+  EXPECT_EQ(execute_on_shard(GetObject{"key"}).outcome, Outcome::no_such_object);
+}
+
+TEST_F(BucketSplit, BlobThatIsFreedBeforeTheTrimIsNotPinnedAgain) {
+  execute_ok(PutObject{.key = "key", .blob = stage_blob(kChunkSize, 'k')});
+  const AttachSlice page = detach_slice("b");
+  EXPECT_EQ(execute_on_shard(page).reply.verdict, Verdict::accepted);
+  execute_on_shard(DeleteObjects{{"key"}});
+  scheduler_.advance_time(std::chrono::milliseconds(2 * kRetirementGraceMs));
+  execute_on_shard(ReclaimSpace{});
+  const Releases releases = execute_on_shard(ListReleases{}).reply;
+  ASSERT_EQ(releases.ids.size(), 1U);
+  execute_ok(FreeShardBlobs{releases.ids});
+  execute_ok(FinishSlice{page.slice.version, true});
+  EXPECT_TRUE(execute_ok(ListShardBlobs{.lists_pinned = true}).reply.blobs.empty());
+  EXPECT_LT(bucket_.get_allocated_bytes(), kKiB);
+}
+
+TEST_F(BucketSplit, DonorDoesNotEndABlobInTransit) {
+  const BlobId blob = stage_blob(kChunkSize, 'k');
+  const AttachSlice page = detach_slice("b");
+  EXPECT_EQ(execute_on_shard(page).reply.verdict, Verdict::accepted);
+  EXPECT_EQ(execute_on_shard(PutObject{.key = "key", .blob = blob}).outcome, Outcome::ok);
+  reclaim_after(2 * kLeaseMs);
+  const ShardSegment location = execute_on_shard(GetObject{"key"}).reply.redirect.value();
+  EXPECT_EQ(execute_ok(ReadShardChunk{location.blob.id, location.segment}).data, make_data(kChunkSize, 'k'));
+}
+
+TEST_F(BucketSplit, FencedRangeDecidesNoSlice) {
+  execute_ok(PutObject{"key"});
+  const AttachSlice page = detach_slice("b");
+  execute_on_shard(FenceRange{execute_ok(FenceRange{}).reply.state.fence});
+  EXPECT_EQ(execute_on_shard(page).reply.verdict, Verdict::undecided);
+  EXPECT_EQ(execute_on_shard(GetObject{"key"}).outcome, Outcome::wrong_range);
+}
+
+}  // namespace
+}  // namespace fhv::bucket
