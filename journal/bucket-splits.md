@@ -26,4 +26,12 @@ After a loss, a range therefore serves nothing until a repair has fenced all ran
 ## Wrong guesses
 
 - A forced deletion first erased the range shards, and then the root. The simulator showed that this breaks R22. It now closes them first.
+- Closing the root like DeleteBucket made it deny its existence before its deletion was chosen, and a killed command left it closed for ever.
+  The simulator found both. A forced closing now answers 503, and the root's owner finishes the deletion. A deletion without force closes nothing,
+  since the owner's check can still refuse it.
+- Each trim pinned the blobs of its page, which only a repair needs. If the recipient freed a blob before the donor's trim, the trim recreated it,
+  and nothing referred to it: 4 of 600 simulated seeds.
+- Gateways watch the ranges that they wrote to, so a replaced blob that arrived in a slice waited for the hourly scan. The range's owner now watches too.
+- A connection needs a base in each range (R11), each proof takes two bytes of `HTTP/1.1 `, and so a DeleteObjects over six ranges failed.
+  It now reads every range's position first, and obtains one proof for all.
 - A range that could not split retried for ever, so an idle fleet never became quiet. Idle retries now back off to 15 minutes.

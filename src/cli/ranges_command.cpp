@@ -7,7 +7,7 @@ namespace fhv {
 namespace {
 
 Task<Status> run_ranges(const Arguments& arguments, Transport& transport) {
-  const std::string name = arguments.get_string("NAME");
+  const std::string name = arguments.get_text("NAME");
   const std::unique_ptr<Client> client = create_client(transport, {.retry_timeout = 10s});
   FHV_TRY_VALUE(co_return, root, co_await client->open_volume(name));
   if (root->get_configuration().properties.kind != VolumeKind::bucket)

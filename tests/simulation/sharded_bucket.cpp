@@ -228,8 +228,10 @@ Task<Status> compare_blobs(Transport& transport, VolumeId root_id, bool has_lost
   FHV_TRY(co_return, co_await bucket::visit_ranges(*root, add_locations));
   if (has_range_shards(root->get_configuration().properties))
     FHV_TRY(co_return, co_await check_ranges(transport, *root, report));
-  if (has_lost_writes) std::erase_if(expected, [&](const auto& blob) { return !initially_stored.contains(blob); });
   FHV_TRY_VALUE(co_return, stored, co_await list_stored_blobs(*root));
+  // A postponed split can have pinned further blobs meanwhile.
+  const auto is_lost = [&](const auto& blob) { return !initially_stored.contains(blob) && !stored.contains(blob); };
+  if (has_lost_writes) std::erase_if(expected, is_lost);
   if (!stored.empty()) report.increment_counter("compared_shard_blobs", stored.size());
   FHV_TRY_VALUE(co_return, part_count, co_await count_parts(*root));
   if (stored == expected && (has_lost_writes || stored.size() <= part_count)) co_return Status();
