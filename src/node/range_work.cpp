@@ -9,8 +9,9 @@ namespace {
 
 // Bounds the reads that a stream of mutations causes.
 constexpr Duration kMinCheckInterval = 10ms;
-// Work that no request waits for, and that cannot proceed, is repeated ever more rarely in an idle bucket.
+// Work that no request waits for, and that cannot proceed, is repeated a few times in an idle bucket, and then rarely.
 constexpr Duration kMinIdleRetryDelay = 30s;
+constexpr Duration kFrequentRetryDuration = 2min;
 constexpr Duration kMaxIdleRetryDelay = 15min;
 // Less than any object takes.
 constexpr std::uint64_t kMinObjectBytes = 32;
@@ -65,7 +66,8 @@ class RangeWork::Workers {
     if (progress == Progress::advanced) last_change_time_ = get_time();
     const Duration idle_time = get_time() - last_change_time_;
     if (progress == Progress::idle || is_urgent || idle_time < kMinIdleRetryDelay) return progress;
-    if (!std::exchange(is_retry_scheduled_, true)) volume_.spawn(notify_after(std::min(idle_time, kMaxIdleRetryDelay)));
+    if (!std::exchange(is_retry_scheduled_, true))
+ volume_.spawn(notify_after(idle_time < kFrequentRetryDuration ? idle_time : kMaxIdleRetryDelay));
     return Progress::idle;
   }
 

@@ -23,6 +23,11 @@ class BucketSplit : public BucketTest {
   auto execute_on_shard(Operation operation) {
     return scheduler_.run_task(execute_operation(shard_, std::move(operation))).value();
   }
+  BlobId stage_local_blob() {
+    const BlobId blob = execute_ok(StageBlob{.key = "key", .size = kMaxRootOnlySize, .is_required = true}).reply.blob;
+    execute_ok(WriteChunk{blob, 0, "key"}, make_data(kMaxRootOnlySize, 'k'));
+    return blob;
+  }
   // Detaches the root's keys from `start` on, and returns the only page of that slice.
   AttachSlice detach_slice(std::string start) {
     const BoundsVersion version = execute_ok(DescribeRange{}).reply.state.version;
@@ -67,7 +72,7 @@ TEST_F(BucketSplit, LatePageFollowsTheFirstVerdict) {
 }
 
 TEST_F(BucketSplit, BlobThatIsFreedBeforeTheTrimIsNotPinnedAgain) {
-  execute_ok(PutObject{.key = "key", .blob = stage_blob(kChunkSize, 'k')});
+  execute_ok(PutObject{.key = "key", .blob = stage_local_blob()});
   const AttachSlice page = detach_slice("b");
   EXPECT_EQ(execute_on_shard(page).reply.verdict, Verdict::accepted);
   execute_on_shard(DeleteObjects{{"key"}});
@@ -82,13 +87,13 @@ TEST_F(BucketSplit, BlobThatIsFreedBeforeTheTrimIsNotPinnedAgain) {
 }
 
 TEST_F(BucketSplit, DonorDoesNotEndABlobInTransit) {
-  const BlobId blob = stage_blob(kChunkSize, 'k');
+  const BlobId blob = stage_local_blob();
   const AttachSlice page = detach_slice("b");
   EXPECT_EQ(execute_on_shard(page).reply.verdict, Verdict::accepted);
   EXPECT_EQ(execute_on_shard(PutObject{.key = "key", .blob = blob}).outcome, Outcome::ok);
   reclaim_after(2 * kLeaseMs);
   const ShardSegment location = execute_on_shard(GetObject{"key"}).reply.redirect.value();
-  EXPECT_EQ(execute_ok(ReadShardChunk{location.blob.id, location.segment}).data, make_data(kChunkSize, 'k'));
+  EXPECT_EQ(execute_ok(ReadShardChunk{location.blob.id, location.segment}).data, make_data(kMaxRootOnlySize, 'k'));
 }
 
 TEST_F(BucketSplit, FencedRangeDecidesNoSlice) {
