@@ -33,5 +33,6 @@ After a loss, a range therefore serves nothing until a repair has fenced all ran
   and nothing referred to it: 4 of 600 simulated seeds.
 - Gateways watch the ranges that they wrote to, so a replaced blob that arrived in a slice waited for the hourly scan. The range's owner now watches too.
 - A connection needs a base in each range (R11), each proof takes two bytes of `HTTP/1.1 `, and so a DeleteObjects over six ranges failed.
-  It now reads every range's position first, and obtains one proof for all.
+  It now reads every range's position first, and obtains one proof for all. That still failed over 100 ranges, where the deletions
+  caused merges and each arrival needed a further proof. The ranges now run concurrently, and wait for each other before a proof.
 - A range that could not split retried for ever, so an idle fleet never became quiet. Idle retries now back off to 15 minutes.

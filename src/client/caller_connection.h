@@ -7,6 +7,8 @@
 
 namespace fhv {
 
+class ProofBatch;
+
 // The connection over which a gateway's own client sent a mutation. That client may close it and write again elsewhere,
 // and the mutation must then not overwrite the later write (R11).
 class CallerConnection {
@@ -42,6 +44,7 @@ class CallerConnection {
   bool reuses_bases = false;
   // Whether already the first refusal of a mutation reserves its ranges, so that it needs only one proof.
   bool has_few_probes = false;
+  ProofBatch* proof_batch = nullptr;  // While it is set, mutations get their proofs from it.
 
  protected:
   // As in PeerWatch. The written size is absent if the connection needs no proof.

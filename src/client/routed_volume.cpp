@@ -1,6 +1,7 @@
 #include "client/routed_volume.h"
 
 #include "base/metrics.h"
+#include "client/proof_batch.h"
 #include "rpc/handshake_refusal.h"
 #include "volume/file/commands.h"
 #include "volume/request_class.h"
@@ -183,7 +184,8 @@ Task<Result<IoReply>> RoutedVolume::send_for_connection(IoRequest& request, Call
     if (may_reuse_base && !is_current) connection.offer_base(get_configuration().volume, known);
     if (!may_reuse_base || valid.position.generation == 0) {
       bool is_open = co_await connection.confirm_open();
-      if (is_open) is_open = co_await connection.await_proof(probe_lock);
+      ProofBatch* const batch = connection.proof_batch;
+      if (is_open) is_open = co_await (batch != nullptr ? batch->await_proof() : connection.await_proof(probe_lock));
       if (!is_open) {
         co_return make_error(ErrorCode::conflict,
                              "the write could overwrite a later one, and the client may have closed its connection");

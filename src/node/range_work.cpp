@@ -67,7 +67,7 @@ class RangeWork::Workers {
     const Duration idle_time = get_time() - last_change_time_;
     if (progress == Progress::idle || is_urgent || idle_time < kMinIdleRetryDelay) return progress;
     if (!std::exchange(is_retry_scheduled_, true))
- volume_.spawn(notify_after(idle_time < kFrequentRetryDuration ? idle_time : kMaxIdleRetryDelay));
+      volume_.spawn(notify_after(idle_time < kFrequentRetryDuration ? idle_time : kMaxIdleRetryDelay));
     return Progress::idle;
   }
 

@@ -115,6 +115,7 @@ class BucketHandle {
   Task<S3Result<bool>> check_version(const std::string& object_key, bucket::ContentVersion version);
 
   Gateway& get_gateway() const { return gateway_; }
+  CallerConnection* get_connection() const { return connection_; }
   // True if the volume exists, and answered that the bucket is being deleted.
   bool is_closed() const { return is_closed_; }
   // Precondition: execute has succeeded.

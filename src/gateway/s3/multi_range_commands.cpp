@@ -1,5 +1,7 @@
 #include "gateway/s3/multi_range_commands.h"
 
+#include "client/proof_batch.h"
+
 namespace fhv::s3 {
 namespace {
 
@@ -13,8 +15,15 @@ Task<S3Status> run_per_range(BucketHandle& bucket, std::vector<std::string> keys
   const bucket::RangeRouter& router = bucket.get_gateway().routers.get_router(bucket.get_volume());
   std::map<std::uint32_t, std::vector<std::string>> parts;
   for (std::string& key : keys) parts[router.find_range(key)].push_back(std::move(key));
+  std::optional<ProofBatch> batch;
+  if (parts.size() > 1 && bucket.get_connection() != nullptr) batch.emplace(*bucket.get_connection(), parts.size());
+  const PartFunction run_in_batch = [&](std::vector<std::string> part) -> Task<S3Status> {
+    S3Status status = co_await run_part(std::move(part));
+    if (batch) batch->record_finished_task();
+    co_return status;
+  };
   std::vector<Task<S3Status>> tasks;
-  for (auto& [index, part] : parts) tasks.push_back(run_part(std::move(part)));
+  for (auto& [index, part] : parts) tasks.push_back(run_in_batch(std::move(part)));
   S3Status result;
   // SlowDown says that nothing has changed, so any other error takes precedence.
   for (S3Status& status : co_await await_all(std::move(tasks))) {
@@ -65,12 +74,13 @@ Task<S3Result<bool>> offer_range_bases(BucketHandle& bucket, CallerConnection& c
 Task<S3Status> delete_keys(BucketHandle& bucket, bucket::DeleteObjects command, bool& has_deleted) {
   const PartFunction delete_part = [&](std::vector<std::string> keys) -> Task<S3Status> {
     bucket::DeleteObjects part = command;
-    part.keys = std::move(keys);
+    auto first = keys.begin();
     do {
+      part.keys.assign(first, first + std::min<std::ptrdiff_t>(keys.end() - first, bucket::kMaxDeleteCount));
       FHV_TRY_VALUE(co_return, result, co_await bucket.execute(part));
       has_deleted = true;
-      part.keys.erase(part.keys.begin(), part.keys.end() - result.reply.skipped_count);
-    } while (!part.keys.empty());
+      first += std::ssize(part.keys) - result.reply.skipped_count;
+    } while (first != keys.end());
     co_return S3Status();
   };
   co_return co_await run_per_range(bucket, std::exchange(command.keys, {}), delete_part);

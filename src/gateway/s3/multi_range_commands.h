@@ -15,7 +15,8 @@ Task<S3Result<bucket::ListReply>> list_entries(BucketHandle& bucket, bucket::Lis
 Task<S3Result<bool>> offer_range_bases(BucketHandle& bucket, CallerConnection& connection,
                                        std::vector<std::string> keys);
 
-// Sets `has_deleted` once a part of `command` has taken effect. The ranges run their parts concurrently.
+// Sets `has_deleted` once a part of `command` has taken effect. It can have any number of keys, and the ranges run
+// their parts concurrently.
 Task<S3Status> delete_keys(BucketHandle& bucket, bucket::DeleteObjects command, bool& has_deleted);
 
 }  // namespace fhv::s3

@@ -145,14 +145,14 @@ Task<S3Result<DeletionBatch>> read_deletions(Context& context) {
   co_return batch;
 }
 
-// Each conditional deletion is a command of its own. The others share commands.
+// Each conditional deletion is a command of its own. Adjacent others form one group.
 std::vector<std::vector<Deletion*>> group_deletions(std::span<Deletion> deletions) {
   std::vector<std::vector<Deletion*>> groups(1);  // An empty group still checks the access key.
   for (Deletion& deletion : deletions) {
     if (!deletion.status) continue;
     const std::vector<Deletion*>& last = groups.back();
     const bool is_shareable = last.empty() || (!last.front()->condition.if_match && !deletion.condition.if_match);
-    if (!is_shareable || last.size() == bucket::kMaxDeleteCount) groups.emplace_back();
+    if (!is_shareable) groups.emplace_back();
     groups.back().push_back(&deletion);
   }
   return groups;
