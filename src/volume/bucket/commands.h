@@ -23,9 +23,9 @@
 #include "base/bytes.h"
 #include "base/ids.h"
 #include "ownership/configuration.h"
-#include "volume/bucket/tenant_commands.h"
 #include "volume/bucket/range_commands.h"
 #include "volume/bucket/settings_commands.h"
+#include "volume/bucket/tenant_commands.h"
 
 namespace fhv::bucket {
 
@@ -660,10 +660,10 @@ struct Command {
                AbortUpload, PutKey, ListKeys, CheckVersions, AdmitChunk, ListReleases, ConfirmReleases, OpenShardBlob,
                WriteShardChunk, SealShardBlob, ReadShardChunk, FreeShardBlobs, SettleAllowance, SetTenantQuota,
                RequestAllowance, ListAllowances, ListShardBlobs, AdmitCreation, RecordCopy, GetTenantQuota,
-               UpdateTenantQuota, AssignShard,
-               ReportShardUsage, DescribeRange, FindLastKey, DetachSlice, ReadSlice, PinSlice, AttachSlice, FinishSlice,
-               TrimRange, FenceRange, SetBounds, PublishRange, ListRanges, RecordProgress, PutSetting, GetSettings,
-               ReadSettings, ApplySettings, BeginClosing, CancelClosing, FindBounds>
+               UpdateTenantQuota, AssignShard, ReportShardUsage, DescribeRange, FindLastKey, DetachSlice, ReadSlice,
+               PinSlice, AttachSlice, FinishSlice, TrimRange, FenceRange, SetBounds, PublishRange, ListRanges,
+               RecordProgress, PutSetting, GetSettings, ReadSettings, ApplySettings, BeginClosing, CancelClosing,
+               FindBounds>
       operation;
   bool supports_shards = true;  // Only an owner of release 0.4 reads it.
   // Of the settings on which the gateway has based the command. Later ones make it fail with `settings_changed`.
