@@ -184,8 +184,11 @@ Task<Result<IoReply>> RoutedVolume::send_for_connection(IoRequest& request, Call
     if (may_reuse_base && !is_current) connection.offer_base(get_configuration().volume, known);
     if (!may_reuse_base || valid.position.generation == 0) {
       bool is_open = co_await connection.confirm_open();
-      ProofBatch* const batch = connection.proof_batch;
-      if (is_open) is_open = co_await (batch != nullptr ? batch->await_proof() : connection.await_proof(probe_lock));
+      if (is_open && connection.proof_batch != nullptr) {
+        is_open = co_await connection.proof_batch->await_proof();
+      } else if (is_open) {
+        is_open = co_await connection.await_proof(probe_lock);
+      }
       if (!is_open) {
         co_return make_error(ErrorCode::conflict,
                              "the write could overwrite a later one, and the client may have closed its connection");

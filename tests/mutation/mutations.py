@@ -77,7 +77,7 @@ MUTATIONS = [
     Mutation("R10-client-forgets-unknown", "client/routed_volume.cpp", "may_have_executed |=", "may_have_executed ="),
     force_false("R11-old-epoch-accepted", "replication/owner_pipeline_requests.cpp", "request.client_epoch < epoch"),
     force_false("R11-conflict-ignored", "replication/recent_writes.cpp",
-                "base && !is_reserved && has_conflict(*base, footprint)"),
+                "!is_reserved && has_conflict(*base, footprint)"),
     force_false("R11-forgotten-writes-ignored", "replication/recent_writes.cpp",
                 "known < forgotten_.get_last_foreign(base.connection)", "replication_test"),
     Mutation("R11-base-passes-foreign-write", "replication/recent_writes.cpp", "? committed : 0;",
