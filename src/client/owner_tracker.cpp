@@ -264,12 +264,14 @@ Task<> OwnerTracker::run_relayed_poll(std::string relay_name) {
   relayed_poll_start_times_.erase(relay_name);
 }
 
+// After a failover, the relay returns the answer of the new owner, which the client has not failed to reach.
 Task<bool> OwnerTracker::poll_through_relay(const std::string& relay_name) {
+  const Member unreachable_owner = configuration_.owner;
   const Result<VolumeStatus> status =
       co_await transport_.call(relay_name, RelayLocateRequest{make_poll_request(configuration_.generation)});
   if (status) observe_status(*status);
   const bool is_owner_answer = status && locator_.admit_report(status->node, status->banned_nodes) &&
-                               status->node == configuration_.owner &&
+                               status->node == configuration_.owner && status->node == unreachable_owner &&
                                status->configuration.generation == configuration_.generation;
   if (is_owner_answer && unanswered_since_) {
     const auto current = relayed_poll_start_times_.find(relay_name_);
