@@ -5,11 +5,13 @@
 #include <rocksdb/convenience.h>
 #include <rocksdb/db.h>
 #include <rocksdb/filter_policy.h>
+#include <rocksdb/sst_file_writer.h>
 #include <rocksdb/table.h>
 #include <rocksdb/utilities/table_properties_collectors.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <mutex>
 #include <set>
 #include <thread>
@@ -33,6 +35,8 @@ constexpr std::size_t kDeletionWindow = 4096;
 constexpr std::size_t kDeletionTrigger = 3072;
 // A smaller deleted range is left to the regular compactions.
 constexpr std::uint64_t kMinCompactedRangeSize = 256 * kKiB;
+// With fewer bytes of keys, a commit's time is that of its syncs.
+constexpr std::uint64_t kMinIngestedBytes = kMiB;
 constexpr const char* kStampProperty = "fhv.highest_stamps";
 
 constexpr const char* kDamageMarkerName = "DAMAGED";
@@ -255,6 +259,63 @@ std::vector<rocksdb::ColumnFamilyDescriptor> list_families() {
           {"keys", make_family_options(Family::keys)}};
 }
 
+// An ingested table is not compacted for its deletions.
+bool should_ingest(const WriteBuffers& buffers) {
+  const auto has_few_deletions = [](const auto& buffer) { return buffer->get_deletion_count() < kDeletionTrigger; };
+  return buffers[std::to_underlying(Family::keys)]->get_byte_count() >= kMinIngestedBytes &&
+         std::ranges::all_of(buffers, has_few_deletions);
+}
+
+std::filesystem::path get_ingested_path(const std::filesystem::path& path, std::size_t family) {
+  return path / fmt::format("ingested-{}.tmp", family);
+}
+
+void remove_ingested_files(const std::filesystem::path& path) {
+  for (std::size_t family = 0; family < kFamilyCount; ++family) ::unlink(get_ingested_path(path, family).c_str());
+}
+
+// Durably. Precondition: `buffer` has a change.
+rocksdb::Status write_table(rocksdb::DB& database, rocksdb::ColumnFamilyHandle* family, const WriteBuffer& buffer,
+                            const std::string& path) {
+  const rocksdb::Options options = database.GetOptions(family);
+  rocksdb::SstFileWriter writer(rocksdb::EnvOptions(options), options, family, /*invalidate_page_cache=*/false);
+  rocksdb::Status status = writer.Open(path);
+  std::vector<KeyRange> ranges = buffer.get_deleted_ranges();
+  std::ranges::sort(ranges, {}, &KeyRange::start);
+  auto next_range = ranges.begin();
+  std::string_view deleted_end;
+  for (auto next = buffer.find_lower_bound({}); status.ok() && next.get_entry() != nullptr; next.advance()) {
+    const WriteBuffer::Entry& entry = *next.get_entry();
+    for (; next_range != ranges.end() && next_range->start <= entry.key; ++next_range)
+      deleted_end = std::max<std::string_view>(deleted_end, next_range->end);
+    if (entry.key < deleted_end) continue;  // A table's deleted ranges do not cover its own entries.
+    status = entry.is_deleted ? writer.Delete(entry.key) : writer.Put(entry.key, entry.get_value());
+  }
+  for (const KeyRange& range : ranges) {
+    if (status.ok()) status = writer.DeleteRange(range.start, range.end);
+  }
+  return status.ok() ? writer.Finish() : status;
+}
+
+// The buffers are sorted, so a memtable would only triple the time. A table that overlaps no other one also goes
+// straight to the last level. One change of the manifest adds the tables of all families.
+rocksdb::Status ingest_buffers(rocksdb::DB& database, const std::vector<rocksdb::ColumnFamilyHandle*>& families,
+                               const WriteBuffers& buffers, const std::filesystem::path& path) {
+  rocksdb::IngestExternalFileOptions options;
+  options.move_files = true;
+  options.write_global_seqno = false;  // It would invalidate the file's parity.
+  std::vector<rocksdb::IngestExternalFileArg> arguments;
+  rocksdb::Status status;
+  for (std::size_t family = 0; family < kFamilyCount && status.ok(); ++family) {
+    if (buffers[family]->get_byte_count() == 0 && buffers[family]->get_deleted_ranges().empty()) continue;
+    arguments.push_back({families[family], {get_ingested_path(path, family)}, options});
+    status = write_table(database, families[family], *buffers[family], arguments.back().external_files.front());
+  }
+  if (status.ok()) status = database.IngestExternalFiles(arguments);
+  if (!status.ok()) remove_ingested_files(path);
+  return status;
+}
+
 // Converts the tables of format 1. RocksDB rewrites its other files at each start. A table that cannot be converted
 // stays readable, and the next start tries again.
 void add_parity_to_tables(const std::filesystem::path& path) {
@@ -285,6 +346,7 @@ Result<std::unique_ptr<Database>> Database::open(const std::filesystem::path& pa
                       resolve_descriptor_paths(path));
   }
   add_parity_to_tables(path);
+  remove_ingested_files(path);
   auto database = std::make_unique<Database>(path);
   const rocksdb::Status status = rocksdb::DB::Open(make_database_options(*database->environment_, should_create), path,
                                                    list_families(), &database->handles_, &database->database_);
@@ -352,6 +414,11 @@ std::uint64_t Database::get_file_bytes() const {
 }
 
 Status Database::commit(const WriteBuffers& buffers) {
+  // Only the flush below recovers from a full file system.
+  if (!needs_resume_ && should_ingest(buffers)) {
+    const rocksdb::Status status = ingest_buffers(*database_, handles_, buffers, path_);
+    if (!status.IsNoSpace()) return convert_status(status, path_);
+  }
   rocksdb::WriteBatch batch(/*reserved_bytes=*/buffers[0]->get_byte_count() + buffers[1]->get_byte_count());
   for (std::size_t family = 0; family < kFamilyCount; ++family) {
     for (auto next = buffers[family]->find_lower_bound({}); const auto* entry = next.get_entry(); next.advance()) {

@@ -222,6 +222,17 @@ class ParityFileSystem final : public rocksdb::FileSystemWrapper {
                       IODebugContext* context) override {
     return retry_while_full(waiter_, [&] { return target()->RenameFile(source, destination, options, context); });
   }
+  // RocksDB links only a table that it ingests, and deletes the first name afterwards. A crash in between would leave a
+  // name through which the next commit truncates that table.
+  IOStatus LinkFile(const std::string& source, const std::string& destination, const IOOptions& options,
+                    IODebugContext* context) override {
+    return RenameFile(source, destination, options, context);
+  }
+  // RocksDB then omits its second sync of such a table.
+  IOStatus ReopenWritableFile(const std::string& path, const FileOptions&, std::unique_ptr<rocksdb::FSWritableFile>*,
+                              IODebugContext*) override {
+    return IOStatus::NotSupported("append after the parity of", path);
+  }
   IOStatus GetFileSize(const std::string& path, const IOOptions&, std::uint64_t* size, IODebugContext*) override {
     const auto file = ParityFile::open(path);
     *size = file ? (*file)->get_data_size() : 0;

@@ -51,11 +51,15 @@ class WriteBuffer {
 
   // The value is the concatenation of `value` and `suffix`.
   void put_value(std::string_view key, std::string_view value, std::string_view suffix);
-  void delete_key(std::string_view key) { find_or_add_entry(key).is_deleted = true; }
+  void delete_key(std::string_view key) {
+    find_or_add_entry(key).is_deleted = true;
+    ++deletion_count_;
+  }
   void delete_range(KeyRange range) { deleted_ranges_.push_back(std::move(range)); }
 
   const std::vector<KeyRange>& get_deleted_ranges() const { return deleted_ranges_; }
   std::uint64_t get_byte_count() const { return byte_count_; }
+  std::uint64_t get_deletion_count() const { return deletion_count_; }  // Of the calls of delete_key.
 
  private:
   struct Slot;
@@ -73,6 +77,7 @@ class WriteBuffer {
   Node* last_leaf_ = nullptr;  // Of the last change. A transfer's next key usually belongs there too.
   std::vector<KeyRange> deleted_ranges_;
   std::uint64_t byte_count_ = 0;
+  std::uint64_t deletion_count_ = 0;
 };
 
 }  // namespace fhv::store
