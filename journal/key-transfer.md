@@ -22,3 +22,14 @@ Up to 32 pulls of 1 ms each were ready in one pass of a loop, and a tenant's wri
 
 An image is a RocksDB snapshot, the frozen write buffer, and a copy of at most 1,024 entries of the active buffer. A range that has more ends
 early. A range that starts with fewer than 64 keys stays on the loop, so a disk's move has no further handoff or round trip.
+
+## Checkpoints
+
+With the scans on workers, the destination's loop was half idle, and waited for checkpoints. One thread inserted the sorted write buffer into a
+memtable, at 0.65 µs per key, and another then flushed it, at 0.45 µs. A commit of 1 MiB of keys or more now writes its tables directly, and ingests those of
+both families in one change of the manifest. That is as atomic as the flush, so the log's replay is unchanged.
+
+- The first version refused deleted ranges, and so almost never ran: every freed segment deletes a range of summaries.
+- A commit with many deletions still flushes, since only a flushed table is marked for compaction by its deletions. So does one that meets a full disk.
+- RocksDB ingests by a hard link. After a crash, the leftover name would let the next commit truncate a live table, so the link is a rename.
+- The faults of ingestion in RocksDB 7.8 (pull requests 5958 and 10922) need unflushed writes, and the memtable is empty between commits.
