@@ -8,6 +8,7 @@ namespace fhv {
 namespace {
 
 constexpr Duration kProbeInterval = 1s;
+constexpr Duration kSuspicionDelay = 500ms;
 constexpr Duration kOutageSpread = 5s;
 constexpr Duration kFailoverPeriod = 7s;
 constexpr Duration kProbeTimeout = 2500ms;
@@ -48,8 +49,25 @@ Task<> NodeMonitor::run_probes() {
     }
     has_new_mass_outage_ = silent_hosts.size() > 1;
     std::erase_if(nodes_, [&](const auto& node) { return !names.contains(node.first) && !node.second.is_probing; });
-    co_await sleep_for(kProbeInterval);
+    const Instant probe_time = get_time();
+    co_await sleep_until(probe_time + kSuspicionDelay);
+    if (silence_observer_ && silent_hosts.empty()) report_new_silence(entries, probe_time);
+    co_await sleep_until(probe_time + kProbeInterval);
   }
+}
+
+void NodeMonitor::report_new_silence(const std::vector<NodeEntry>& entries, Instant probe_time) {
+  std::set<std::string> node_names, host_names;
+  for (const NodeEntry& entry : entries) {
+    const NodeHealth& health = nodes_.at(entry.name);
+    // A node that is always slow is reported once.
+    if (!health.is_probing || health.answer_time < probe_time - kProbeInterval - kSuspicionDelay ||
+        health.probe_duration >= kSuspicionDelay)
+      continue;
+    node_names.insert(entry.name);
+    host_names.insert(get_host_name(entry));
+  }
+  if (host_names.size() == 1) silence_observer_(node_names);
 }
 
 // Nodes that became unresponsive together tend to return together. Without this, the end of a rack's outage would leave

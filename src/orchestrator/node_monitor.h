@@ -1,6 +1,8 @@
 #pragma once
 
+#include <functional>
 #include <map>
+#include <set>
 
 #include "fleet/view.h"
 #include "orchestrator/link_rate.h"
@@ -29,6 +31,9 @@ class NodeMonitor {
  public:
   // `transport` must outlive the monitor.
   explicit NodeMonitor(Transport& transport);
+  // `observer` is called with the nodes of a host that has just missed half a second of a probe, if no other has.
+  using SilenceObserver = std::function<void(const std::set<std::string>& node_names)>;
+  void set_silence_observer(SilenceObserver observer) { silence_observer_ = std::move(observer); }
   const std::map<std::string, NodeHealth>& get_nodes() const { return nodes_; }
   // True for the first seconds in which several hosts are silent, since their busy volumes then fail over.
   bool has_new_mass_outage() const { return has_new_mass_outage_; }
@@ -37,6 +42,7 @@ class NodeMonitor {
 
  private:
   Task<> run_probes();
+  void report_new_silence(const std::vector<NodeEntry>& entries, Instant probe_time);
   void extend_grace(Instant outage_start);
   Task<> spread_bans(NodeStatus status);
   Task<> probe_node(std::string name, Duration timeout);
@@ -46,6 +52,7 @@ class NodeMonitor {
   std::vector<NodeId> banned_nodes_;
   std::vector<NodeEntry> unlisted_nodes_;
   bool has_new_mass_outage_ = false;
+  SilenceObserver silence_observer_;
   TaskScope tasks_;
 };
 

@@ -205,6 +205,25 @@ const NodeStatus* Reconciler::find_last_status(const std::string& node_name) con
   return health != monitor_.get_nodes().end() && health->second.last_status ? &*health->second.last_status : nullptr;
 }
 
+// The partners' own checks then run during the rest of the probe's timeout, and not after it. A verdict applies to all
+// volumes of a pair of nodes, so each partner gets one report.
+void Reconciler::report_silent_nodes(const std::set<std::string>& node_names) {
+  std::set<std::pair<NodeId, NodeId>> reported_pairs;
+  for (const auto& [id, volume] : view_.volumes) {
+    const Configuration& configuration = volume.configuration;
+    for (const Role role : {Role::owner, Role::mirror}) {
+      const Member& silent = get_member(configuration, role);
+      const Member& partner = get_other_copy(configuration, role);
+      if (!is_live(volume) || !node_names.contains(silent.name) ||
+          !reported_pairs.emplace(silent.id, partner.id).second)
+        continue;
+      actions_.spawn([](Task<Result<VolumeStatus>> call) -> Task<> {
+        co_await call;
+      }(transport_.call(partner.name, ReportUnresponsiveRequest{{id, partner.id, configuration.generation}})));
+    }
+  }
+}
+
 bool Reconciler::is_scan_due() const {
   if (is_scan_requested_) return true;
   const Duration age = get_time() - *scan_time_;

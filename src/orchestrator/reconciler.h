@@ -33,6 +33,8 @@ class Reconciler {
   Reconciler(Transport& transport, ReconcilerOptions options)
       : transport_(transport), options_(std::move(options)), monitor_(transport) {
     if (options_.is_background && options_.marks_slow_hosts) slow_host_detector_.emplace(transport_, monitor_);
+    if (options_.is_background)
+      monitor_.set_silence_observer([this](const auto& names) { report_silent_nodes(names); });
   }
 
   // Yields true if it ran a full scan. Unless ReconcilerOptions::is_background, only a requested scan counts, which
@@ -81,6 +83,7 @@ class Reconciler {
   PlanInput make_input();
   std::map<std::string, std::size_t> choose_relocation_limits(const std::set<std::string>& draining_names);
   void update_unreachable_peers(PlanInput& input);
+  void report_silent_nodes(const std::set<std::string>& node_names);
   void record_rolled_back_moves();
   void mark_cut_off_volumes();
   Task<> run_action(PlannedAction action, Duration delay);

@@ -70,7 +70,7 @@ bool DiskLoss::is_redundancy_restored() {
 bool DiskLoss::has_budget() {
   if (oracle_.damaged_host != nullptr && abandoned_host_ == nullptr && is_redundancy_restored())
     oracle_.damaged_host = nullptr;
-  return oracle_.damaged_host == nullptr;
+  return oracle_.damaged_host == nullptr && !is_suspended_;
 }
 
 void DiskLoss::take_snapshot(const SimulatedHost& host) {

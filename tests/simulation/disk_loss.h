@@ -12,6 +12,8 @@ class DiskLoss {
       : cluster_(cluster), oracle_(oracle), report_(report) {}
 
   bool has_budget();
+  // While it is suspended, there is no budget.
+  void set_suspended(bool is_suspended) { is_suspended_ = is_suspended; }
   // Keeps the host's durable state as a candidate for restore_old_disk.
   void take_snapshot(const SimulatedHost& host);
   // Precondition for these three: has_budget(), and `host` is not running.
@@ -50,6 +52,7 @@ class DiskLoss {
   std::vector<NodeId> erased_ids_;
   std::vector<std::string> lost_disk_names_;
   SimulatedHost* abandoned_host_ = nullptr;
+  bool is_suspended_ = false;
 };
 
 }  // namespace fhv::simulation

@@ -1,5 +1,6 @@
 #include "simulation/fault_injector.h"
 
+#include "fleet/resumption.h"
 #include "node/metadata.h"
 
 namespace fhv::simulation {
@@ -36,10 +37,15 @@ void FaultInjector::start() {
   for (const SimulatedHost& host : cluster_.hosts) disk_loss_.take_snapshot(host);
   random_.schedule(scenario_.fault_interval, [this] { run_periodic_fault(); });
   if (scenario_.has_slow_hosts) slow_down_host();
+  if (!scenario_.has_skips) return;
+  skip_operator_ = cluster_.create_caller("skip");
+  skip_operator_->spawn(run_skips());
 }
 
 void FaultInjector::stop() {
   is_active_ = false;
+  skip_operator_.reset();
+  disk_loss_.set_suspended(false);
   random_.run_for(1ms);  // Lets the crashes that have begun finish.
   cluster_.network.set_options(scenario_.cluster.network);
   for (auto& [index, recover] : std::exchange(pending_recoveries_, {})) recover();
@@ -177,6 +183,34 @@ void FaultInjector::apply_fault(FaultType type, SimulatedHost& host) {
         workload_.restart_client(random_.draw_below(scenario_.client_count));
         operators_.restart_operator(random_.draw_below(scenario_.operator_count));
       });
+  }
+}
+
+// The operator's assertion is true: no host other than the skipped one has lost state, or does during the command
+// (R33).
+Task<> FaultInjector::run_skips() {
+  constexpr Duration kAbsenceDuration = 20s;
+  for (;; co_await sleep_for(kAbsenceDuration)) {
+    co_await sleep_for(random_.draw_duration(1ms, scenario_.fault_phase_duration / 2));
+    const SimulatedHost& missing = disk_loss_.has_budget() ? draw_victim() : *oracle_.damaged_host;
+    disk_loss_.set_suspended(true);
+    random_.schedule({}, [this, &missing, kAbsenceDuration] {
+      if (!is_active_) return;
+      std::set<std::string> other_names(machine_names_.begin(), machine_names_.end());
+      other_names.erase(missing.get_name());
+      if (random_.draw_chance(0.5)) {
+        cut_power({missing.get_name()}, 2 * kAbsenceDuration);
+      } else {
+        partition_network({missing.get_name()}, kAbsenceDuration);
+        block_link("skip", missing.get_name(), kAbsenceDuration);
+      }
+      cut_power(other_names, 1s);
+    });
+    co_await sleep_for(random_.draw_duration(1s, 5s));
+    const auto volumes = co_await resume_without_nodes(skip_operator_->get_transport(), {missing.get_name()}, false);
+    for (const WaitingVolume& volume : volumes.value_or(std::vector<WaitingVolume>()))
+      report_.increment_counter(volume.obstacle.empty() ? "skip.resumed" : "skip.refused");
+    disk_loss_.set_suspended(false);
   }
 }
 

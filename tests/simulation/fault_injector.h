@@ -35,6 +35,7 @@ class FaultInjector {
   void freeze_process(SimulatedHost& host, Duration duration);
   void crash_owner_without_space(Duration duration);
   void crash_owner_with_tail(const Configuration& configuration, Duration duration, int attempt_count);
+  Task<> run_skips();
   void slow_down_host();
   void starve_process(SimulatedHost& host, Instant end_time);
   void impair_disk(SimulatedHost& host, void (MemoryStore::*set_impaired)(bool), Duration duration);
@@ -56,6 +57,7 @@ class FaultInjector {
   bool is_active_ = false;
   std::map<std::uint64_t, Simulator::Callback> pending_recoveries_;
   std::uint64_t recovery_count_ = 0;
+  std::unique_ptr<SimulatedCaller> skip_operator_;
 };
 
 }  // namespace fhv::simulation

@@ -106,6 +106,7 @@ Scenario draw_scenario(std::uint64_t seed) {
   const std::uint64_t cell_rate = draw_choice(random, {0U, 0U, 0U, 100U, 1000U, 10'000U});
   scenario.cluster.network.link_rate = scenario.faulty_network.link_rate = cell_rate * (scenario.cell_size + 2 * kKiB);
   scenario.has_slow_hosts = random.draw_chance(scenario.runs_reconciler ? 0.4 : 0.05);
+  scenario.has_skips = random.draw_chance(0.2);
   return scenario;
 }
 

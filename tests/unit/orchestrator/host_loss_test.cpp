@@ -79,6 +79,17 @@ TEST_F(HostLoss, IdleVolumesHaveTwoCopiesAfterTenSecondsAndOneAndAHalfRooflines)
   expect_recovery();
 }
 
+TEST_F(HostLoss, IdleVolumesFailOverWithinFourSecondsOfAFreeze) {
+  start_fleet(10, 5, kGiB);
+  cluster->get_host("n1").get_process().freeze(/*stops_clock=*/false);
+  stopped_names.insert("n1");
+  run_for(4s);
+  for (const auto& [id, volume] : scan_running_nodes().volumes) EXPECT_FALSE(has_copy_on(volume.configuration, "n1"));
+  cluster->get_host("n1").get_process().resume();
+  stopped_names.clear();
+  expect_recovery();
+}
+
 TEST_F(HostLoss, FailoverInTwoRacksKeepsTheCopiesApartAndSendsEachOnce) {
   start_fleet(8, 2, kMiB);
   const std::uint64_t lost_bytes = count_copies("n1") * data_size, initial_bytes = count_sent_bytes();
