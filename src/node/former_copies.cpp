@@ -1,24 +1,56 @@
 #include "node/former_copies.h"
 
+#include <set>
+
+#include "node/owner_role.h"
 #include "protocol/client_messages.h"
 
 namespace fhv {
 namespace {
 
 constexpr Duration kLocateTimeout = 3s;
+// The volume's FormerCopies are stored twice per length of the history, which then overlaps them.
+constexpr Generation kStoreInterval = kHistoryLimit / 2;
+constexpr std::size_t kMaxNameCount = 1024;
 
-// True if `history` has the generation that logged the mutation `stamp`, and each later one.
-bool covers_stamp(const std::vector<HistoryEntry>& history, Sequence stamp) {
-  if (history.size() < kHistoryLimit) return true;
-  auto entry = history.rbegin();
-  while (entry + 1 != history.rend() && entry[1].generation + 1 == entry->generation) ++entry;
-  return entry->start_sequence < stamp;
+// The nodes that have been a copy. They are a key of the volume and not a field of its configuration, since version 0.4
+// refuses unknown fields. An owner of that version leaves the key outdated, which `last_generation` reveals.
+struct FormerCopies {
+  Generation last_generation = 0;
+  Sequence first_stamp = 0;  // `names` has every copy from the generation that logged it, up to `last_generation`.
+  std::vector<std::string> names;
+};
+
+std::string make_key() { return {kReservedKeyPrefix, 'f'}; }
+
+std::optional<FormerCopies> decode_former_copies(const std::optional<Bytes>& value) {
+  const Result<FormerCopies> copies = decode<FormerCopies>(value.value_or(Bytes()));
+  return value && copies ? std::optional(*copies) : std::nullopt;
 }
 
-// Any node may have been a copy in a generation that the history no longer has.
-bool may_have_been_copy(const std::vector<HistoryEntry>& history, const std::string& name, Sequence stamp) {
-  const auto lists_copy = [&](const HistoryEntry& entry) { return entry.owner == name || entry.mirror == name; };
-  return !covers_stamp(history, stamp) || std::ranges::any_of(history, lists_copy);
+// Returns what `history` shows, and what `stored` does if no generation is missing between them.
+FormerCopies list_former_copies(const std::vector<HistoryEntry>& history, std::optional<FormerCopies> stored = {}) {
+  auto oldest = history.rbegin();
+  while (oldest + 1 != history.rend() && oldest[1].generation + 1 == oldest->generation) ++oldest;
+  FormerCopies copies{.first_stamp = history.size() < kHistoryLimit ? 0 : oldest->start_sequence + 1};
+  if (stored && stored->last_generation + 1 >= oldest->generation && stored->names.size() < kMaxNameCount)
+    copies = std::move(*stored);
+  copies.last_generation = history.back().generation;
+  std::set names(copies.names.begin(), copies.names.end());
+  for (const HistoryEntry& entry : history) names.insert({entry.owner, entry.mirror});
+  copies.names.assign(names.begin(), names.end());
+  return copies;
+}
+
+// Returns nullopt if any node may have been a copy since the mutation `stamp`.
+std::optional<std::vector<std::string>> list_copies_since(Store& store, const Configuration& configuration,
+                                                          Sequence stamp) {
+  FormerCopies copies = list_former_copies(configuration.history);
+  if (stamp < copies.first_stamp) {
+    const Result<std::optional<Bytes>> value = store.get_value(configuration.volume, make_key());
+    copies = list_former_copies(configuration.history, decode_former_copies(value.value_or(std::nullopt)));
+  }
+  return stamp >= copies.first_stamp ? std::optional(std::move(copies.names)) : std::nullopt;
 }
 
 // Returns the lowest stamp that any layer has in `addresses`, or 0 if the index is unreadable there.
@@ -46,16 +78,32 @@ bool is_listed_disk_missing(const Volume& volume, const std::string& name, const
 
 }  // namespace
 
+Task<> store_former_copies(Volume& volume) {
+  const Configuration& configuration = volume.get_configuration();
+  const bool has_restores = configuration.properties.kind != VolumeKind::bucket;
+  if (!has_restores || configuration.history.size() <= kStoreInterval || volume.get_copy().extent_bytes == 0) co_return;
+  bool is_due = false;
+  // After a failure, the next generation tries again.
+  co_await volume.get_owner()->get_pipeline()->commit_operations([&](Transaction& transaction) {
+    std::optional<FormerCopies> stored = decode_former_copies(transaction.get_value(make_key()));
+    is_due = !stored || stored->last_generation + kStoreInterval <= configuration.generation;
+    if (is_due) transaction.put_value(make_key(), encode(list_former_copies(configuration.history, std::move(stored))));
+    return Result<std::vector<Operation>>();
+  });
+  if (is_due) volume.get_owner()->schedule_commit_report();
+}
+
 Task<Status> require_no_former_copy(Volume& volume, AddressRange sector) {
   const NodeContext& node = volume.get_node();
   const Configuration& configuration = volume.get_configuration();
   const Sequence stamp = find_lowest_stamp(node.store, configuration.volume, sector);
+  const std::optional<std::vector<std::string>> copy_names = list_copies_since(node.store, configuration, stamp);
   const LocateRequest request{.volume = configuration.volume};
   std::vector<std::pair<std::string, Task<Result<VolumeStatus>>>> calls;
   for (const NodeEntry& entry : node.transport.list_nodes()) {
     const std::string& name = entry.name;
     if (name == configuration.owner.name || name == configuration.mirror.name) continue;
-    if (may_have_been_copy(configuration.history, name, stamp) &&
+    if ((!copy_names || std::ranges::count(*copy_names, name) > 0) &&
         std::ranges::count(node.intent.vacant_names, name) == 0)
       calls.emplace_back(name, node.transport.call(name, request, {.timeout = kLocateTimeout}));
   }

@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "node/evacuation.h"
+#include "node/former_copies.h"
 #include "node/lost_tail.h"
 #include "node/proposer.h"
 #include "node/recorder.h"
@@ -96,6 +97,7 @@ void OwnerRole::handle_activation() {
   volume_.get_failed_start_count() = 0;
   changer_.update_witness_boot();
   snapshot_work_.resume();
+  volume_.spawn(store_former_copies(volume_));
   tree_offload_.observe_commit();
   range_work_.notify_change();
 }

@@ -18,6 +18,8 @@ constexpr int kLongBurstCount = 2;  // One can be long by chance.
 constexpr double kMinStarvedShare = 0.25;
 constexpr double kMinSyncSeconds = 0.004;
 constexpr double kMinGrossSyncSeconds = 0.009;
+constexpr double kMinGrossStarvedShare = 0.8;
+constexpr std::uint64_t kMinGrossLoopDelayUs = 100'000;
 constexpr double kMaxFreeCpuStarvedShare = 0.1;
 constexpr double kMinLossShare = 0.02;
 constexpr double kMinQueueSeconds = 0.001;
@@ -195,9 +197,11 @@ std::vector<SlowNode> find_slow_nodes(const HostSample& host, std::span<const Ho
       const bool is_outlier = starved_share >= kSlownessFactor * peer_starved_share ||
                               kSlownessFactor * (1 - starved_share) <= 1 - peer_starved_share;
       if (!is_outlier || is_cpu_busy(host, peers)) continue;
-      slow_nodes.push_back({node.name, SlowCause::cpu,
-                            fmt::format("it waits for a CPU {:.0f}% of the time, against {:.0f}% on its peers",
-                                        100 * starved_share, 100 * peer_starved_share)});
+      slow_nodes.push_back(
+          {node.name, SlowCause::cpu,
+           fmt::format("it waits for a CPU {:.0f}% of the time, against {:.0f}% on its peers", 100 * starved_share,
+                       100 * peer_starved_share),
+           starved_share >= kMinGrossStarvedShare && node.health.max_loop_delay_us >= kMinGrossLoopDelayUs});
     } else if (sync_seconds >= std::max(kMinSyncSeconds, kSlownessFactor * peer_sync_seconds) &&
                !is_disk_busy(node, peers)) {
       slow_nodes.push_back({node.name, SlowCause::disk,

@@ -1,6 +1,7 @@
 // A restore finishes despite a lost sector or a full node.
 
 #include "base/try.h"
+#include "fleet/move.h"
 #include "replication/quarantine.h"
 #include "snapshot_fixture.h"
 #include "support/function_filter.h"
@@ -416,6 +417,46 @@ TEST_F(BlockedRestore, RestoreIsRefusedIfItsRemovalsOnlyRefillTheRoomForGarbage)
   close_clients();
   restart_with_small_store(get_shard(0).mirror, /*overwrite_bytes=*/kMiB / kGrowthMarginDivisor - 16 * kKiB);
   expect_restore_refused_for_space();
+}
+
+// Both copies have lost a sector of the snapshot "base", and the history no longer names its first mirror.
+class RestoreOfOldSector : public BlockedRestore {
+ protected:
+  void SetUp() override {
+    BlockedRestore::SetUp();
+    block::DiskClient& disk = open_disk();
+    ASSERT_TRUE(write_text(disk, 0, "old"));
+    ASSERT_TRUE(create("base"));
+    ASSERT_TRUE(write_text(disk, 0, "new"));
+    initial = get_shard(0);
+    ASSERT_TRUE(caller->run_task(move_volume(
+        get_transport(),
+        {.volume_name = "disk", .destination_name = initial.witness.name, .source_name = initial.mirror.name})));
+    for (std::uint64_t count = 0; count < 3 * kHistoryLimit; ++count) {
+      ASSERT_TRUE(update_disk({.iops_limit = 100'000 + count}));
+      ASSERT_TRUE(write_text(disk, kMiB, "new"));
+    }
+    close_clients();
+    visit_copies([](MemoryStore& store, VolumeId volume) {
+      store.inject_corruption(volume, make_extent_address(0, 0), store.get_copy(volume).snapshots.sequences.at(0));
+    });
+  }
+
+  Configuration initial;
+};
+
+TEST_F(RestoreOfOldSector, AwaitsNoNodeThatHasNeverBeenACopy) {
+  std::ranges::find_if(cluster->hosts, [&](const SimulatedHost& host) {
+    return !has_copy_on(initial, host.get_name()) && host.get_name() != initial.witness.name;
+  })->crash(false);
+  const Status restored = restore("base");
+  ASSERT_TRUE(restored) << restored.error().message;
+  EXPECT_EQ(read_text(open_disk(), 0, 3), "corrupt");
+}
+
+TEST_F(RestoreOfOldSector, AwaitsAFormerCopyThatTheHistoryHasDropped) {
+  cluster->get_host(initial.mirror.name).crash(false);
+  expect_restore_to_wait_for(initial.mirror);
 }
 
 TEST_F(BlockedRestore, NodeThatWasNoCopySinceTheSectorWasWrittenIsNotAwaited) {
