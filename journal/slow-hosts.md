@@ -37,6 +37,9 @@ and its volumes then stalled for 11 s.
 The wrong guess was that four rounds separate a fault from contention. Contention for a CPU lasts longer, and also distorts the measurements of the disk and the link. A mark now needs harm, a gross
 measurement on a host with free CPU time, or a minute. A second kind of mark that only keeps new copies away was not built: it would flap as often, and abort a drain's moves.
 
+A host that runs for 10 of every 200 ms and only owns its volumes was missed with 6 of 40 seeds. Its own measurements cover only the time in which it runs, and the status
+poll, at exactly a second, always arrived then. The poll's interval is now 971 ms.
+
 ## A slow destination
 
 A destination now acknowledges forwarded mutations before it syncs them, which is safe because only `prepare` makes it count (R4). Once its disk is 8 MiB or 1 s

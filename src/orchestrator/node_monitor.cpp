@@ -7,7 +7,9 @@
 namespace fhv {
 namespace {
 
-constexpr Duration kProbeInterval = 1s;
+// No multiple of a round period, such as that of a CPU quota. Each probe could otherwise meet a starved owner in the
+// short time in which it runs, and nothing else shows its delay.
+constexpr Duration kProbeInterval = 971ms;
 constexpr Duration kSuspicionDelay = 500ms;
 constexpr Duration kOutageSpread = 5s;
 constexpr Duration kFailoverPeriod = 7s;
