@@ -40,6 +40,21 @@ a placement that evens out the bytes per pair of hosts. The receivers are the wi
 A host with 367 MB was down for 75 s, with a repair roofline of 183 s (five hosts, 4 Mbit/s). It received 1.9 MB, and every volume had two copies 6.9 s after its
 return. 14 of its 24 copies had not been replaced, and it ended with 15. That is one run; the run of 0.4.0 gave no result within 400 s.
 
+## An earlier check
+
+The orchestrator reported a silent node only after its probe had timed out, and the partner's own check of 1.75 s followed that. It now also tells each partner once, when
+a single host has missed half a second of a probe. The verdict is still the partner's. Alternating runs of `host-loss`, in seconds, with a placement that differs per run:
+
+| seed | before: time; target; busiest sender | after |
+|---|---|---|
+| 1 | 14.8; 15.0; 7.9 | 11.1; 15.3; 6.0 |
+| 2 | 17.6; 17.9; 9.3 | 15.5; 18.5; 9.9 |
+| 3 | 18.7; 15.9; 9.5 | 16.5; 15.2; 11.7 |
+
+The time beyond the busiest sender fell from 6.9 to 9.2 s, to 4.8 to 5.6 s. The remaining miss is that sender, at 3.4 times the roofline: only the surviving copy has
+the data. The cost is that idle volumes fail over in a freeze of 3 s, as busy ones do. A witness could instead have passed on the failovers that it sees, but in a
+large fleet it shares volumes with few of the failed node's partners.
+
 ## Copies in one rack
 
 A move's destination is chosen apart from the other copy, and a failover can then make the witness a mirror in that rack. The planners separate such copies
