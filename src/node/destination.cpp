@@ -109,6 +109,7 @@ void Destination::begin_move(const MovePlan& plan, std::uint64_t total_bytes) {
   subscription_error_.clear();
   forwarded_bytes_ = 0;
   compared_end_ = {};
+  earlier_comparison_ = {.end = {}};
   if (!retained_sequence_) retained_sequence_ = find_retained_sequence(volume_);
   has_restarted_seed_ = false;
   has_disk_stalled_ = false;
@@ -259,6 +260,7 @@ Result<bool> Destination::handle_forward(ForwardRequest request) {
       // Whatever emptied the copy, an earlier comparison no longer applies.
       if (gaps.front().after == 0) compared_end_ = {};
       retained_sequence_ = std::min(retained_sequence_.value_or(0), gaps.front().after);
+      earlier_comparison_.after = std::min(earlier_comparison_.after, gaps.front().after);
     }
     follow_stream();
   }
@@ -414,7 +416,10 @@ Task<> Destination::run_transfer() {
   if (stream_state_ == StreamState::live) co_await compare_with_sources();
   if (stream_state_ == StreamState::suspended && syncing_bytes_ > 0) co_await node_.store.sync();
   if (stream_state_ != StreamState::live) {
-    compared_end_ = {};  // It does not cover the changes that follow.
+    // It does not cover the changes that follow, but the next comparison need not read the older data again.
+    if (compared_end_ >= earlier_comparison_.end)
+      earlier_comparison_ = {.after = volume_.get_copy().applied, .end = compared_end_};
+    compared_end_ = {};
     stream_state_ = StreamState::restarting;
     changed_.notify_all();
     co_return;
@@ -442,6 +447,12 @@ Task<> Destination::fill_gaps(const MovePlan& plan) {
   }
 }
 
+DataComparison Destination::select_compared_data() const {
+  const Sequence retained = retained_sequence_.value_or(0);
+  if (compared_end_ < earlier_comparison_.end && earlier_comparison_.after > retained) return earlier_comparison_;
+  return {retained};
+}
+
 // Overlaps most of the comparison with the transfer. Whatever fails here is left to compare_with_sources.
 Task<> Destination::compare_behind_cursor() {
   RepairSource source =
@@ -454,7 +465,7 @@ Task<> Destination::compare_behind_cursor() {
     compared_bytes = copy.allocated_bytes;
     for (const Address end = copy.gaps.front().cursor; compared_end_ < end;) {
       const AddressRange range{compared_end_, end};
-      std::optional<Address> next = co_await match_index_prefix(source, range, {retained_sequence_.value_or(0)});
+      std::optional<Address> next = co_await match_index_prefix(source, range, select_compared_data());
       if (!next || compared_end_ != range.start) co_return;
       compared_end_ = std::move(*next);
     }
@@ -469,7 +480,7 @@ Task<> Destination::compare_with_sources() {
     sources.push_back(make_repair_source(node_.store, node_.transport, configuration, source.member));
   if (job_.sources.back().state == JobSource::State::failed) std::ranges::reverse(sources);
   for (Backoff backoff(20ms, 2s); compared_end_.space != Address::Space::end && volume_.get_copy().gaps.empty();) {
-    Result<Address> next = co_await compare_index_chunk(sources, compared_end_, {retained_sequence_.value_or(0)});
+    Result<Address> next = co_await compare_index_chunk(sources, compared_end_, select_compared_data());
     if (next) {
       compared_end_ = std::move(*next);
       job_.last_progress = get_time();

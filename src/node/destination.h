@@ -1,6 +1,7 @@
 #pragma once
 
 #include "node/volume.h"
+#include "replication/index_comparison.h"
 
 namespace fhv {
 
@@ -59,6 +60,7 @@ class Destination {
   Task<Result<SubscribeReply>> send_subscription(SubscribeRequest request);
   Task<> run_transfer();
   Task<> fill_gaps(const MovePlan& plan);
+  DataComparison select_compared_data() const;
   Task<> compare_behind_cursor();
   Task<> compare_with_sources();
   void record_error(const Error& error);
@@ -86,7 +88,8 @@ class Destination {
   Instant last_error_time_;
   std::optional<Instant> disconnection_time_;  // Since then, the owner has not answered or its stream has not arrived.
   std::optional<TransferFailure> failure_;
-  Address compared_end_;  // Up to here, the seed is known to equal a source.
+  Address compared_end_;                          // Up to here, the seed is known to equal a source.
+  DataComparison earlier_comparison_{.end = {}};  // The data that was compared before the stream was last suspended.
   // Data up to this stamp is from when the node was a copy, so its comparison reads only the index. Absent counts as 0.
   std::optional<Sequence> retained_sequence_;
   bool has_restarted_seed_ = false;  // After a difference. It happens at most once per move.

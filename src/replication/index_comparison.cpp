@@ -253,6 +253,7 @@ Task<Result<CompareIndexReply>> serve_comparison(Store& store, CompareIndexReque
 }
 
 Task<std::optional<Address>> match_index_prefix(RepairSource& source, AddressRange range, DataComparison data) {
+  range.end = std::min(range.end, data.end);
   Result<Comparison> comparison = co_await compare_chunks(source, std::move(range), data.after);
   if (!comparison || !comparison->is_equal()) co_return std::nullopt;
   co_return std::move(comparison->next);
@@ -262,7 +263,7 @@ Task<Result<Address>> compare_index_chunk(std::vector<RepairSource>& sources, Ad
   FHV_CHECK(!sources.empty());
   if (sources.front().comparison_time > std::max(kSlowComparisonTime, 2 * sources.back().comparison_time))
     std::swap(sources.front(), sources.back());
-  const AddressRange range{std::move(start), {.space = Address::Space::end}};
+  const AddressRange range{std::move(start), data.end};
   for (std::size_t attempt_count = 1;; ++attempt_count) {
     Result<Comparison> comparison = co_await compare_chunks(sources.front(), range, data.after);
     if (comparison && comparison->is_equal()) co_return std::move(comparison->next);

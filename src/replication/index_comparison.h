@@ -10,6 +10,7 @@ namespace fhv {
 struct DataComparison {
   Sequence after = 0;      // Extent data with a stamp up to this one is not read.
   bool may_repair = true;  // Otherwise data that differs under valid checksums fails the comparison, and is kept.
+  Address end{.space = Address::Space::end};  // No chunk extends beyond it.
 };
 
 // Fails with `wrong_state` unless the local copy holds everything up to range.through, and every later tombstone.

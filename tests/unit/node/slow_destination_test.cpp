@@ -1,5 +1,6 @@
 // A destination with a slow disk delays no write before the handoff, and its move still ends.
 
+#include "protocol/peer_messages.h"
 #include "volume_fixture.h"
 
 namespace fhv {
@@ -74,6 +75,28 @@ TEST_F(SlowDestination, StalledDiskSuspendsTheStreamAndCatchesUp) {
   writer->cancel_tasks();
   run_for(2s);
   expect_redundant_data();
+}
+
+TEST_F(SlowDestination, ComparisonAfterASuspensionReadsOnlyTheNewData) {
+  const auto writer = start_writer(std::string(256 * kKiB, 'd'));
+  ASSERT_TRUE(send_verb({.verb = "seed", .node_name = "n3"}));
+  run_for(2s);
+  const Sequence compared = cluster->get_host("n3").get_store().get_copy(volume_id).applied;
+  std::set<Sequence> stamps;
+  cluster->network.set_call_observer([&](const ReceivedCall& call) -> ReplyObserver {
+    if (call.method == std::to_underlying(Method::compare_index))
+      stamps.insert(decode<CompareIndexRequest>(call.body)->data_after.value_or(kHead));
+    return {};
+  });
+  cluster->get_host("n3").get_store().set_stalled(true);
+  run_for(4s);
+  cluster->get_host("n3").get_store().set_stalled(false);
+  run_for(3s);
+  cluster->network.set_call_observer({});
+  writer->cancel_tasks();
+  ASSERT_FALSE(stamps.empty());
+  EXPECT_GE(*stamps.begin(), compared);
+  EXPECT_LT(*stamps.begin(), kHead);
 }
 
 TEST_F(SlowDestination, FailedReturnsBackOff) {
