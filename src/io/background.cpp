@@ -43,6 +43,8 @@ void lower_thread_priority() {
   next_yield_time = Instant::max();
 }
 
+bool has_low_priority() { return next_yield_time == Instant::max(); }
+
 void shorten_time_slice() { set_thread_scheduling(0, kShortTimeSlice); }
 
 void yield_cpu_periodically() {

@@ -5,6 +5,7 @@ namespace fhv {
 // Makes the calling thread yield to the threads that serve tenants. It keeps a quarter of a CPU that it shares with
 // one of them, so a drain advances on a busy host.
 void lower_thread_priority();
+bool has_low_priority();
 
 // Lets the calling thread preempt others when it wakes, which needs no privilege. Its share of the CPU does not change.
 void shorten_time_slice();

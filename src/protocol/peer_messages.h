@@ -239,6 +239,8 @@ struct PullChangesReply {
   std::optional<std::uint64_t> payload_checksum;
   // If not 0, the batch ends with the newest versions of the key at batch.next, and omits those up to this stamp.
   Sequence omitted_through = 0;
+  // This is a StreamedChanges: batch.changes has the descriptors, and the source reads the payload as it is fetched.
+  bool is_streamed = false;
 };
 
 struct PullChangesRequest {
@@ -252,10 +254,11 @@ struct PullChangesRequest {
   bool accepts_packed_changes = false;
   bool is_repair = false;
   bool accepts_partial_key = false;  // See PullChangesReply::omitted_through.
+  bool accepts_streamed_changes = false;
 };
 
 struct FetchFragmentReply {
-  Bytes data;
+  Bytes data;  // Of a streamed payload, it ends with 8 further bytes: see replication/transfer/record.h.
 };
 
 // On Channel::bulk.
@@ -313,6 +316,8 @@ struct CompareIndexReply {
   std::vector<AddressRange> lost;  // Requested extent data that is unreadable.
   // Of the requested extent data outside `changed` and `lost`. Version 0.3 sends none.
   std::optional<std::uint64_t> data_digest;
+  // If not empty, they divide that data, and data_digest covers the compute_extent_checksum of each part instead.
+  std::vector<std::uint32_t> part_sizes;
 };
 
 // To a node that has applied range.through or more.
@@ -321,7 +326,8 @@ struct CompareIndexRequest {
   using Reply = CompareIndexReply;
   Target target;
   ChangeRange range;
-  std::optional<Sequence> data_after;  // If present, the node reads the extent data with higher stamps.
+  std::optional<Sequence> data_after;     // If present, the node reads the extent data with higher stamps.
+  bool accepts_stored_checksums = false;  // It then reads only the extents that have none.
 };
 
 // From a superseded copy to each current one. Succeeds once the receiver no longer needs the sender's data (R6), and

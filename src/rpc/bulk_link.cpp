@@ -1,9 +1,12 @@
-// The FrameLink of Channel::bulk. Credentials, timeouts and handlers stay with its owner's event loop.
+// The FrameLink of Channel::bulk. Credentials, timeouts and all but the bulk handlers stay with its owner's event loop.
 
 #include <sys/socket.h>
 
+#include <deque>
+
 #include "io/background_threads.h"
 #include "io/mailbox.h"
+#include "rpc/call_metrics.h"
 #include "rpc/frame_link.h"
 
 namespace fhv {
@@ -13,6 +16,9 @@ namespace {
 constexpr std::size_t kMaxUnreceivedBytes = 8 * kMiB;
 // What a queued frame occupies besides its body.
 constexpr std::size_t kFrameMemoryOverhead = 128;
+// Further requests of bulk routes go to the owner, which limits them.
+constexpr std::size_t kMaxQueuedRequestCount = 1024;
+constexpr std::size_t kMaxRoutedRequestSize = kKiB;
 
 std::size_t get_memory_size(const Frame& frame) { return frame.body.size() + kFrameMemoryOverhead; }
 
@@ -22,6 +28,9 @@ struct SharedState {
   std::atomic<std::size_t> unreceived_bytes = 0;
   std::atomic<std::size_t> unsent_bytes = 0;
   std::atomic<bool> is_backlog_awaited = false;
+  Dispatcher::BulkRoutes routes;
+  std::deque<Frame> routed_requests;  // Only for the current pump.
+  std::atomic<bool> are_routes_allowed = false;
 };
 
 // The part of a link on the background thread.
@@ -46,8 +55,13 @@ class FramePump {
       }
       Result<Frame> frame = co_await read_frame(reader, kMaxFrameBodySize, &stall_timer);
       const bool is_open = frame.has_value();
-      if (frame) shared_.unreceived_bytes += get_memory_size(*frame);
-      shared_.incoming.push(std::move(frame));
+      if (frame && is_routed(*frame)) {
+        shared_.routed_requests.push_back(std::move(*frame));
+        enqueued_.notify_one();
+      } else {
+        if (frame) shared_.unreceived_bytes += get_memory_size(*frame);
+        shared_.incoming.push(std::move(frame));
+      }
       if (!is_open) break;
       work.record_step();
       if (is_writing_ || !unwritten_.empty() || released_.is_ready()) continue;
@@ -61,6 +75,25 @@ class FramePump {
   }
 
  private:
+  bool is_routed(const Frame& frame) const {
+    return frame.header.kind == FrameKind::request && shared_.are_routes_allowed &&
+           shared_.routes.contains(frame.header.method) && frame.body.size() <= kMaxRoutedRequestSize &&
+           shared_.routed_requests.size() < kMaxQueuedRequestCount;
+  }
+
+  ByteChain answer_request(const Frame& request) const {
+    FrameHeader header = request.header;
+    Result<ByteChain> reply = shared_.routes.at(header.method)(request.body);
+    header.kind = reply ? FrameKind::reply : FrameKind::error;
+    ByteChain body = reply ? std::move(*reply) : encode_chain(reply.error());
+    const CallMetrics& metrics = get_call_metrics(CallSide::server, header.method);
+    ++metrics.call_count;
+    metrics.request_bytes += header.body_size;
+    metrics.reply_bytes += static_cast<std::int64_t>(get_total_size(body));
+    if (!reply) ++metrics.failure_count;
+    return make_frame(header, std::move(body));
+  }
+
   // The owner shuts the socket down before it releases the link, which ends a read in progress.
   Task<> receive_outgoing_frames() {
     while (true) {
@@ -73,12 +106,18 @@ class FramePump {
     shared_.outgoing.wake_reader();
   }
 
-  // After an error it discards the frames, so that the backlog still ends.
+  // After an error it discards the frames, so that the backlog still ends. A routed request is answered only when its
+  // reply can be sent, so that is still in the processor's cache.
   Task<> write_frames() {
+    std::deque<Frame>& requests = shared_.routed_requests;
     for (bool is_open = true;;) {
-      while (unwritten_.empty()) co_await enqueued_.wait();
+      while (unwritten_.empty() && requests.empty()) co_await enqueued_.wait();
       ByteChain batch = std::exchange(unwritten_, {});
       const std::size_t batch_size = get_total_size(batch);
+      if (batch.empty()) {
+        if (is_open) batch = answer_request(requests.front());
+        requests.pop_front();
+      }
       is_writing_ = true;
       if (is_open && !co_await stream_.write_all(std::move(batch))) {
         is_open = false;
@@ -136,7 +175,6 @@ class BulkLink final : public FrameLink {
   Task<Result<Frame>> receive_frame() override {
     Result<Frame> frame = co_await incoming_.receive();
     if (!frame) co_return frame;
-    count_received_frame(frame->header);
     if (shared_->unreceived_bytes.fetch_sub(get_memory_size(*frame)) > kMaxUnreceivedBytes) {
       shared_->outgoing.wake_reader();
     }
@@ -160,6 +198,8 @@ class BulkLink final : public FrameLink {
   // Takes effect before it returns, however long the background thread waits for a CPU.
   void shut_down() override { ::shutdown(descriptor_, SHUT_RDWR); }
 
+  void allow_bulk_routes(bool is_allowed) override { shared_->are_routes_allowed = is_allowed; }
+
  private:
   int descriptor_;  // The background thread keeps it open until the destructor releases it.
   std::shared_ptr<SharedState> shared_;
@@ -168,9 +208,11 @@ class BulkLink final : public FrameLink {
 
 }  // namespace
 
-std::unique_ptr<FrameLink> create_bulk_link(std::unique_ptr<Stream> socket, Session& session, Bytes read_ahead) {
+std::unique_ptr<FrameLink> create_bulk_link(std::unique_ptr<Stream> socket, Session& session, Bytes read_ahead,
+                                            Dispatcher::BulkRoutes routes) {
   const int descriptor = socket->get_descriptor();
   const auto shared = std::make_shared<SharedState>();
+  shared->routes = std::move(routes);
   MovedConnection connection{shared,
                              std::move(socket),
                              {std::exchange(session.socket, nullptr), std::move(session.tls_stream)},

@@ -3,6 +3,7 @@
 #include <atomic>
 
 #include "base/log.h"
+#include "io/background.h"
 #include "rpc/handshake_refusal.h"
 #include "rpc/path_check.h"
 #include "rpc/query_limiter.h"
@@ -179,12 +180,14 @@ Task<Error> ClientConnection::exchange_frames() {
   backoff_.record_success();
 
   TaskScope path_checks;
-  // The socket of a bulk connection belongs to another thread. A transfer continues from its other source.
-  if (channel_ != Channel::bulk) path_checks.spawn(run_path_checks(**socket));
+  const bool needs_thread = channel_ == Channel::bulk && !has_low_priority();
+  // A socket that belongs to another thread cannot be checked.
+  if (!needs_thread) path_checks.spawn(run_path_checks(**socket));
 
-  const std::unique_ptr<FrameLink> link = channel_ == Channel::bulk
+  const ReadPattern pattern = channel_ == Channel::bulk ? ReadPattern::large_messages : ReadPattern::small_messages;
+  const std::unique_ptr<FrameLink> link = needs_thread
                                               ? create_bulk_link(std::move(*socket), *session)
-                                              : std::make_unique<DirectLink>(session->get_stream());
+                                              : std::make_unique<DirectLink>(session->get_stream(), nullptr, pattern);
   if (!link) co_return Error{ErrorCode::unreachable, "the process has no descriptors for a bulk connection"};
   session_ = &*session;
   link_ = link.get();

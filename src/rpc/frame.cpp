@@ -1,5 +1,6 @@
 #include "rpc/frame.h"
 
+#include <atomic>
 #include <cstring>
 
 #include "rpc/crypto.h"
@@ -14,20 +15,25 @@ constexpr std::size_t kMinimumBytesPerSecond = 16 * kKiB;
 constexpr std::size_t kFrameOverhead = 100;
 
 thread_local Traffic foreground_traffic;
+std::atomic<std::uint64_t> bulk_received_bytes;
+
+void count_received_frame(const FrameHeader& header) {
+  if (is_foreground(header.channel)) {
+    foreground_traffic.received_bytes += header.body_size + kFrameOverhead;
+  } else {
+    bulk_received_bytes += header.body_size + kFrameOverhead;
+  }
+}
 
 }  // namespace
 
-Traffic get_thread_foreground_traffic() { return foreground_traffic; }
-
-void count_received_frame(const FrameHeader& header) {
-  const bool is_bulk = header.channel == Channel::bulk;
-  (is_bulk ? foreground_traffic.bulk_received_bytes : foreground_traffic.received_bytes) +=
-      header.body_size + kFrameOverhead;
+Traffic get_thread_foreground_traffic() {
+  return {foreground_traffic.sent_bytes, foreground_traffic.received_bytes, bulk_received_bytes};
 }
 
 ByteChain make_frame(FrameHeader header, ByteChain body) {
   header.body_size = get_total_size(body);
-  if (header.channel != Channel::bulk) foreground_traffic.sent_bytes += header.body_size + kFrameOverhead;
+  if (is_foreground(header.channel)) foreground_traffic.sent_bytes += header.body_size + kFrameOverhead;
   body.insert(body.begin(), Bytes::copy_from(view_as_bytes(header)));
   return body;
 }

@@ -35,15 +35,12 @@ struct Frame {
   Bytes body;
 };
 
-// Counts the frames that this thread has made, and those whose header it has read.
+// Counts the foreground frames that this thread has made, and those whose header it has read.
 Traffic get_thread_foreground_traffic();
-
-// Adds a frame that another thread has read.
-void count_received_frame(const FrameHeader& header);
 
 // To be called for each frame that a connection sends or receives.
 inline void report_frame(Channel channel, MessageEvent event) {
-  if (channel != Channel::bulk) Scheduler::get_current().record_foreground_message(event);
+  if (is_foreground(channel)) Scheduler::get_current().record_foreground_message(event);
 }
 
 // Sets header.body_size. Precondition: `body` has at most kMaxFrameBodySize bytes.

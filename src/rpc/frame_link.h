@@ -19,14 +19,17 @@ class FrameLink {
   // Yields once at most `byte_count` bytes are unsent, or the connection has failed.
   virtual Task<> wait_for_backlog(std::size_t byte_count) = 0;
   virtual void shut_down() = 0;
+  // Says whether the link's thread may answer the requests of its bulk routes. At first it may not.
+  virtual void allow_bulk_routes(bool /*is_allowed*/) {}
 };
 
 // Reads and writes on the current EventLoop. `stream` must outlive it, and so must `stall_timer`, which is
 // read_frame's.
 class DirectLink final : public FrameLink {
  public:
-  explicit DirectLink(Stream& stream, DeadlineTimer* stall_timer = nullptr)
-      : stream_(stream), stall_timer_(stall_timer) {}
+  explicit DirectLink(Stream& stream, DeadlineTimer* stall_timer = nullptr,
+                      ReadPattern pattern = ReadPattern::small_messages)
+      : stream_(stream), stall_timer_(stall_timer), reader_(stream, pattern) {}
 
   Task<Result<Frame>> receive_frame() override { return read_frame(reader_, kMaxFrameBodySize, stall_timer_); }
   void send_frame(ByteChain frame) override { writer_.enqueue(std::move(frame)); }
@@ -39,7 +42,7 @@ class DirectLink final : public FrameLink {
  private:
   Stream& stream_;
   DeadlineTimer* stall_timer_;
-  BufferedReader reader_{stream_};
+  BufferedReader reader_;
   BatchWriter writer_{stream_};
 };
 
@@ -47,6 +50,7 @@ class DirectLink final : public FrameLink {
 // The caller's loop only passes pointers. `read_ahead` holds the bytes that it has already read from the session.
 // Closes the socket and returns nullptr if the process lacks descriptors. Precondition: no read or write is in
 // progress.
-std::unique_ptr<FrameLink> create_bulk_link(std::unique_ptr<Stream> socket, Session& session, Bytes read_ahead = {});
+std::unique_ptr<FrameLink> create_bulk_link(std::unique_ptr<Stream> socket, Session& session, Bytes read_ahead = {},
+                                            Dispatcher::BulkRoutes routes = {});
 
 }  // namespace fhv

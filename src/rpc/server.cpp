@@ -91,7 +91,7 @@ class ServerConnection {
     mark_as_bulk_traffic(*socket);
     Bytes read_ahead = direct_link_->get_reader().take_all_buffered();
     direct_link_.reset();
-    bulk_link_ = create_bulk_link(std::move(socket), session_, std::move(read_ahead));
+    bulk_link_ = create_bulk_link(std::move(socket), session_, std::move(read_ahead), dispatcher_.get_bulk_routes());
     link_ = bulk_link_.get();
   }
 
@@ -119,9 +119,11 @@ class ServerConnection {
     if (checked_credential_ != files_.get_credential()) {
       if (const Status status = check_validity(*authentication_, *files_.get_credential()); !status) {
         authentication_->identity.connection_closed.set_value({});
+        link_->allow_bulk_routes(false);
         return send_response(request.header, FrameKind::rejection, encode_chain(status.error()));
       }
       checked_credential_ = files_.get_credential();
+      link_->allow_bulk_routes(authentication_->identity.role == Identity::Role::administrator);
     }
     handlers_.spawn(run_request(std::move(request), authentication_));
   }

@@ -1,14 +1,17 @@
 // The Transport of a real process.
 
+#include <list>
+
 #include "rpc/client_connection.h"
 #include "rpc/echo.h"
 #include "rpc/outdated_callers.h"
 #include "rpc/query_limiter.h"
+#include "rpc/transport_thread.h"
 
 namespace fhv {
 namespace {
 
-constexpr std::size_t kChannelCount = std::to_underlying(Channel::bulk) + 1;
+constexpr std::size_t kChannelCount = std::to_underlying(Channel::background) + 1;
 // The nodes that are asked for an unlisted one, besides those to which a connection is open.
 constexpr std::size_t kRandomInformantCount = 16;
 // Longer than the resolver's default of two attempts of 5 s.
@@ -69,7 +72,19 @@ class SocketTransport final : public Transport {
     return nodes;
   }
 
+  std::unique_ptr<TransportThread> start_thread() override {
+    const auto entry = threads_.emplace(threads_.end());
+    auto thread = start_transport_thread(
+        [files = files_]() mutable { return std::make_unique<SocketTransport>(std::move(files)); },
+        [this, entry] { threads_.erase(entry); });
+    *entry = thread.get();
+    if (!thread) threads_.erase(entry);
+    return thread;
+  }
+
   void disconnect(const std::string& node_name) override {
+    for (TransportThread* thread : threads_)
+      thread->post([node_name](Transport& transport) { transport.disconnect(node_name); });
     const auto entry = connections_.find(node_name);
     if (entry == connections_.end()) return;
     for (const auto& connection : entry->second) {
@@ -151,6 +166,7 @@ class SocketTransport final : public Transport {
 
   ClusterFiles files_;
   Instant last_wakeup_time_;
+  std::list<TransportThread*> threads_;
   EchoClient echo_client_{files_};
   std::unordered_map<std::string, std::array<std::unique_ptr<ClientConnection>, kChannelCount>> connections_;
   QueryLimiter query_limiter_{std::bind_front(&SocketTransport::send_call, this)};

@@ -14,7 +14,13 @@
 namespace fhv {
 
 // Each channel to a node is a separate connection, so that votes and probes never queue behind data.
-enum class Channel : std::uint8_t { control, data, bulk };
+enum class Channel : std::uint8_t {
+  control,
+  data,
+  bulk,        // Its frames are handled by threads of low priority.
+  background,  // Small calls for which no tenant waits, such as the descriptors of a transfer.
+};
+inline bool is_foreground(Channel channel) { return channel < Channel::bulk; }
 
 struct CallOptions {
   Channel channel = Channel::control;
@@ -24,11 +30,11 @@ struct CallOptions {
   bool is_query = false;
 };
 
-// Running totals of the frames on every channel except Channel::bulk.
+// Running totals of the frames on the foreground channels.
 struct Traffic {
   std::uint64_t sent_bytes = 0;
   std::uint64_t received_bytes = 0;
-  std::uint64_t bulk_received_bytes = 0;  // On Channel::bulk only.
+  std::uint64_t bulk_received_bytes = 0;  // On the other channels, by all threads.
 };
 
 // How long a datagram and its reply spent in the network, without either process's delays. The offset between the two
@@ -78,6 +84,8 @@ struct ClusterFileDigests {
 // True if a call that failed with `code` has got no answer from its node.
 inline bool is_connection_failure(ErrorCode code) { return code == ErrorCode::unreachable || is_outcome_unknown(code); }
 
+class TransportThread;
+
 // Sends requests to nodes by inventory name. A request type has a `kMethod` number and a `Reply` type.
 //
 // Calls to one node on one channel, except queries, reach its handlers in the order in which they started, or fail. A
@@ -117,6 +125,8 @@ class Transport {
   virtual Traffic get_foreground_traffic() { return {}; }
   // Of those that the current thread serves, returns the one with the lowest level.
   virtual std::optional<OutdatedCaller> find_outdated_caller() { return {}; }
+  // Returns nullptr if the process lacks descriptors. The result must not outlive this transport.
+  virtual std::unique_ptr<TransportThread> start_thread();
 
   template <typename Request>
   Future<Result<Bytes>> start_request(const std::string& node_name, const Request& request, CallOptions options = {}) {
@@ -154,6 +164,26 @@ class Dispatcher {
     routes_[static_cast<std::uint16_t>(Request::kMethod)] = {required_role, std::move(run)};
   }
 
+  // The same for administrators, with a thread-safe `handler(Request)` that returns Result<Request::Reply> without
+  // waiting. Once a connection on Channel::bulk has had a request accepted, its own thread calls the handler, out of
+  // order and without a further check of the credential. So the request must name a short-lived secret.
+  template <typename Request, typename Handler>
+  void add_bulk_handler(Handler handler) {
+    add_handler<Request>(Identity::Role::administrator,
+                         [handler](Request request, const Identity&) -> Task<Result<typename Request::Reply>> {
+                           co_return handler(std::move(request));
+                         });
+    bulk_routes_[static_cast<std::uint16_t>(Request::kMethod)] = [handler](const Bytes& body) -> Result<ByteChain> {
+      Result<Request> request = decode<Request>(body);
+      if (!request) return std::unexpected(std::move(request.error()));
+      Result<typename Request::Reply> reply = handler(std::move(*request));
+      if (!reply) return std::unexpected(std::move(reply.error()));
+      return encode_chain(*reply);
+    };
+  }
+  using BulkRoutes = std::unordered_map<std::uint16_t, std::function<Result<ByteChain>(const Bytes&)>>;
+  const BulkRoutes& get_bulk_routes() const { return bulk_routes_; }
+
   // `identity` must outlive the task.
   Task<Result<ByteChain>> dispatch(std::uint16_t method, Bytes body, const Identity& identity) const;
 
@@ -173,6 +203,7 @@ class Dispatcher {
   }
 
   std::unordered_map<std::uint16_t, Route> routes_;
+  BulkRoutes bulk_routes_;
 };
 
 }  // namespace fhv

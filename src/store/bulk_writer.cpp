@@ -3,11 +3,10 @@
 #include <cmath>
 
 #include "base/metrics.h"
+#include "base/try.h"
 #include "io/background.h"
 #include "io/disk_queue.h"
 #include "store/packed_changes.h"
-#include "store/payload_hasher.h"
-#include "store/prefetch.h"
 
 namespace fhv::store {
 namespace {
@@ -16,44 +15,18 @@ namespace {
 constexpr std::uint64_t kLargeBatchSize = 256 * kKiB;
 // Where a write is a copy, the frames of this size stay in the processor's cache until then.
 constexpr std::uint64_t kMemoryWriteSize = 256 * kKiB;
+constexpr Duration kClosePollInterval = 1ms;
 // Segment files are created for what the stream writes in this time, within these bounds.
 constexpr Duration kCreationLeadTime = 50ms;
 constexpr double kMinLeadSegments = 0.125, kMaxLeadSegments = 2.5;
 // The files remain if the writes stop, which a small or full disk cannot afford.
 constexpr double kMaxScarceLeadSegments = 0.75;
 
-// Copies a sequence of payloads, followed by zeros, and hashes each at its destination.
-class PayloadCopier {
- public:
-  explicit PayloadCopier(std::span<const Payload> payloads) : payloads_(payloads) {}
-
-  void copy_bytes(std::span<char> output) {
-    while (!output.empty() && checksums_.size() < payloads_.size()) {
-      const ByteChain& parts = payloads_[checksums_.size()].parts;
-      const std::string_view part = parts[part_index_].view().substr(offset_, output.size());
-      prefetch_bytes<MemoryAccess::read>(parts[part_index_].view(), offset_ + kPrefetchDistance, part.size());
-      std::copy_n(part.data(), part.size(), output.data());
-      hasher_.add_bytes({output.data(), part.size()});
-      output = output.subspan(part.size());
-      offset_ += part.size();
-      for (; part_index_ < parts.size() && offset_ == parts[part_index_].size(); ++part_index_) offset_ = 0;
-      if (part_index_ < parts.size()) continue;
-      checksums_.push_back(hasher_.take_checksum());
-      part_index_ = 0;
-    }
-    std::ranges::fill(output, 0);
-  }
-
-  // One for each payload that is completely copied.
-  std::vector<std::uint64_t> take_checksums() { return std::move(checksums_); }
-
- private:
-  PayloadHasher hasher_;
-  std::span<const Payload> payloads_;
-  std::vector<std::uint64_t> checksums_;
-  std::size_t part_index_ = 0;
-  std::size_t offset_ = 0;
-};
+void count_written_frames(std::uint64_t frame_count) {
+  static Metric& written_bytes =
+      get_metric(MetricType::counter, "fhv_store_written_bytes_total", "Bytes written to segment files.");
+  written_bytes += static_cast<std::int64_t>(frame_count * kFrameSize);
+}
 
 struct WriteFailure {
   int error_number = 0;
@@ -152,15 +125,61 @@ void BulkWriter::prepare_next_segments(std::uint64_t written_size) {
   }
 }
 
-Task<> BulkWriter::write_batch(Batch batch, StreamRange range) {
-  static Metric& written_bytes =
-      get_metric(MetricType::counter, "fhv_store_written_bytes_total", "Bytes written to segment files.");
+BulkWriter::SegmentEntries BulkWriter::prepare_segments(StreamRange range) {
   const Layout& layout = files_.get_layout();
-  const SegmentUsage::Pin pin(usage_, range);
-  std::map<SegmentId, std::shared_ptr<OpenSegments::Entry>> entries;
+  SegmentEntries entries;
   split_range(range, layout.get_segment_payload_size(), [&](StreamRange part) {
     entries[layout.get_segment(part.position)] = segments_.prepare_segment(layout.get_segment(part.position));
   });
+  return entries;
+}
+
+BulkWriter::Reservation::~Reservation() {
+  bulk_.scope_.spawn(bulk_.release_range(std::move(pin_), std::move(entries_), std::move(writer_)));
+}
+
+Task<std::unique_ptr<BulkWriter::Reservation>> BulkWriter::reserve_payload(std::uint64_t size) {
+  const StreamRange range{end_, round_up(size, kBlockPayloadSize)};
+  end_ += range.length;
+  files_.add_appended_bytes(range.length);
+  files_.add_optional_bytes(static_cast<std::int64_t>(range.length));
+  auto reservation = std::make_unique<Reservation>(*this, SegmentUsage::Pin(usage_, range), prepare_segments(range));
+  prepare_next_segments(range.length);
+  SegmentFileMap files;
+  for (const auto& [segment, entry] : reservation->entries_) {
+    co_await entry->created;
+    files[segment] = entry->file.file;
+  }
+  reservation->writer_ = std::make_shared<RecordWriter>(files_.get_layout(), StreamRange{range.position, size},
+                                                        std::move(files), !files_.get_directory().is_in_memory());
+  co_return reservation;
+}
+
+Task<Result<SegmentUsage::Pin>> BulkWriter::complete_payload(std::unique_ptr<Reservation> reservation,
+                                                             IoClass io_class) {
+  const std::shared_ptr<RecordWriter> writer = reservation->get_writer();
+  FHV_TRY(co_return, writer->check_completeness());
+  if (writer->has_unwritten_frames()) {
+    const DiskScheduler::Permit permit = co_await scheduler_.request_permit(io_class);
+    auto write_frames = [writer, size = permit.get_limits().write_bytes] { return writer->write_frames(size); };
+    FHV_TRY(co_return, co_await worker_.run(std::move(write_frames), io_class));
+  }
+  count_written_frames(reservation->pin_.get_range().length / kFramePayloadSize);
+  co_return SegmentUsage::Pin(usage_, writer->get_range());
+}
+
+// The pin lasts until the files exist and no thread writes to them, since they may be recycled afterwards.
+Task<> BulkWriter::release_range(SegmentUsage::Pin pin, SegmentEntries entries, std::shared_ptr<RecordWriter> writer) {
+  for (const auto& [segment, entry] : entries) co_await entry->created;
+  while (writer && !writer->try_close()) co_await sleep_for(kClosePollInterval);
+  files_.add_optional_bytes(-static_cast<std::int64_t>(pin.get_range().length));
+  files_.add_durable_bytes(pin.get_range().length);
+}
+
+Task<> BulkWriter::write_batch(Batch batch, StreamRange range) {
+  const Layout& layout = files_.get_layout();
+  const SegmentUsage::Pin pin(usage_, range);
+  const SegmentEntries entries = prepare_segments(range);
   const auto job = std::make_shared<WriteJob>(
       layout, StreamRange{range.position / kFramePayloadSize, range.length / kFramePayloadSize},
       std::move(batch.payloads));
@@ -185,7 +204,7 @@ Task<> BulkWriter::write_batch(Batch batch, StreamRange range) {
     if (error.code != ErrorCode::no_space) terminate_process(error);
     co_await files_.recover_write_space(error, file, offset, length);
   }
-  written_bytes += static_cast<std::int64_t>(job->frames.length * kFrameSize);
+  count_written_frames(job->frames.length);
   files_.add_durable_bytes(range.length);
 
   for (std::size_t index = 0; const Payload& payload : job->payloads) {

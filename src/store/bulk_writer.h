@@ -2,18 +2,33 @@
 
 #include "store/disk_scheduler.h"
 #include "store/open_segments.h"
+#include "store/payload_copier.h"
+#include "store/record_writer.h"
 
 namespace fhv::store {
-
-struct Payload {
-  ByteChain parts;
-  std::optional<std::uint64_t> checksum;  // See compute_payload_checksum.
-};
 
 // Writes the bulk stream. The event loop only assigns positions; background jobs frame and write the bytes. Recovery
 // never scans this stream, so its writes complete in any order.
 class BulkWriter {
+  using SegmentEntries = std::map<SegmentId, std::shared_ptr<OpenSegments::Entry>>;
+
  public:
+  // A range of the stream that another thread fills. It must not outlive the BulkWriter.
+  class Reservation {
+   public:
+    Reservation(BulkWriter& bulk, SegmentUsage::Pin pin, SegmentEntries entries)
+        : bulk_(bulk), pin_(std::move(pin)), entries_(std::move(entries)) {}
+    ~Reservation();
+    const std::shared_ptr<RecordWriter>& get_writer() const { return writer_; }
+
+   private:
+    friend class BulkWriter;
+    BulkWriter& bulk_;
+    SegmentUsage::Pin pin_;
+    SegmentEntries entries_;
+    std::shared_ptr<RecordWriter> writer_;
+  };
+
   struct Options {
     SegmentId first_segment = 0;
     Duration write_interval{};  // The minimum time between two small writes.
@@ -25,6 +40,10 @@ class BulkWriter {
   // Stores `payload` contiguously, and yields its range once that is on stable storage. Fails with `io_error` if the
   // written bytes do not match the checksum. Precondition: the payload is not empty.
   Future<Result<SegmentUsage::Pin>> write_payload(Payload payload, IoClass io_class);
+  // The same in two steps, between which the reservation's writer gets the bytes. Such a payload takes no space from
+  // the reserve file, and fails with `no_space` instead.
+  Task<std::unique_ptr<Reservation>> reserve_payload(std::uint64_t size);
+  Task<Result<SegmentUsage::Pin>> complete_payload(std::unique_ptr<Reservation> reservation, IoClass io_class);
 
  private:
   // The payloads that one job writes.
@@ -38,6 +57,8 @@ class BulkWriter {
   Task<> run_flusher();
   void submit_batch();
   Task<> write_batch(Batch batch, StreamRange range);
+  Task<> release_range(SegmentUsage::Pin pin, SegmentEntries entries, std::shared_ptr<RecordWriter> writer);
+  SegmentEntries prepare_segments(StreamRange range);
   void prepare_next_segments(std::uint64_t written_size);
 
   SegmentFiles& files_;

@@ -312,6 +312,18 @@ Result<Address> build_plan(ContentIndex& index, const ContentSummary& copy, cons
 
 }  // namespace
 
+void ChangePlan::select_pieces(const ExtentFilter& filter) {
+  const std::vector<ReadPiece> all_pieces = std::exchange(pieces, {});
+  extent_bytes = 0;
+  for (auto piece = all_pieces.begin(); const Change& change : batch.changes) {
+    if (change.operation.type != Operation::Type::write_extent) continue;
+    const StreamRange range = (piece++)->range;
+    if (!filter(change)) continue;
+    pieces.push_back({range, extent_bytes});
+    extent_bytes += range.length;
+  }
+}
+
 Result<Address> collect_versions(ContentIndex& index, const ContentSummary& content, const ChangeRange& range,
                                  std::uint64_t max_bytes, bool counts_extents, std::int64_t& budget,
                                  Versions& versions) {

@@ -14,6 +14,9 @@ struct ChangePlan {
   ChangeBatch batch;
   std::vector<ReadPiece> pieces;  // One per write_extent, with consecutive output offsets.
   std::uint64_t extent_bytes = 0;
+
+  // Removes the pieces of the extents that `filter` rejects.
+  void select_pieces(const ExtentFilter& filter);
 };
 
 // These implement Store::read_changes, list_changes and split_changes on the index.

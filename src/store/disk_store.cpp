@@ -158,11 +158,16 @@ class DiskStore final : public Store {
   }
 
   Task<Status> merge_packed_changes(VolumeId volume, PackedChanges changes, IoClass io_class) override {
-    if (Status status = check_payload_size(changes); !status) return await_future(Future<Status>::make_ready(status));
-    if (changes.batch.snapshots) merge_snapshots(volume, *changes.batch.snapshots);
-    Payload payload{std::move(changes.payload), changes.payload_checksum};
-    return await_future(
-        start_task(scope_, run_merge(volume, std::move(changes.batch.changes), std::move(payload), io_class)));
+    const std::size_t size = get_total_size(changes.payload);
+    return start_merge(volume, std::move(changes.batch), size,
+                       Payload{std::move(changes.payload), changes.payload_checksum}, io_class);
+  }
+
+  Task<std::unique_ptr<IncomingPayload>> open_payload(VolumeId volume, std::uint64_t size, IoClass io_class) override {
+    const auto token = catalog_.start_merge(volume);
+    co_await wait_for_merge_space(volume, size, *token);
+    Reservation reservation = co_await streams_->get_bulk().reserve_payload(size);
+    co_return std::make_unique<ReservedPayload>(*this, volume, std::move(reservation), io_class);
   }
 
   void drop(VolumeId volume) override {
@@ -224,9 +229,14 @@ class DiskStore final : public Store {
 
   Task<Result<PackedChanges>> read_packed_changes(VolumeId volume, const ChangeRange& range, std::size_t max_bytes,
                                                   IoClass io_class) override {
-    Result<ChangePlan> plan = run_scan(plan_changes, volume, range, max_bytes);
-    if (plan && !range.is_flattened) plan->batch.snapshots = export_snapshots(get_copy(volume));
-    return await_future(start_task(scope_, read_planned_changes(std::move(plan), io_class)));
+    return await_future(start_task(scope_, read_planned_changes(plan_read(volume, range, max_bytes), io_class)));
+  }
+
+  Task<Result<StreamedChanges>> read_streamed_changes(VolumeId volume, const ChangeRange& range, std::size_t max_bytes,
+                                                      IoClass io_class, ExtentFilter filter) override {
+    Result<ChangePlan> plan = plan_read(volume, range, max_bytes);
+    if (plan && filter) plan->select_pieces(filter);
+    return await_future(start_task(scope_, stream_planned_changes(std::move(plan), io_class)));
   }
 
   Result<ChangeBatch> list_changes(VolumeId volume, const ChangeRange& range, std::size_t max_bytes) override {
@@ -258,6 +268,33 @@ class DiskStore final : public Store {
   }
 
  private:
+  using Reservation = std::unique_ptr<BulkWriter::Reservation>;
+  // The extent data of a merge.
+  using MergeData = std::variant<Payload, Reservation>;
+
+  class ReservedPayload final : public IncomingPayload {
+   public:
+    ReservedPayload(DiskStore& store, VolumeId volume, Reservation reservation, IoClass io_class)
+        : store_(store), volume_(volume), reservation_(std::move(reservation)), io_class_(io_class) {}
+    std::shared_ptr<PayloadWriter> get_writer() override { return reservation_->get_writer(); }
+    Task<Status> merge_changes(ChangeBatch batch) override {
+      const std::uint64_t size = reservation_->get_writer()->get_range().length;
+      return store_.start_merge(volume_, std::move(batch), size, std::move(reservation_), io_class_);
+    }
+
+   private:
+    DiskStore& store_;
+    VolumeId volume_;
+    Reservation reservation_;
+    IoClass io_class_;
+  };
+
+  Result<ChangePlan> plan_read(VolumeId volume, const ChangeRange& range, std::size_t max_bytes) {
+    Result<ChangePlan> plan = run_scan(plan_changes, volume, range, max_bytes);
+    if (plan && !range.is_flattened) plan->batch.snapshots = export_snapshots(get_copy(volume));
+    return plan;
+  }
+
   const Copy& access_copy(VolumeId volume) {
     checkpointer_->record_activity();
     return catalog_.get_copy(volume);
@@ -297,21 +334,35 @@ class DiskStore final : public Store {
     co_return Done{};
   }
 
-  // The extent data is durable in the bulk stream before the log refers to it, so no sync of the log waits for it.
-  Task<Status> run_merge(VolumeId volume, std::vector<Change> changes, Payload payload, IoClass io_class) {
-    const auto token = catalog_.start_merge(volume);
-    const std::size_t size = get_total_size(payload.parts);
-    while (size > 0 && !token->is_discarded) {
+  Task<Status> start_merge(VolumeId volume, ChangeBatch batch, std::size_t size, MergeData data, IoClass io_class) {
+    if (Status status = check_payload_size(batch, size); !status)
+      return await_future(Future<Status>::make_ready(status));
+    if (batch.snapshots) merge_snapshots(volume, *batch.snapshots);
+    return await_future(start_task(scope_, run_merge(volume, std::move(batch.changes), std::move(data), io_class)));
+  }
+
+  Task<> wait_for_merge_space(VolumeId volume, std::size_t size, const MergeToken& token) {
+    while (size > 0 && !token.is_discarded) {
       // A merge that no longer fits waits for a deletion or a drop, and leaves the reserve alone.
       const Duration delay =
           size > measure_usage().get_write_limit() ? kFullMergeRetryInterval : admit_write(volume, size);
       if (delay == Duration()) break;
       co_await sleep_for(delay);
     }
-    if (token->is_discarded) co_return Status();
+  }
+
+  // The extent data is durable in the bulk stream before the log refers to it, so no sync of the log waits for it.
+  Task<Status> run_merge(VolumeId volume, std::vector<Change> changes, MergeData data, IoClass io_class) {
+    const auto token = catalog_.start_merge(volume);
     std::optional<SegmentUsage::Pin> pin;
-    if (size > 0) {
-      const auto write = streams_->get_bulk().write_payload(std::move(payload), io_class);
+    if (auto* reservation = std::get_if<Reservation>(&data)) {
+      FHV_TRY_VALUE(co_return, written,
+                    co_await streams_->get_bulk().complete_payload(std::move(*reservation), io_class));
+      pin.emplace(std::move(written));
+    } else if (const std::size_t size = get_total_size(std::get<Payload>(data).parts); size > 0) {
+      co_await wait_for_merge_space(volume, size, *token);
+      if (token->is_discarded) co_return Status();
+      const auto write = streams_->get_bulk().write_payload(std::get<Payload>(std::move(data)), io_class);
       FHV_TRY_VALUE(co_return, written, co_await write);
       pin.emplace(std::move(written));
     }
@@ -340,6 +391,12 @@ class DiskStore final : public Store {
     FHV_TRY_VALUE(co_return, payload,
                   co_await streams_->read_payload(std::move(plan->pieces), plan->extent_bytes, io_class));
     co_return PackedChanges{std::move(plan->batch), std::move(payload.parts), *payload.checksum};
+  }
+
+  Task<Result<StreamedChanges>> stream_planned_changes(Result<ChangePlan> plan, IoClass io_class) {
+    if (!plan) co_return std::unexpected(plan.error());
+    auto reader = co_await streams_->open_reader(std::move(plan->pieces), plan->extent_bytes, io_class);
+    co_return StreamedChanges{std::move(plan->batch), std::move(reader)};
   }
 
   static Task<Result<ChangeBatch>> unpack_read_changes(Task<Result<PackedChanges>> read) {

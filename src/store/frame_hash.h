@@ -13,6 +13,7 @@ struct HashFunctions {
   std::uint64_t (*hash_frame)(const char* frame);
   // XXH3_64bits_update on the XXH3_state_t at `state`.
   void (*update_hash)(void* state, const char* data, std::size_t size);
+  std::uint64_t (*hash_bytes)(const char* data, std::size_t size);
 };
 
 // On x86-64, the processor must have the named extension.

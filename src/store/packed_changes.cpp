@@ -1,6 +1,7 @@
 #include "store/packed_changes.h"
 
 #include "base/metrics.h"
+#include "store/frame_hash.h"
 #include "store/payload_hasher.h"
 
 namespace fhv {
@@ -27,21 +28,21 @@ ChangeBatch unpack_changes(PackedChanges changes) {
   return std::move(changes.batch);
 }
 
-Status check_payload_size(const PackedChanges& changes) {
-  const std::size_t size = get_total_size(changes.payload);
+Status check_payload_size(const ChangeBatch& batch, std::size_t size) {
   std::size_t remaining = size;
   bool is_valid = true;
-  for (const auto& [sequence, operation] : changes.batch.changes) {
+  for (const auto& [sequence, operation] : batch.changes) {
     if (operation.type != Operation::Type::write_extent) continue;
     is_valid &= operation.data.empty() && operation.length <= remaining;
     remaining -= operation.length;
   }
   if (is_valid && remaining == 0) return {};
   return make_error(ErrorCode::io_error, "the lengths of {} changes do not match their payload of {} bytes",
-                    changes.batch.changes.size(), size);
+                    batch.changes.size(), size);
 }
 
 std::uint64_t compute_payload_checksum(std::span<const Bytes> payload) {
+  if (payload.size() == 1) return store::get_hash_functions().hash_bytes(payload[0].data(), payload[0].size());
   store::PayloadHasher hasher;
   for (const Bytes& part : payload) hasher.add_bytes(part.view());
   return hasher.take_checksum();

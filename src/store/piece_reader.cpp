@@ -12,8 +12,6 @@ namespace {
 // Reading a gap of this size costs less than a second request.
 constexpr std::uint64_t kMaxReadGap = 16 * kKiB;
 constexpr std::uint64_t kMaxMemoryReadGap = 2 * kKiB;
-// Where a read is a copy, the frames of this size stay in the processor's cache until they are unpacked.
-constexpr std::uint64_t kMemoryReadSize = 128 * kKiB;
 
 Position get_end(const ReadPiece& piece) { return piece.range.position + piece.range.length; }
 
@@ -30,20 +28,18 @@ void prefetch_output(const ReadPiece& piece, const char* output, std::uint64_t o
 
 class BlockingReader {
  public:
-  BlockingReader(const Directory& directory, SegmentFileMap& files, char* output)
-      : directory_(directory), layout_(directory.get_layout()), files_(files), output_(output) {}
+  BlockingReader(const Directory& directory, SegmentFileMap& files, const FrameConsumer& consume)
+      : directory_(directory), layout_(directory.get_layout()), files_(files), consume_(consume) {}
 
   // For a file system in memory, where io_uring would pass each request to a thread of its own.
   bool read_sequentially(std::span<const ReadPiece> pieces, std::uint64_t request_size) {
-    Bytes buffer;
     DiskOperation operation;
     while (!pieces.empty()) {
       const ReadRequest request = ReadRequest::select_prefix(pieces, directory_, request_size);
       pieces = pieces.subspan(request.pieces.size());
-      if (buffer.size() < request.size) buffer = Bytes::allocate(std::max(request.size, request_size), kBlockSize);
+      const Bytes buffer = Bytes::allocate(request.size, kBlockSize);
       if (!prepare_operation(request, buffer, operation)) return false;
-      prefetch_output(request.pieces.front(), output_);
-      if (!unpack_result(request, buffer, operation.execute_blocking())) return false;
+      if (!pass_result(request, buffer, operation.execute_blocking())) return false;
     }
     return true;
   }
@@ -74,7 +70,7 @@ class BlockingReader {
       queue.wait_for_completions(pieces.empty() ? reads.size() : (reads.size() + 1) / 2);
       std::erase_if(reads, [&](const PendingRead& read) {
         if (!read.result.is_ready()) return false;
-        is_intact = is_intact && unpack_result(read.request, read.buffer, read.result.get_value());
+        is_intact = is_intact && pass_result(read.request, read.buffer, read.result.get_value());
         pending_bytes -= read.request.size;
         return true;
       });
@@ -94,15 +90,15 @@ class BlockingReader {
     return true;
   }
 
-  bool unpack_result(const ReadRequest& request, const Bytes& buffer, std::int64_t size) const {
+  bool pass_result(const ReadRequest& request, const Bytes& buffer, std::int64_t size) const {
     yield_cpu_periodically();
-    return size >= 0 && !request.unpack_frames(buffer.view().substr(0, size), layout_, output_);
+    return size >= 0 && consume_(request, buffer.slice(0, size));
   }
 
   const Directory& directory_;
   const Layout& layout_;
   SegmentFileMap& files_;
-  char* output_;
+  const FrameConsumer& consume_;
 };
 
 DiskQueue* get_thread_queue() {
@@ -112,9 +108,9 @@ DiskQueue* get_thread_queue() {
 
 }  // namespace
 
-std::vector<ReadPiece> sort_pieces(std::span<const ReadPiece> pieces, const Layout& layout) {
-  std::vector<ReadPiece> sorted;
-  sorted.reserve(pieces.size());
+std::vector<ReadPiece> join_pieces(std::span<const ReadPiece> pieces, const Layout& layout) {
+  std::vector<ReadPiece> result;
+  result.reserve(pieces.size());
   for (auto next = pieces.begin(); next != pieces.end();) {
     ReadPiece joined = *next++;
     for (; next != pieces.end() && next->range.position == get_end(joined) &&
@@ -122,8 +118,13 @@ std::vector<ReadPiece> sort_pieces(std::span<const ReadPiece> pieces, const Layo
          ++next) {
       joined.range.length += next->range.length;
     }
-    append_split_piece(joined, layout.get_segment_payload_size(), sorted);
+    append_split_piece(joined, layout.get_segment_payload_size(), result);
   }
+  return result;
+}
+
+std::vector<ReadPiece> sort_pieces(std::span<const ReadPiece> pieces, const Layout& layout) {
+  std::vector<ReadPiece> sorted = join_pieces(pieces, layout);
   std::ranges::sort(sorted, {}, [](const ReadPiece& piece) { return piece.range.position; });
   return sorted;
 }
@@ -170,7 +171,7 @@ std::optional<FrameIndex> ReadRequest::unpack_frames(std::string_view frames, co
 }
 
 bool read_sorted_pieces(std::span<const ReadPiece> sorted_pieces, const Directory& directory, SegmentFileMap& files,
-                        const DiskScheduler::Limits& limits, char* output) {
+                        const DiskScheduler::Limits& limits, const FrameConsumer& consume) {
   const std::uint64_t request_size = directory.is_in_memory() ? kMemoryReadSize : limits.read_bytes;
   std::vector<ReadPiece> pieces;
   pieces.reserve(sorted_pieces.size());
@@ -181,7 +182,7 @@ bool read_sorted_pieces(std::span<const ReadPiece> sorted_pieces, const Director
       append_split_piece(piece, request_size / kBlockSize * kBlockPayloadSize, pieces);
     }
   }
-  BlockingReader reader(directory, files, output);
+  BlockingReader reader(directory, files, consume);
   DiskQueue* queue = directory.is_in_memory() || pieces.size() == 1 ? nullptr : get_thread_queue();
   return queue != nullptr ? reader.read_concurrently(pieces, limits, *queue)
                           : reader.read_sequentially(pieces, request_size);

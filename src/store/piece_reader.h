@@ -9,13 +9,18 @@
 
 namespace fhv::store {
 
+// Where a read is a copy, the frames of this size stay in the processor's cache until they are unpacked.
+inline constexpr std::uint64_t kMemoryReadSize = 128 * kKiB;
+
 // Asks for the bytes of `range` at `output_offset` of a read's result.
 struct ReadPiece {
   StreamRange range;
   std::uint64_t output_offset = 0;
 };
 
-// Returns the pieces in stream order, each within one segment. Those that continue each other are joined.
+// Returns the pieces, each within one segment. Those that continue each other are joined.
+std::vector<ReadPiece> join_pieces(std::span<const ReadPiece> pieces, const Layout& layout);
+// The same, in stream order.
 std::vector<ReadPiece> sort_pieces(std::span<const ReadPiece> pieces, const Layout& layout);
 
 // One disk request.
@@ -37,8 +42,11 @@ struct ReadRequest {
 // The files of segments. A null entry is opened on demand.
 using SegmentFileMap = std::map<SegmentId, std::shared_ptr<File>>;
 
-// Fills the ranges of `output` that `sorted_pieces` name. Blocks. Returns false after any failure, without a retry.
+// Gets the unverified frames that the disk has returned for a request. Returns false to stop.
+using FrameConsumer = std::function<bool(const ReadRequest&, const Bytes& frames)>;
+
+// Reads the frames of `sorted_pieces`. Blocks. Returns false after any failure, without a retry.
 bool read_sorted_pieces(std::span<const ReadPiece> sorted_pieces, const Directory& directory, SegmentFileMap& files,
-                        const DiskScheduler::Limits& limits, char* output);
+                        const DiskScheduler::Limits& limits, const FrameConsumer& consume);
 
 }  // namespace fhv::store

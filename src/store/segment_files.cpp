@@ -143,7 +143,7 @@ void SegmentFiles::add_appended_bytes(std::uint64_t byte_count) {
 
 void SegmentFiles::set_buffered_bytes(std::uint64_t byte_count) {
   buffered_bytes_ = byte_count;
-  const std::uint64_t size = std::bit_floor(2 * (buffered_bytes_ + unwritten_bytes_) / kMiB) * kMiB;
+  const std::uint64_t size = std::bit_floor(2 * (buffered_bytes_ + unwritten_bytes_ - optional_bytes_) / kMiB) * kMiB;
   if (size <= extra_reserve_size_) return;
   extra_reserve_size_ = size;
   reserve_scope_.spawn(restore_reserve());

@@ -44,6 +44,8 @@ class SegmentFiles {
   // Count the bytes that the streams have accepted, and those that they have written.
   void add_appended_bytes(std::uint64_t byte_count);
   void add_durable_bytes(std::uint64_t byte_count) { unwritten_bytes_ -= byte_count; }
+  // Changes the part of the unwritten bytes that the reserve need not cover, since their writes may fail.
+  void add_optional_bytes(std::int64_t byte_count) { optional_bytes_ += byte_count; }
   // The bytes that garbage collection has written since the start of the last completed checkpoint.
   std::uint64_t get_relocated_bytes() const { return relocated_bytes_; }
   void set_relocated_bytes(std::uint64_t byte_count) { relocated_bytes_ = byte_count; }
@@ -92,6 +94,7 @@ class SegmentFiles {
   std::uint64_t retired_count_ = 0;
   std::int64_t unused_bytes_ = 0;  // Of the created segments, after the ends of the streams.
   std::uint64_t unwritten_bytes_ = 0;
+  std::uint64_t optional_bytes_ = 0;
   std::uint64_t relocated_bytes_ = 0;
   std::uint64_t buffered_bytes_ = 0;
   std::uint64_t extra_reserve_size_ = 0;  // Covers the peak of the unwritten and buffered bytes.

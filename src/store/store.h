@@ -63,6 +63,8 @@ struct Operation {
   std::uint64_t offset = 0;
   std::uint64_t length = 0;  // Of an extent without `data`. The cost of a punch depends on the data it removes.
   Bytes data;                // The value, or the extent's bytes.
+  // Of a write_extent in a Change: compute_extent_checksum of the bytes when they were first written, or 0 if unknown.
+  std::uint32_t checksum = 0;
 };
 
 // An atomic batch. Later operations override earlier ones.
@@ -117,6 +119,12 @@ struct PackedChanges {
   ByteChain payload;                   // The data of those operations in order, fragmented arbitrarily.
   std::uint64_t payload_checksum = 0;  // The XXH3 of `payload`.
 };
+
+// See store/payload_stream.h.
+struct StreamedChanges;
+class IncomingPayload;
+// Says whether the bytes of a write_extent, which has `length` instead of `data`, are needed.
+using ExtentFilter = std::function<bool(const Change&)>;
 
 // The priority of disk I/O, from the highest to the lowest.
 enum class IoClass : std::uint8_t { tenant, repair, drain, collection, scrub };
@@ -269,6 +277,9 @@ class Store {
   // nothing, if the bytes that go to the disk do not match the lengths or the checksum. It first merges the batch's
   // snapshots.
   virtual Task<Status> merge_packed_changes(VolumeId volume, PackedChanges changes, IoClass io_class);
+  // Makes room for the `size` bytes of extent data of one such merge, which another thread then writes record by
+  // record. Precondition: size > 0.
+  virtual Task<std::unique_ptr<IncomingPayload>> open_payload(VolumeId volume, std::uint64_t size, IoClass io_class);
   // Resets the copy to an empty CopyState. Space is reclaimed in the background.
   virtual void drop(VolumeId volume) = 0;
   // Atomically drops the copy of `target` and replaces it with that of `volume`, which is then empty. The merges in
@@ -308,6 +319,11 @@ class Store {
   // The same, with the per-byte work off the event loop. It starts with the call.
   virtual Task<Result<PackedChanges>> read_packed_changes(VolumeId volume, const ChangeRange& range,
                                                           std::size_t max_bytes, IoClass io_class);
+  // The same, but the extent data is verified and copied only when the result's reader is asked for it. The payload
+  // omits the extents that `filter`, if given, rejects.
+  virtual Task<Result<StreamedChanges>> read_streamed_changes(VolumeId volume, const ChangeRange& range,
+                                                              std::size_t max_bytes, IoClass io_class,
+                                                              ExtentFilter filter = {});
   // The same from the index alone: each write_extent has `length` instead of `data`, and does not count in `max_bytes`.
   virtual Result<ChangeBatch> list_changes(VolumeId volume, const ChangeRange& range, std::size_t max_bytes) = 0;
   // Splits a prefix of `range` into 1 to `max_count` chunks of about `chunk_bytes` each, without reading extent data.

@@ -4,6 +4,7 @@
 #include "base/try.h"
 #include "io/disk_error.h"
 #include "io/disk_queue.h"
+#include "store/frame_payload_reader.h"
 #include "store/packed_changes.h"
 
 namespace fhv::store {
@@ -20,12 +21,6 @@ std::pair<std::uint64_t, std::uint64_t> get_block_bounds(const ReadRequest& requ
   const std::uint64_t start = request.first_frame * kFrameSize;
   return {start / kBlockSize, (start + request.size - 1) / kBlockSize};
 }
-
-struct ReadJobResult {
-  Bytes output;
-  std::optional<std::uint64_t> checksum;  // Absent after a failure.
-  SegmentFileMap files;
-};
 
 }  // namespace
 
@@ -63,35 +58,80 @@ Task<Result<Bytes>> Streams::read_pieces(std::vector<ReadPiece> pieces, Bytes ou
   co_return result;
 }
 
-Task<Result<Payload>> Streams::read_payload(std::vector<ReadPiece> pieces, std::uint64_t size, IoClass io_class) {
-  if (pieces.empty()) co_return Payload{{}, compute_payload_checksum({})};
-  pieces = sort_pieces(pieces, files_.get_layout());
-  const std::vector<SegmentUsage::Pin> pins = pin_segments(pieces);
-  if (has_unwritten_piece(pieces)) co_await log_.sync();
-
+template <typename Job, typename T>
+Task<T> Streams::run_read_job(std::span<const SegmentUsage::Pin> pins, IoClass io_class, Job job) {
   const DiskScheduler::Permit permit = co_await scheduler_.request_permit(io_class);
   SegmentFileMap files;
   for (const SegmentUsage::Pin& pin : pins) {
     const SegmentId segment = files_.get_layout().get_segment(pin.get_range().position);
     files.emplace_hint(files.end(), segment, files_.find_open_segment(segment));
   }
-  auto read_in_thread = [&directory = files_.get_directory(), pieces, size, files = std::move(files),
-                         limits = permit.get_limits()]() mutable {
-    // A large allocation takes a lock that a preempted thread can hold, so the event loop does not make it.
-    const Bytes output = Bytes::allocate(size);
-    const bool is_intact = read_sorted_pieces(pieces, directory, files, limits, output.mutable_data());
-    return ReadJobResult{output, is_intact ? std::optional(compute_payload_checksum({&output, 1})) : std::nullopt,
-                         std::move(files)};
+  auto run = [job = std::move(job), files = std::move(files), limits = permit.get_limits()]() mutable {
+    T value = job(files, limits);
+    return std::pair(std::move(value), std::move(files));
   };
-  ReadJobResult result = co_await worker_.run(std::move(read_in_thread), io_class);
-  for (auto& [segment, file] : result.files) {
+  auto [result, opened_files] = co_await worker_.run(std::move(run), io_class);
+  for (auto& [segment, file] : opened_files) {
     if (file) files_.add_open_segment(segment, std::move(file));
   }
-  const Bytes output = std::move(result.output);
-  if (result.checksum) co_return Payload{{output}, result.checksum};
+  co_return std::move(result);
+}
+
+Task<Result<Payload>> Streams::read_payload(std::vector<ReadPiece> pieces, std::uint64_t size, IoClass io_class) {
+  if (pieces.empty()) co_return Payload{{}, compute_payload_checksum({})};
+  pieces = sort_pieces(pieces, files_.get_layout());
+  const std::vector<SegmentUsage::Pin> pins = pin_segments(pieces);
+  if (has_unwritten_piece(pieces)) co_await log_.sync();
+
+  auto read_in_thread = [&directory = files_.get_directory(), pieces, size](SegmentFileMap& files,
+                                                                            const DiskScheduler::Limits& limits) {
+    // A large allocation takes a lock that a preempted thread can hold, so the event loop does not make it.
+    const Bytes output = Bytes::allocate(size);
+    const auto unpack = [&](const ReadRequest& request, const Bytes& frames) {
+      return !request.unpack_frames(frames.view(), directory.get_layout(), output.mutable_data());
+    };
+    const bool is_intact = read_sorted_pieces(pieces, directory, files, limits, unpack);
+    return Payload{{output}, is_intact ? std::optional(compute_payload_checksum({&output, 1})) : std::nullopt};
+  };
+  Payload payload = co_await run_read_job(pins, io_class, std::move(read_in_thread));
+  if (payload.checksum) co_return payload;
   // The event loop's reader tells damage from a transient error or a lack of descriptors.
-  FHV_TRY(co_return, co_await read_written_pieces(pieces, output, kMaxMergedSize, ErrorCode::corrupt));
-  co_return Payload{{output}, compute_payload_checksum({&output, 1})};
+  FHV_TRY(co_return, co_await read_written_pieces(pieces, payload.parts.front(), kMaxMergedSize, ErrorCode::corrupt));
+  payload.checksum = compute_payload_checksum(payload.parts);
+  co_return payload;
+}
+
+Task<std::shared_ptr<const PayloadReader>> Streams::open_reader(std::vector<ReadPiece> pieces, std::uint64_t size,
+                                                                IoClass io_class) {
+  const Directory& directory = files_.get_directory();
+  const auto reader = std::make_shared<FramePayloadReader>(directory, size);
+  if (directory.is_in_memory()) {
+    pieces = join_pieces(pieces, directory.get_layout());
+    std::vector<SegmentUsage::Pin> pins;
+    if (has_unwritten_piece(pieces)) {
+      pins = pin_segments(sort_pieces(pieces, directory.get_layout()));
+      co_await log_.sync();
+    }
+    for (const ReadPiece& piece : pieces) {
+      if (auto file = files_.open_segment(directory.get_layout().get_segment(piece.range.position)))
+        reader->add_piece(piece, std::move(*file));
+    }
+  } else if (!pieces.empty()) {
+    // The pull window would take a disk's latency for a queue, and the scheduler must see the requests.
+    pieces = sort_pieces(pieces, directory.get_layout());
+    const std::vector<SegmentUsage::Pin> pins = pin_segments(pieces);
+    if (has_unwritten_piece(pieces)) co_await log_.sync();
+    auto load_frames = [&directory, pieces, reader](SegmentFileMap& files, const DiskScheduler::Limits& limits) {
+      std::ignore = read_sorted_pieces(pieces, directory, files, limits, [&](const auto& request, const Bytes& frames) {
+        reader->add_frames(request, frames);
+        return true;
+      });
+      reader->sort_pieces();
+      return Done{};
+    };
+    co_await run_read_job(pins, io_class, std::move(load_frames));
+  }
+  co_return reader;
 }
 
 Task<Result<Bytes>> Streams::read_written_pieces(std::span<const ReadPiece> sorted_pieces, Bytes output,

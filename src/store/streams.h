@@ -31,6 +31,10 @@ class Streams {
                                   ErrorCode media_error_code = ErrorCode::corrupt);
   // The same as a background job, for pieces that fill `size` bytes. The result has one part and a checksum.
   Task<Result<Payload>> read_payload(std::vector<ReadPiece> pieces, std::uint64_t size, IoClass io_class);
+  // Yields a reader of such pieces, which are in the order of their output offsets. From a disk, a background job first
+  // loads the frames. The reader reports every failure.
+  Task<std::shared_ptr<const PayloadReader>> open_reader(std::vector<ReadPiece> pieces, std::uint64_t size,
+                                                         IoClass io_class);
 
  private:
   struct DiskRead {
@@ -38,6 +42,9 @@ class Streams {
     Bytes buffer;
     Future<std::int64_t> result;
   };
+  // Runs `job` in the background, with the files of the segments of `pins` and the limits of a permit.
+  template <typename Job, typename T = std::invoke_result_t<Job, SegmentFileMap&, const DiskScheduler::Limits&>>
+  Task<T> run_read_job(std::span<const SegmentUsage::Pin> pins, IoClass io_class, Job job);
   // Pins each segment of `sorted_pieces` once.
   std::vector<SegmentUsage::Pin> pin_segments(std::span<const ReadPiece> sorted_pieces);
   bool has_unwritten_piece(std::span<const ReadPiece> pieces) const;

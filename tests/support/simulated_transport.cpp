@@ -106,7 +106,7 @@ void SimulatedTransport::send_timed_echo_request(const std::string& node_name, c
 }
 
 void SimulatedTransport::disconnect(const std::string& node_name) {
-  for (const Channel channel : {Channel::control, Channel::data, Channel::bulk}) {
+  for (const Channel channel : {Channel::control, Channel::data, Channel::bulk, Channel::background}) {
     if (const auto entry = connections_.find({node_name, channel}); entry != connections_.end()) {
       close_connection(entry->second, ReconnectBackoff::Failure::timeout);
     }
@@ -180,7 +180,7 @@ void SimulatedTransport::receive_as_server(const std::shared_ptr<Connection>& co
   } else if (message.type == Message::Type::reset) {
     connection->closed_at_server.set_value({});
   } else {
-    if (connection->channel != Channel::bulk) traffic_.received_bytes += message.body->size();
+    if (is_foreground(connection->channel)) traffic_.received_bytes += message.body->size();
     handlers_.spawn(serve_request(connection, std::move(message)));
   }
 }

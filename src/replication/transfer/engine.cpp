@@ -37,8 +37,10 @@ Task<Status> TransferEngine::fill_gaps(TransferJob& job) {
   const Registration registration{*this, jobs_.insert(jobs_.end(), &job)};
   update_remaining_bytes(job);
   if (jobs_.size() == 1) {
-    if (get_time() - idle_start_ > kRestartIdleTime) window_.restart();
-    host_share_.spawn(run_host_share(transport_, node_name_, window_, [this] { return get_window_state(); }));
+    if (get_time() - idle_start_ > kRestartIdleTime) receiver_.restart();
+    host_share_.spawn(run_host_share(
+        transport_, node_name_, [this] { return get_window_state(); },
+        std::bind_front(&Receiver::set_share, &receiver_)));
   }
   while (!store_.get_copy(job.volume).gaps.empty()) {
     update_remaining_bytes(job);
@@ -91,9 +93,7 @@ bool TransferEngine::has_progressed_since(Instant time) const {
 }
 
 void TransferEngine::add_handlers(Dispatcher& dispatcher) {
-  dispatcher.add_handler<FetchFragmentRequest>(
-      Identity::Role::administrator,
-      [this](FetchFragmentRequest request, const Identity&) { return source_.serve_fragment(request); });
+  source_.add_handlers(dispatcher);
   dispatcher.add_handler<GetWindowRequest>(Identity::Role::administrator,
                                            [this](GetWindowRequest, const Identity&) { return serve_window_state(); });
 }
@@ -104,7 +104,7 @@ WindowState TransferEngine::get_window_state() const {
   WindowState state{.foreground_bytes = transport_.get_foreground_traffic().received_bytes};
   for (const TransferJob* job : jobs_) {
     if (job->is_paused) continue;
-    state.rate = window_.get_rate();
+    state.rate = receiver_.get_rate();
     state.remaining_bytes += job->remaining_bytes;
     state.has_repair |= job->is_repair;
   }

@@ -5,7 +5,7 @@
 
 #include <list>
 
-#include "replication/transfer/fetcher.h"
+#include "replication/transfer/receiver.h"
 #include "replication/transfer/source.h"
 
 namespace fhv {
@@ -84,12 +84,12 @@ class TransferEngine {
   Transport& transport_;
   std::string node_name_;
   TransferSource source_{store_};
-  PullWindow window_;
-  Fetcher fetcher_{transport_, window_};
+  Receiver receiver_{transport_};
   std::list<TransferJob*> jobs_;  // In order of arrival.
   Instant idle_start_;
   Signal jobs_changed_;
   LossObserver loss_observer_;
+  std::size_t streaming_bytes_ = 0;  // Of the payloads that are written as they arrive.
   std::size_t merging_bytes_ = 0;
   Signal merge_finished_;
   std::uint64_t received_bytes_ = 0;

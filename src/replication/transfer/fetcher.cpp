@@ -2,6 +2,10 @@
 
 #include <algorithm>
 
+#include "base/try.h"
+#include "replication/transfer/record.h"
+#include "store/packed_changes.h"
+
 namespace fhv {
 namespace {
 
@@ -31,22 +35,17 @@ void update_average(Duration& average, Duration sample) {
 
 // Requests outlive a cancelled fetch, since their replies still cross the link.
 struct Fetcher::Fetch {
-  std::string source_name;
+  std::shared_ptr<FetchOrder> order;
   Path& path;
-  std::uint64_t staged_id = 0;
-  std::size_t size = 0;
   Flow* flow = nullptr;  // Null once nothing is left to request.
-  FragmentObserver observer;
   std::size_t requested_size = 0;
-  std::size_t received_size = 0;
   ByteChain fragments;
+  std::vector<std::uint64_t> checksums;  // Of the collected records.
   Future<Status> result;
 };
 
-Task<Result<ByteChain>> Fetcher::fetch_staged(std::string source_name, std::uint64_t staged_id, std::size_t size,
-                                              Flow& flow, FragmentObserver observer) {
-  if (size == 0) co_return ByteChain{};
-  Path& path = paths_[source_name];
+Task<Result<FetchedPayload>> Fetcher::fetch_payload(std::shared_ptr<FetchOrder> order) {
+  if (order->size == 0) co_return FetchedPayload{};
   struct Registration {
     Fetcher& fetcher;
     std::shared_ptr<Fetch> fetch;
@@ -55,13 +54,20 @@ Task<Result<ByteChain>> Fetcher::fetch_staged(std::string source_name, std::uint
       fetcher.stop_requests(*fetch);
     }
   };
-  const auto fetch = std::make_shared<Fetch>(Fetch{source_name, path, staged_id, size, &flow, std::move(observer)});
+  const auto fetch = std::make_shared<Fetch>(Fetch{order, paths_[order->source_name], order->flow.get()});
   const Registration registration{*this, fetch};
   fetches_.push_back(fetch);
-  ++flow.fetch_count;
+  ++fetch->flow->fetch_count;
   request_fragments();
-  if (Status fetched = co_await fetch->result; !fetched) co_return std::unexpected(std::move(fetched.error()));
-  co_return std::move(fetch->fragments);
+  FHV_TRY(co_return, co_await fetch->result);
+  if (order->writer) co_return FetchedPayload{};
+  FetchedPayload payload{std::move(fetch->fragments)};
+  if (!order->is_streamed) co_return payload;
+  // In this order, the bytes are never without a checksum.
+  payload.checksum = compute_payload_checksum(payload.fragments);
+  for (std::size_t index = 0; const Bytes& record : payload.fragments)
+    FHV_TRY(co_return, verify_payload_checksum(fetch->checksums[index++], compute_payload_checksum({&record, 1})));
+  co_return payload;
 }
 
 Duration Fetcher::get_latency(const std::string& source_name) const {
@@ -80,7 +86,11 @@ void Fetcher::request_fragments() {
   while (const std::size_t fragment_size = window_.get_request_size()) {
     std::shared_ptr<Fetch> fetch = choose_fetch();
     if (!fetch) break;
-    scope_.spawn(fetch_fragment(std::move(fetch), fragment_size));
+    if (fetch->order->is_abandoned) {
+      fail_fetch(*fetch, {ErrorCode::busy, "the fetch was abandoned"});
+    } else {
+      scope_.spawn(fetch_fragment(std::move(fetch), fragment_size));
+    }
   }
   is_requesting_ = false;
 }
@@ -108,21 +118,27 @@ std::shared_ptr<Fetcher::Fetch> Fetcher::choose_fetch() const {
 }
 
 Task<> Fetcher::fetch_fragment(std::shared_ptr<Fetch> fetch, std::size_t fragment_size) {
-  const std::size_t unrequested_size = fetch->size - fetch->requested_size;
-  const std::size_t length =
+  const FetchOrder& order = *fetch->order;
+  const std::size_t unrequested_size = order.size - fetch->requested_size;
+  std::size_t length =
       unrequested_size / std::max<std::size_t>((unrequested_size + fragment_size / 2) / fragment_size, 1);
-  const FetchFragmentRequest request{fetch->staged_id, fetch->requested_size, length};
+  if (order.writer && length < unrequested_size) {
+    constexpr std::size_t kUnit = PayloadWriter::kAlignment;
+    length = std::min(std::max(length / kUnit, 1UZ) * kUnit, unrequested_size);
+  }
+  const FetchFragmentRequest request{order.staged_id, fetch->requested_size, length};
   const std::size_t index = fetch->fragments.size();
   fetch->fragments.emplace_back();
+  fetch->checksums.emplace_back();
   fetch->requested_size += length;
-  if (fetch->requested_size == fetch->size) stop_requests(*fetch);
+  if (fetch->requested_size == order.size) stop_requests(*fetch);
 
   Path& path = fetch->path;
   const Instant start = get_time();
   const PullWindow::Request slot = window_.start_request(length);
   unprobed_bytes_ += length;
-  send_probe(fetch->source_name, path);
-  const Future<Result<Bytes>> pending = transport_.start_request(fetch->source_name, request, kFragmentOptions);
+  send_probe(order.source_name, path);
+  const Future<Result<Bytes>> pending = transport_.start_request(order.source_name, request, kFragmentOptions);
   const Duration timeout = kOverdueTime + kOverdueFactor * typical_latency_;
   const bool is_overdue = path.latency > timeout || !co_await pending.wait_for(timeout);
   if (is_overdue) {
@@ -131,8 +147,9 @@ Task<> Fetcher::fetch_fragment(std::shared_ptr<Fetch> fetch, std::size_t fragmen
     request_fragments();
   }
   Result<FetchFragmentReply> reply = co_await Transport::decode_reply<FetchFragmentReply>(pending);
-  if (reply && reply->data.size() != length) {
-    reply = make_error(ErrorCode::corrupt, "a fragment has {} bytes, not {}", reply->data.size(), length);
+  if (const std::size_t size = length + (order.is_streamed ? kRecordTrailerSize : 0);
+      reply && reply->data.size() != size) {
+    reply = make_error(ErrorCode::corrupt, "a fragment has {} bytes, not {}", reply->data.size(), size);
   }
   if (reply) record_latency(path, slot, get_time() - start, is_overdue);
   if (is_overdue) {
@@ -141,18 +158,28 @@ Task<> Fetcher::fetch_fragment(std::shared_ptr<Fetch> fetch, std::size_t fragmen
     window_.release_request(slot);
   }
 
-  if (!fetch->result.is_ready()) {
-    if (reply && !fetch->observer(length)) reply = make_error(ErrorCode::busy, "the fetch was abandoned");
-    if (reply) {
-      fetch->fragments[index] = std::move(reply->data);
-      fetch->received_size += length;
-      if (fetch->received_size == fetch->size) fetch->result.set_value({});
-    } else {
-      stop_requests(*fetch);
-      fetch->result.set_value(std::unexpected(std::move(reply.error())));
-    }
-  }
+  if (!reply) fail_fetch(*fetch, std::move(reply.error()));
   request_fragments();
+  if (fetch->result.is_ready()) co_return;
+  if (Status accepted = accept_fragment(*fetch, index, request, std::move(reply->data)); !accepted)
+    fail_fetch(*fetch, std::move(accepted.error()));
+}
+
+Status Fetcher::accept_fragment(Fetch& fetch, std::size_t index, const FetchFragmentRequest& request, Bytes data) {
+  FetchOrder& order = *fetch.order;
+  if (order.is_streamed) fetch.checksums[index] = take_record_checksum(data, request);
+  if (order.writer) {
+    FHV_TRY(return, order.writer->write_record(request.offset, data, fetch.checksums[index]));
+  } else {
+    fetch.fragments[index] = std::move(data);
+  }
+  if ((order.received_size += request.length) == order.size) fetch.result.set_value({});
+  return {};
+}
+
+void Fetcher::fail_fetch(Fetch& fetch, Error error) {
+  stop_requests(fetch);
+  fetch.result.set_value(std::unexpected(std::move(error)));
 }
 
 void Fetcher::send_probe(const std::string& source_name, Path& path) {

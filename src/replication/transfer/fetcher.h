@@ -1,31 +1,48 @@
 #pragma once
 
+#include <atomic>
 #include <list>
 #include <map>
 
 #include "protocol/peer_messages.h"
 #include "replication/transfer/path_delay.h"
 #include "replication/transfer/pull_window.h"
+#include "store/payload_stream.h"
 
 namespace fhv {
 
 // One volume's transfer from one source.
 struct Flow {
-  double weight = 1;    // Its claim on the window, relative to the node's other flows.
-  int fetch_count = 0;  // Those with bytes left to request.
+  std::atomic<double> weight = 1;    // Its claim on the window, relative to the node's other flows.
+  std::atomic<int> fetch_count = 0;  // Those with bytes left to request.
 };
 
-// Fetches staged pulls into one node, in fragments that it requests only while the window has space.
+// One payload to fetch. The event loop and the Fetcher's thread share it.
+struct FetchOrder {
+  std::string source_name;
+  std::uint64_t staged_id = 0;
+  std::size_t size = 0;
+  bool is_streamed = false;
+  std::shared_ptr<Flow> flow;
+  std::shared_ptr<PayloadWriter> writer;  // Takes the records of a streamed payload. If null, they are collected.
+
+  std::atomic<std::size_t> received_size = 0;
+  std::atomic<bool> is_abandoned = false;
+};
+
+// What no writer has taken.
+struct FetchedPayload {
+  ByteChain fragments;
+  std::uint64_t checksum = 0;  // Their compute_payload_checksum, if they are streamed.
+};
+
+// Fetches payloads on one thread, in fragments that it requests only while the window has space.
 class Fetcher {
  public:
-  // Gets the size of each fragment that arrives, and returns false to abandon the fetch.
-  using FragmentObserver = std::function<bool(std::size_t byte_count)>;
-
   Fetcher(Transport& transport, PullWindow& window) : transport_(transport), window_(window) {}
 
-  // Yields the fragments in order.
-  Task<Result<ByteChain>> fetch_staged(std::string source_name, std::uint64_t staged_id, std::size_t size, Flow& flow,
-                                       FragmentObserver observer);
+  // Fails with `corrupt` if the source cannot read a streamed payload, and with `busy` if the order is abandoned.
+  Task<Result<FetchedPayload>> fetch_payload(std::shared_ptr<FetchOrder> order);
   // The recent latency of a source's fragments, or a typical one.
   Duration get_latency(const std::string& source_name) const;
 
@@ -43,6 +60,8 @@ class Fetcher {
   std::shared_ptr<Fetch> choose_fetch() const;
   void stop_requests(Fetch& fetch);
   Task<> fetch_fragment(std::shared_ptr<Fetch> fetch, std::size_t fragment_size);
+  static Status accept_fragment(Fetch& fetch, std::size_t index, const FetchFragmentRequest& request, Bytes data);
+  void fail_fetch(Fetch& fetch, Error error);
   void send_probe(const std::string& source_name, Path& path);
   Duration measure_delay(PathDelay& path_delay, const TransitTimes& times);
   void record_probe(Path& path, const TransitTimes& times);

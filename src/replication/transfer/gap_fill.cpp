@@ -19,8 +19,10 @@ namespace {
 
 // A chunk is one read at the source: about 20 ms of the host's link, within these bounds.
 constexpr std::size_t kMinChunkBytes = 256 * kKiB;
-constexpr std::size_t kMaxChunkBytes = kMiB;
+constexpr std::size_t kMaxChunkBytes = 2 * kMiB;
 constexpr std::size_t kMaxPullBytes = 2 * kMaxChunkBytes;
+// Smaller payloads are collected in memory, and share a write.
+constexpr std::size_t kMinStreamedWriteBytes = 128 * kKiB;
 constexpr std::size_t kMaxMergingBytes = 64 * kMiB;  // Per node. It bounds the memory behind a slow disk.
 // A takeover discards part of a chunk, as does a generation change, so a very slow link has small ones,
 // and a slow one has them for a small volume.
@@ -50,8 +52,8 @@ constexpr Duration kStallTime = 2s;
 constexpr Duration kSourceRetryDelay = 3s;
 constexpr Duration kPollInterval = 250ms;
 constexpr Duration kCursorSyncInterval = 1s;
-constexpr CallOptions kSplitOptions{Channel::bulk, 5s};
-constexpr CallOptions kPullOptions{Channel::bulk, 30s};
+constexpr CallOptions kSplitOptions{Channel::background, 5s};
+constexpr CallOptions kPullOptions{Channel::background, 30s};
 
 // Returns the lost extents of `changes`, less those that one later change with the same stamp replaces whole. One with
 // another stamp is of another layer.
@@ -69,6 +71,8 @@ std::vector<AddressRange> list_unrecovered_ranges(const std::vector<Change>& cha
   for (auto& [stamp, range] : lost_extents) ranges.push_back(std::move(range));
   return ranges;
 }
+
+IoClass get_io_class(const TransferJob& job) { return job.is_repair ? IoClass::repair : IoClass::drain; }
 
 Target get_target(const TransferJob& job, const JobSource& source) {
   return source.origin.value_or(Target{job.volume, source.member.id, job.generation});
@@ -129,11 +133,11 @@ Task<Status> GapFill::run() {
 }
 
 std::uint32_t GapFill::count_planned_chunks() const {
-  return std::clamp(engine_.window_.get_host_rate() / kMinChunkBytes, kMinPlannedChunkCount, kMaxPlannedChunkCount);
+  return std::clamp(engine_.receiver_.get_host_rate() / kMinChunkBytes, kMinPlannedChunkCount, kMaxPlannedChunkCount);
 }
 
 Task<Status> GapFill::plan_chunks() {
-  const double rate = static_cast<double>(job_.rate_limit > 0 ? job_.rate_limit : engine_.window_.get_host_rate());
+  const double rate = static_cast<double>(job_.rate_limit > 0 ? job_.rate_limit : engine_.receiver_.get_host_rate());
   const std::size_t min_bytes =
       job_.total_bytes == 0 ? kMinChunkBytes
                             : std::clamp(job_.total_bytes / kMinChunkCount, kMinSmallChunkBytes, kMinChunkBytes);
@@ -219,7 +223,7 @@ Task<> GapFill::start_pulls() {
 
 bool GapFill::may_start_pull(const Pipeline& pipeline) const {
   const int depth = pipeline.source.chunk_time < kFastChunkTime ? pipeline.depth : 1;
-  const bool is_within_share = pipeline.pull_count < 1 + std::floor(pipeline.flow.weight * kMaxPipelineDepth);
+  const bool is_within_share = pipeline.pull_count < 1 + std::floor(pipeline.flow->weight * kMaxPipelineDepth);
   return pipeline.pull_count < depth && is_within_share && is_usable(pipeline.source) && is_preferred(pipeline.source);
 }
 
@@ -228,7 +232,7 @@ bool GapFill::may_take_over(const JobSource& source, const Chunk& chunk) {
   if (chunk.worker == nullptr || &chunk.worker->source == &source || source.state == JobSource::State::failed)
     return false;
   // A chunk whose source would finish sooner than a new start stays where it is.
-  const bool is_half_done = chunk.worker->fetched_bytes > chunk.byte_count / 2;
+  const bool is_half_done = chunk.worker->fetch && chunk.worker->fetch->received_size > chunk.byte_count / 2;
   const Duration expected = source.chunk_time == Duration::max() ? Duration() : source.chunk_time;
   return get_time() - chunk.claim_time > std::max(kTakeoverAge, 2 * expected) * (is_half_done ? 3 : 1);
 }
@@ -248,6 +252,7 @@ Task<> GapFill::run_pull(Pipeline& pipeline, std::shared_ptr<Chunk> chunk) {
   JobSource& source = pipeline.source;
   Worker worker{source, pipeline};
   const Instant start = get_time();
+  if (chunk->worker != nullptr) chunk->worker->abandon_fetch();
   chunk->worker = &worker;
   chunk->claim_time = start;
   ++pipeline.pull_count;
@@ -276,7 +281,8 @@ Task<Status> GapFill::pull_chunk(Worker& worker, std::shared_ptr<Chunk> chunk) {
                                      .accepts_lost_extents = !worker.source.origin,
                                      .accepts_packed_changes = true,
                                      .is_repair = job_.is_repair,
-                                     .accepts_partial_key = true};
+                                     .accepts_partial_key = true,
+                                     .accepts_streamed_changes = chunk->may_stream};
     Result<PullChangesReply> reply = co_await engine_.transport_.call(source.name, request, kPullOptions);
     if (!reply && reply.error().code == ErrorCode::busy && may_follow_backfill(worker.source)) {
       worker.source.state = JobSource::State::backfilling;
@@ -286,9 +292,15 @@ Task<Status> GapFill::pull_chunk(Worker& worker, std::shared_ptr<Chunk> chunk) {
       continue;
     }
     if (!reply) co_return std::unexpected(std::move(reply.error()));
-    FHV_TRY_VALUE(co_return, payload, co_await fetch_payload(worker, *chunk, *reply));
-    if (reply->staged_id != 0 && !reply->payload_checksum)
-      FHV_TRY(co_return, co_await decode_reply(store_, request.range, std::exchange(payload, {}), *reply, source.name));
+    Result<Arrival> arrival = co_await receive_changes(worker, *chunk, request.range, *reply);
+    if (!arrival) {
+      // A pull that is not streamed finds lost extents, and its write can use the store's reserve.
+      const ErrorCode code = arrival.error().code;
+      if (!reply->is_streamed || (code != ErrorCode::corrupt && code != ErrorCode::no_space))
+        co_return std::unexpected(std::move(arrival.error()));
+      chunk->may_stream = false;
+      continue;
+    }
     FHV_TRY_VALUE(co_return, recovered, co_await fetch_lost_extents(worker.source, reply->batch.changes));
     while (engine_.merging_bytes_ >= kMaxMergingBytes) co_await engine_.merge_finished_.wait();
     if (chunk->worker != &worker) break;
@@ -297,28 +309,37 @@ Task<Status> GapFill::pull_chunk(Worker& worker, std::shared_ptr<Chunk> chunk) {
       FHV_TRY(co_return, verify_checksum(reply->checksum, compute_checksum(request.range, reply->batch), source.name));
     omitted = find_omitted_range(request.range, *reply);
     std::ranges::move(recovered, std::back_inserter(reply->batch.changes));
-    PackedChanges changes = reply->payload_checksum
-                                ? PackedChanges{std::move(reply->batch), std::move(payload), *reply->payload_checksum}
-                                : pack_changes(std::move(reply->batch));
-    std::size_t byte_count = get_total_size(changes.payload);
-    for (const Change& change : changes.batch.changes) byte_count += get_payload_size(change.operation);
-    FHV_TRY(co_return, check_merge_space(changes, byte_count));
+    PackedChanges& changes = arrival->changes;
+    if (reply->is_streamed || reply->payload_checksum) {
+      changes.batch = std::move(reply->batch);
+      arrival->byte_count = reply->staged_size;
+    } else {
+      changes = pack_changes(std::move(reply->batch));
+      arrival->byte_count = get_total_size(changes.payload);
+    }
+    for (const Change& change : changes.batch.changes) arrival->byte_count += get_payload_size(change.operation);
+    if (!arrival->stored) FHV_TRY(co_return, check_merge_space(changes, arrival->byte_count));
     if (const Sequence horizon = std::min(reply->tombstone_horizon, gap_.through);
         horizon > store_.get_copy(job_.volume).tombstone_horizon) {
       store_.raise_tombstone_horizon(job_.volume, horizon);
     }
     record_progress(worker.source);
-    scope_.spawn(merge_changes(worker.source, chunk, std::move(changes), byte_count));
+    scope_.spawn(merge_changes(worker.source, chunk, std::move(*arrival)));
   }
   co_return Status{};
 }
 
+StoreUsage GapFill::get_usage() const {
+  StoreUsage usage = store_.get_usage(job_.volume);
+  usage.free_bytes -= std::min<std::uint64_t>(usage.free_bytes, engine_.merging_bytes_ + engine_.streaming_bytes_);
+  return usage;
+}
+
 // A node that may not grow still takes what only overwrites.
 Status GapFill::check_merge_space(const PackedChanges& changes, std::size_t byte_count) const {
-  StoreUsage usage = store_.get_usage(job_.volume);
-  usage.free_bytes -= std::min<std::uint64_t>(usage.free_bytes, engine_.merging_bytes_);
+  const StoreUsage usage = get_usage();
   if (byte_count <= usage.free_bytes) return {};
-  FHV_TRY(return, check_payload_size(changes));
+  FHV_TRY(return, check_payload_size(changes.batch, get_total_size(changes.payload)));
   std::vector<Operation> operations;
   for (Change& change : unpack_changes(changes).changes) operations.push_back(std::move(change.operation));
   const Status checked = check_space(store_, {.volume = job_.volume}, operations, usage);
@@ -331,33 +352,57 @@ Status GapFill::check_merge_space(const PackedChanges& changes, std::size_t byte
 void GapFill::update_weights() {
   double total = 0;
   for (Pipeline& pipeline : pipelines_) {
-    const double latency = static_cast<double>(engine_.fetcher_.get_latency(pipeline.source.member.name).count() + 1);
+    const double latency = static_cast<double>(engine_.receiver_.get_latency(pipeline.source.member.name).count() + 1);
     const double preference = pipeline.source.kind == JobSource::Kind::leaving ? kLeavingWeight : 1;
-    pipeline.flow.weight = preference / std::pow(latency, kLatencyExponent);
-    total += pipeline.pull_count > 0 ? pipeline.flow.weight : 0;
+    pipeline.flow->weight = preference / std::pow(latency, kLatencyExponent);
+    total += pipeline.pull_count > 0 ? pipeline.flow->weight.load() : 0;
   }
   const double job_weight = engine_.compute_weight(job_);
   for (Pipeline& pipeline : pipelines_)
-    pipeline.flow.weight = job_weight * std::clamp(pipeline.flow.weight / total, kMinimumSourceShare, 1.0);
+    pipeline.flow->weight = job_weight * std::clamp(pipeline.flow->weight / total, kMinimumSourceShare, 1.0);
 }
 
-// Yields the staged bytes.
-Task<Result<ByteChain>> GapFill::fetch_payload(Worker& worker, const Chunk& chunk, PullChangesReply& reply) {
-  if (reply.staged_id == 0) co_return ByteChain{};
-  if (reply.staged_size > kMaxMutationSize)
-    co_return make_error(ErrorCode::corrupt, "a pull has {} bytes", reply.staged_size);
-  const Fetcher::FragmentObserver count_fragment = [&](std::size_t byte_count) {
-    worker.fetched_bytes += byte_count;
-    record_progress(worker.source);
-    return chunk.worker == &worker;
-  };
-  Flow& flow = worker.pipeline.flow;
-  int& depth = worker.pipeline.depth;
-  if (flow.fetch_count == 0 && worker.pipeline.pull_count >= depth) depth = std::min(depth + 1, kMaxPipelineDepth);
-  if (flow.fetch_count > kMaxWaitingChunkCount) depth = std::max(depth - 1, 1);
+// Yields the extent data of streamed or packed changes, without their batch. Anything else goes into `reply`.
+Task<Result<GapFill::Arrival>> GapFill::receive_changes(Worker& worker, const Chunk& chunk, const ChangeRange& range,
+                                                        PullChangesReply& reply) {
+  Arrival arrival;
+  const std::size_t size = reply.staged_size;
+  if (reply.staged_id == 0) co_return arrival;
+  if (size > kMaxMutationSize) co_return make_error(ErrorCode::corrupt, "a pull has {} bytes", size);
+  if (reply.is_streamed && size >= kMinStreamedWriteBytes &&
+      size + estimate_plain_size(reply.batch.changes) <= get_usage().free_bytes) {
+    const ScopedAmount streaming(engine_.streaming_bytes_, size, engine_.merge_finished_);
+    arrival.stored = co_await store_.open_payload(job_.volume, size, get_io_class(job_));
+    FHV_TRY(co_return, co_await fetch_payload(worker, chunk, reply, arrival.stored->get_writer()));
+    co_return arrival;
+  }
+  FHV_TRY_VALUE(co_return, payload, co_await fetch_payload(worker, chunk, reply, nullptr));
+  if (reply.is_streamed || reply.payload_checksum) {
+    arrival.changes = {{}, std::move(payload.fragments), reply.payload_checksum.value_or(payload.checksum)};
+    co_return arrival;
+  }
+  FHV_TRY(co_return,
+          co_await decode_reply(store_, range, std::move(payload.fragments), reply, worker.source.member.name));
+  co_return arrival;
+}
+
+Task<Result<FetchedPayload>> GapFill::fetch_payload(Worker& worker, const Chunk& chunk, const PullChangesReply& reply,
+                                                    std::shared_ptr<PayloadWriter> writer) {
+  if (chunk.worker != &worker) co_return make_error(ErrorCode::busy, "another source has taken the chunk over");
+  Pipeline& pipeline = worker.pipeline;
+  const int waiting_count = pipeline.flow->fetch_count;
+  int& depth = pipeline.depth;
+  if (waiting_count == 0 && pipeline.pull_count >= depth) depth = std::min(depth + 1, kMaxPipelineDepth);
+  if (waiting_count > kMaxWaitingChunkCount) depth = std::max(depth - 1, 1);
   update_weights();
-  co_return co_await engine_.fetcher_.fetch_staged(worker.source.member.name, reply.staged_id, reply.staged_size, flow,
-                                                   count_fragment);
+  worker.fetch = std::make_shared<FetchOrder>(worker.source.member.name, reply.staged_id, reply.staged_size,
+                                              reply.is_streamed, pipeline.flow, std::move(writer));
+  const Future<Result<FetchedPayload>> result = engine_.receiver_.start_fetch(worker.fetch);
+  for (std::size_t known_size = 0; !co_await result.wait_for(kPollInterval);) {
+    if (const std::size_t size = worker.fetch->received_size; std::exchange(known_size, size) != size)
+      record_progress(worker.source);
+  }
+  co_return std::move(result.get_value());
 }
 
 // Yields what the other sources hold of the lost extents among `changes`. An unresponsive superseded copy is not
@@ -381,16 +426,17 @@ Task<Result<std::vector<Change>>> GapFill::fetch_lost_extents(const JobSource& d
 }
 
 // The chunk's range advances at once, so that the next pull overlaps the merge, and returns if that fails.
-Task<> GapFill::merge_changes(JobSource& source, std::shared_ptr<Chunk> chunk, PackedChanges changes,
-                              std::size_t byte_count) {
+Task<> GapFill::merge_changes(JobSource& source, std::shared_ptr<Chunk> chunk, Arrival arrival) {
+  auto& [changes, stored, byte_count] = arrival;
   const Address start = std::exchange(chunk->range.start, changes.batch.next);
   ++chunk->merge_count;
   const ScopedAmount merging(engine_.merging_bytes_, byte_count, engine_.merge_finished_);
   const std::vector<AddressRange> lost_ranges = list_unrecovered_ranges(changes.batch.changes);
-  const IoClass io_class = job_.is_repair ? IoClass::repair : IoClass::drain;
   Status merged;
-  if (!changes.batch.changes.empty()) {
-    merged = co_await store_.merge_packed_changes(job_.volume, std::move(changes), io_class);
+  if (stored) {
+    merged = co_await stored->merge_changes(std::move(changes.batch));
+  } else if (!changes.batch.changes.empty()) {
+    merged = co_await store_.merge_packed_changes(job_.volume, std::move(changes), get_io_class(job_));
   } else if (changes.batch.snapshots) {
     store_.merge_snapshots(job_.volume, *changes.batch.snapshots);
   }
@@ -401,7 +447,8 @@ Task<> GapFill::merge_changes(JobSource& source, std::shared_ptr<Chunk> chunk, P
     engine_.update_remaining_bytes(job_);
   } else {
     chunk->range.start = std::min(chunk->range.start, start);
-    chunk->worker = nullptr;
+    if (chunk->worker != nullptr) std::exchange(chunk->worker, nullptr)->abandon_fetch();
+    chunk->may_stream = false;
     log_message(LogLevel::error, "a batch from node {} is refused: {}", source.member.name, merged.error().message);
     handle_failure(source, std::move(merged.error()));
   }

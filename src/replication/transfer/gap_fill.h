@@ -20,7 +20,7 @@ class GapFill {
   // The pulls from one source.
   struct Pipeline {
     JobSource& source;
-    Flow flow;
+    std::shared_ptr<Flow> flow = std::make_shared<Flow>();
     int pull_count = 0;
     int depth = 1;  // The limit of pull_count.
   };
@@ -28,15 +28,26 @@ class GapFill {
   struct Worker {
     JobSource& source;
     Pipeline& pipeline;
-    std::size_t fetched_bytes = 0;  // Of the reply in progress.
+    std::shared_ptr<FetchOrder> fetch;  // The last one.
+    ~Worker() { abandon_fetch(); }
+    void abandon_fetch() const {
+      if (fetch) fetch->is_abandoned = true;
+    }
   };
   struct Chunk {
     ChangeRange range;  // The part that has not been received.
     std::uint64_t byte_count = 0;
     const Worker* worker = nullptr;
     Instant claim_time;
-    int merge_count = 0;  // In progress.
+    int merge_count = 0;     // In progress.
+    bool may_stream = true;  // Until a streamed payload could not be read or written.
     bool is_received() const { return range.start >= range.end; }
+  };
+  // What a pull has brought. Its extent data is either in `changes`, or already written to `stored`.
+  struct Arrival {
+    PackedChanges changes;
+    std::unique_ptr<IncomingPayload> stored;
+    std::size_t byte_count = 0;
   };
 
   Task<Status> plan_chunks();
@@ -53,9 +64,13 @@ class GapFill {
   Task<Status> pull_chunk(Worker& worker, std::shared_ptr<Chunk> chunk);
   Status check_merge_space(const PackedChanges& changes, std::size_t byte_count) const;
   void update_weights();
-  Task<Result<ByteChain>> fetch_payload(Worker& worker, const Chunk& chunk, PullChangesReply& reply);
+  StoreUsage get_usage() const;
+  Task<Result<Arrival>> receive_changes(Worker& worker, const Chunk& chunk, const ChangeRange& range,
+                                        PullChangesReply& reply);
+  Task<Result<FetchedPayload>> fetch_payload(Worker& worker, const Chunk& chunk, const PullChangesReply& reply,
+                                             std::shared_ptr<PayloadWriter> writer);
   Task<Result<std::vector<Change>>> fetch_lost_extents(const JobSource& damaged, const std::vector<Change>& changes);
-  Task<> merge_changes(JobSource& source, std::shared_ptr<Chunk> chunk, PackedChanges changes, std::size_t byte_count);
+  Task<> merge_changes(JobSource& source, std::shared_ptr<Chunk> chunk, Arrival arrival);
   void advance_cursor();
   void replace_gap(std::vector<Gap> replacement);
   void handle_failure(JobSource& source, Error error);

@@ -34,8 +34,8 @@ double compute_share(const std::vector<WindowState>& states) {
 
 }  // namespace
 
-Task<> run_host_share(Transport& transport, std::string node_name, PullWindow& window,
-                      std::function<WindowState()> get_state) {
+Task<> run_host_share(Transport& transport, std::string node_name, std::function<WindowState()> get_state,
+                      ShareObserver set_share) {
   const std::vector<std::string> sibling_names = list_siblings(transport.list_nodes(), node_name);
   std::uint64_t previous_foreground_bytes = UINT64_MAX;
   for (std::size_t previous_count = 0;;) {
@@ -54,11 +54,11 @@ Task<> run_host_share(Transport& transport, std::string node_name, PullWindow& w
     }
     states.front() = get_state();
     const std::uint64_t foreground_bytes = siblings.foreground_bytes + states.front().foreground_bytes;
-    const std::uint64_t bulk_bytes = (siblings.rate + window.get_rate()) / (1s / kPollInterval);
+    const std::uint64_t bulk_bytes = (siblings.rate + states.front().rate) / (1s / kPollInterval);
     const bool is_starved = std::exchange(previous_count, states.size()) == states.size() &&
                             foreground_bytes > previous_foreground_bytes + kStarvationRatio * bulk_bytes;
     previous_foreground_bytes = foreground_bytes;
-    window.set_share(compute_share(states), siblings.rate, is_starved);
+    set_share(compute_share(states), siblings.rate, is_starved);
     // The nodes of a host read one clock, so they poll together.
     co_await sleep_until(start + kPollInterval - start.time_since_epoch() % kPollInterval);
   }

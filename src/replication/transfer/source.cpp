@@ -21,6 +21,23 @@ constexpr std::size_t kMaxInlineBytes = kKiB;
 constexpr std::size_t kPayloadBytesPerInlineByte = 32;
 constexpr std::size_t kMaxStagedBytes = 512 * kMiB;
 constexpr Duration kStagedLifetime = 30s;
+constexpr int kExpiryCheckCount = 4;  // Per lifetime.
+
+// Otherwise the descriptors are staged too.
+bool may_send_descriptors(const ChangeBatch& batch, std::size_t payload_size) {
+  return payload_size > kMaxInlineBytes &&
+         estimate_plain_size(batch.changes) <= kMaxInlineBytes + payload_size / kPayloadBytesPerInlineByte;
+}
+
+// Yields the result of the task that `start_read` returns, once `check` has succeeded in the step that started it.
+template <typename T>
+Task<Result<Result<T>>> read_after_check(Store& store, const auto& check, const auto& start_read) {
+  for (CachedReads reads(store);; co_await reads.get_load()) {
+    FHV_TRY(co_return, check());
+    auto read = reads.try_read(start_read);
+    if (!reads.has_missed()) co_return Result<Result<T>>(std::in_place, co_await read);
+  }
+}
 
 // A batch that stops before a damaged key has no lost extent. The next pull then fails at that key.
 std::vector<AddressRange> list_damaged_ranges(const ChangeRange& range, const Result<ChangeBatch>& batch) {
@@ -95,8 +112,9 @@ Task<Result<PullChangesReply>> TransferSource::serve_pull(PullChangesRequest req
                                                           std::function<void(const AddressRange&)> report_damage) {
   const ChangeRange& range = request.range;
   const VolumeId volume = request.target.volume;
-  if (request.may_stage && staged_bytes_ > kMaxStagedBytes) {
-    co_return make_error(ErrorCode::no_space, "the source has {} bytes waiting to be sent", staged_bytes_);
+  if (request.may_stage && payloads_->get_held_bytes() > kMaxStagedBytes) {
+    co_return make_error(ErrorCode::no_space, "the source has {} bytes waiting to be sent",
+                         payloads_->get_held_bytes());
   }
   const std::size_t max_bytes = std::clamp<std::size_t>(request.max_bytes, 1, kMaxPullBytes);
   const IoClass io_class = request.is_repair || !request.may_stage ? IoClass::repair : IoClass::drain;
@@ -114,16 +132,28 @@ Task<Result<PullChangesReply>> TransferSource::serve_pull(PullChangesRequest req
     if (std::optional<PullChangesReply> keys = co_await serve_key_pull(request, max_bytes)) co_return std::move(*keys);
   }
   Result<PackedChanges> packed;
-  for (CachedReads reads(store_);; co_await reads.get_load()) {
-    FHV_TRY(co_return, check_copy());
-    auto read = reads.try_read([&] { return store_.read_packed_changes(volume, range, max_bytes, io_class); });
-    if (reads.has_missed()) continue;
-    packed = co_await read;
-    break;
+  bool needs_bytes = true;
+  if (request.accepts_streamed_changes) {
+    const auto start_read = [&] { return store_.read_streamed_changes(volume, range, max_bytes, io_class); };
+    FHV_TRY_VALUE(co_return, streamed, co_await read_after_check<StreamedChanges>(store_, check_copy, start_read));
+    if (streamed && may_send_descriptors(streamed->batch, streamed->payload->get_size())) {
+      reply.checksum = compute_checksum(range, streamed->batch);
+      reply.is_streamed = true;
+      reply.batch = std::move(streamed->batch);
+      stage_payload(reply, std::move(streamed->payload));
+      co_return reply;
+    }
+    needs_bytes = !streamed || streamed->payload->get_size() > 0;
+    if (!needs_bytes) packed->batch = std::move(streamed->batch);
   }
-  if (const std::size_t size = packed ? get_total_size(packed->payload) : 0;
-      request.accepts_packed_changes && size > kMaxInlineBytes &&
-      estimate_plain_size(packed->batch.changes) <= kMaxInlineBytes + size / kPayloadBytesPerInlineByte) {
+  if (needs_bytes) {
+    const auto start_read = [&] { return store_.read_packed_changes(volume, range, max_bytes, io_class); };
+    FHV_TRY_VALUE(co_return, read, co_await read_after_check<PackedChanges>(store_, check_copy, start_read));
+    packed = std::move(read);
+  }
+  // For a receiver of version 0.4, and for one whose streamed payload was unreadable.
+  if (packed && request.accepts_packed_changes &&
+      may_send_descriptors(packed->batch, get_total_size(packed->payload))) {
     reply.checksum = compute_checksum(range, packed->batch);
     reply.payload_checksum = packed->payload_checksum;
     reply.batch = std::move(packed->batch);
@@ -155,49 +185,28 @@ Task<Result<PullChangesReply>> TransferSource::serve_pull(PullChangesRequest req
   reply.batch = std::move(*batch);
   const std::size_t inline_size = estimate_plain_size(reply.batch.changes);
   if (!request.may_stage || inline_size <= kMaxInlineBytes) {
-    sent_bytes_ += inline_size;
+    inline_bytes_ += inline_size;
     co_return reply;
   }
   stage_payload(reply, Bytes::concatenate(encode_changes(std::exchange(reply.batch.changes, {}))));
   co_return reply;
 }
 
-void TransferSource::stage_payload(PullChangesReply& reply, Bytes payload) {
-  const std::size_t size = payload.size();
-  reply.staged_id = draw_random() | 1;
-  reply.staged_size = size;
-  staged_[reply.staged_id] = {std::move(payload), size, get_time()};
-  staged_bytes_ += size;
+void TransferSource::add_handlers(Dispatcher& dispatcher) {
+  dispatcher.add_bulk_handler<FetchFragmentRequest>(
+      [payloads = payloads_](const FetchFragmentRequest& request) { return payloads->serve_fragment(request); });
+}
+
+void TransferSource::stage_payload(PullChangesReply& reply, PayloadTable::Content payload) {
+  reply.staged_size = PayloadTable::get_size(payload);
+  reply.staged_id = payloads_->add_payload(std::move(payload));
   if (scope_.is_empty()) scope_.spawn(run_expiry());
 }
 
-Task<Result<FetchFragmentReply>> TransferSource::serve_fragment(FetchFragmentRequest request) {
-  const auto entry = staged_.find(request.staged_id);
-  if (entry == staged_.end() || request.offset > entry->second.payload.size() ||
-      request.length > entry->second.payload.size() - request.offset) {
-    co_return make_error(ErrorCode::not_found, "pull {:016x} has no {} bytes at offset {}", request.staged_id,
-                         request.length, request.offset);
-  }
-  StagedPull& staged = entry->second;
-  FetchFragmentReply reply{.data = staged.payload.slice(request.offset, request.length)};
-  staged.last_use = get_time();
-  staged.unsent_bytes -= std::min<std::size_t>(staged.unsent_bytes, request.length);
-  if (staged.unsent_bytes == 0) {
-    staged_bytes_ -= staged.payload.size();
-    staged_.erase(entry);
-  }
-  sent_bytes_ += request.length;
-  co_return reply;
-}
-
 Task<> TransferSource::run_expiry() {
-  while (!staged_.empty()) {
-    co_await sleep_for(kStagedLifetime / 4);
-    std::erase_if(staged_, [&](const auto& entry) {
-      const bool is_expired = get_time() - entry.second.last_use > kStagedLifetime;
-      if (is_expired) staged_bytes_ -= entry.second.payload.size();
-      return is_expired;
-    });
+  while (payloads_->get_held_bytes() > 0) {
+    co_await sleep_for(kStagedLifetime / kExpiryCheckCount);
+    payloads_->remove_unused_payloads(kExpiryCheckCount);
   }
 }
 

@@ -12,6 +12,12 @@ namespace {
 constexpr std::uint64_t kMegabit = 1'000'000 / 8;
 constexpr std::size_t kSourceCount = 6;
 
+struct CountedOrder {
+  std::size_t source_index = 0;
+  std::shared_ptr<FetchOrder> order;
+  std::size_t counted_size = 0;
+};
+
 struct TestNode {
   TestNode(Simulator& simulator, SimulatedNetwork& network, const NodeEntry& entry)
       : process(simulator, entry.name), transport(network, process) {
@@ -42,18 +48,27 @@ struct TestNode {
 
   void start_flow(std::size_t source_index, double weight = 1) {
     const ProcessContext context(process);
-    flows.push_back({weight});
+    flows.push_back(std::make_shared<Flow>(weight));
     if (flows.size() == 1)
-      scope.spawn(run_host_share(transport, process.get_name(), window, [this] { return get_state(); }));
+      scope.spawn(run_host_share(
+          transport, process.get_name(), [this] { return get_state(); },
+          std::bind_front(&PullWindow::set_share, &window)));
     for (int index = 0; index < 4; ++index) scope.spawn(fetch_chunks(source_index, flows.back()));
   }
-  Task<> fetch_chunks(std::size_t source_index, Flow& flow) {
-    const Fetcher::FragmentObserver count_bytes = [&](std::size_t byte_count) {
-      received_bytes[source_index] += static_cast<double>(byte_count);
-      return true;
-    };
-    const std::string name = fmt::format("s{}", source_index);
-    while (true) std::ignore = co_await fetcher.fetch_staged(name, 1, kMiB, flow, count_bytes);
+  Task<> fetch_chunks(std::size_t source_index, std::shared_ptr<Flow> flow) {
+    while (true) {
+      const auto order = std::make_shared<FetchOrder>(fmt::format("s{}", source_index), 1, kMiB, false, flow);
+      orders.emplace_back(source_index, order);
+      std::ignore = co_await fetcher.fetch_payload(order);
+    }
+  }
+  // Moves the bytes that have arrived since the last call to received_bytes.
+  void count_received_bytes() {
+    for (CountedOrder& entry : orders) {
+      const std::size_t size = entry.order->received_size;
+      received_bytes[entry.source_index] += static_cast<double>(size - std::exchange(entry.counted_size, size));
+    }
+    std::erase_if(orders, [](const CountedOrder& entry) { return entry.counted_size == kMiB; });
   }
   double get_received_bytes() const { return std::reduce(received_bytes.begin(), received_bytes.end()); }
 
@@ -61,7 +76,8 @@ struct TestNode {
   Dispatcher dispatcher;
   SimulatedTransport transport;
   PullWindow window;
-  std::deque<Flow> flows;
+  std::vector<std::shared_ptr<Flow>> flows;
+  std::vector<CountedOrder> orders;
   Fetcher fetcher{transport, window};
   std::uint64_t remaining_bytes = kGiB;
   bool has_repair = false;
@@ -113,8 +129,12 @@ class PullWindowTest : public testing::Test {
   // Returns the part of the link that the transfers use in the next `duration`.
   double measure_utilization(Duration duration) {
     latencies_.clear();
-    for (TestNode& receiver : receivers_) receiver.received_bytes = {};
+    for (TestNode& receiver : receivers_) {
+      receiver.count_received_bytes();
+      receiver.received_bytes = {};
+    }
     simulator_.run_for(duration);
+    for (TestNode& receiver : receivers_) receiver.count_received_bytes();
     double total = 0;
     for (const TestNode& receiver : receivers_) total += receiver.get_received_bytes();
     return total / static_cast<double>(rate_) / std::chrono::duration<double>(duration).count();
