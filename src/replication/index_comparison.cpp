@@ -6,10 +6,10 @@
 #include "base/metrics.h"
 #include "base/try.h"
 #include "replication/change_checksum.h"
+#include "replication/data_digest.h"
 #include "replication/intact_changes.h"
 #include "replication/key_comparison.h"
 #include "store/cached_reads.h"
-#include "store/packed_changes.h"
 
 namespace fhv {
 namespace {
@@ -21,9 +21,9 @@ constexpr Duration kSlowComparisonTime = 20ms;
 constexpr std::size_t kMaxConcurrentChunkCount = 8;
 // Beyond it, a disk is saturated, and further chunks would only take memory.
 constexpr Duration kMaxConcurrentComparisonTime = 100ms;
-constexpr CallOptions kCompareOptions{Channel::bulk, 5s};
+constexpr CallOptions kCompareOptions{Channel::background, 5s};
 // The source's read waits behind its other transfers.
-constexpr CallOptions kCompareDataOptions{Channel::bulk, 15s};
+constexpr CallOptions kCompareDataOptions{Channel::background, 15s};
 
 // Joins the adjacent parts of an extent, which each copy splits differently.
 void append_change(std::vector<Change>& changes, Change change) {
@@ -46,31 +46,27 @@ std::uint64_t compute_index_digest(const std::vector<Change>& listed, const std:
   return compute_checksum(included);
 }
 
-// Hashes the extent data of `changes` outside the ranges that `reply` lists as changed or lost.
-Task<std::uint64_t> compute_data_digest(Store& store, const std::vector<Change>& changes,
-                                        const CompareIndexReply& reply) {
-  std::vector<AddressRange> excluded = reply.changed;
-  excluded.insert(excluded.end(), reply.lost.begin(), reply.lost.end());
-  ByteChain parts;
-  for (Change& part : select_live_parts(changes, std::move(excluded))) parts.push_back(std::move(part.operation.data));
-  const auto digest = std::make_shared<std::uint64_t>();
-  const Future<Done> hashed =
-      store.run_background_job([digest, data = std::move(parts)] { *digest = compute_payload_checksum(data); });
-  co_await hashed;
-  co_return *digest;
-}
-
 ChangeRange select_extents(ChangeRange range, Sequence after) {
   range.after = after;
   range.start = std::max(range.start, {.space = Address::Space::extents});
   return range;
 }
 
-Task<Result<ChangeBatch>> read_extent_data(Store& store, VolumeId volume, ChangeRange range) {
-  const auto start_read = [&] { return store.read_packed_changes(volume, range, 2 * kDataChunkBytes, IoClass::drain); };
-  Task<Result<PackedChanges>> read = co_await run_cached_read(store, start_read);
-  if (Result<PackedChanges> packed = co_await read) co_return unpack_changes(std::move(*packed));
-  co_return co_await read_intact_changes(store, volume, range, 2 * kDataChunkBytes);
+// A comparison is repeated as a thorough one if its fast attempt meets damage or a difference. That reads all data of
+// both copies at once, and finds the lost extents.
+enum class Attempt : std::uint8_t { fast, thorough };
+
+Task<Result<StreamedChanges>> read_extent_data(Store& store, VolumeId volume, ChangeRange range, Attempt attempt,
+                                               ExtentFilter filter = {}) {
+  if (attempt == Attempt::fast) {
+    const auto start_read = [&] {
+      return store.read_streamed_changes(volume, range, 2 * kDataChunkBytes, IoClass::drain, filter);
+    };
+    Task<Result<StreamedChanges>> read = co_await run_cached_read(store, start_read);
+    co_return co_await read;
+  }
+  FHV_TRY_VALUE(co_return, batch, co_await read_intact_changes(store, volume, range, 2 * kDataChunkBytes));
+  co_return stream_changes(std::move(batch));
 }
 
 // `ranges` is sorted by its start addresses.
@@ -90,7 +86,8 @@ struct Comparison {
 };
 
 // Only a failure of the local copy is `corrupt` or `wrong_state`.
-Task<Result<Comparison>> compare_with_source(RepairSource& source, AddressRange addresses, Sequence data_after) {
+Task<Result<Comparison>> attempt_comparison(RepairSource& source, AddressRange addresses, Sequence data_after,
+                                            Attempt attempt) {
   const VolumeId volume = source.target.volume;
   CompareIndexRequest request{source.target, {.start = addresses.start, .end = addresses.end}};
   std::vector<AddressRange> tail_ranges;
@@ -110,17 +107,20 @@ Task<Result<Comparison>> compare_with_source(RepairSource& source, AddressRange 
   };
   FHV_TRY_VALUE(co_return, local, co_await run_cached_read(*source.store, list_local_changes));
   request.range.end = local.next;
-  std::vector<Change> local_data;
+  StreamedChanges local_data;
   const auto needs_read = [&](const Change& change) {
     return change.operation.type == Operation::Type::write_extent && change.sequence > data_after;
   };
   if (std::ranges::any_of(local.changes, needs_read)) {
     // It ends before the request is sent, so the source lists as changed whatever is overwritten meanwhile.
     const ChangeRange extents = select_extents(request.range, data_after);
-    FHV_TRY_VALUE(co_return, batch, co_await read_extent_data(*source.store, volume, extents));
-    local_data = std::move(batch.changes);
-    request.range.end = std::move(batch.next);
+    Result<StreamedChanges> read = co_await read_extent_data(*source.store, volume, extents, attempt);
+    if (!read && attempt == Attempt::fast) co_return Comparison{local.next, Verdict::unreadable_local_data};
+    if (!read) co_return std::unexpected(std::move(read.error()));
+    local_data = std::move(*read);
+    request.range.end = local_data.batch.next;
     request.data_after = data_after;
+    request.accepts_stored_checksums = attempt == Attempt::fast;
   }
   const CallOptions options = request.data_after ? kCompareDataOptions : kCompareOptions;
   const Instant start_time = get_time();
@@ -135,10 +135,10 @@ Task<Result<Comparison>> compare_with_source(RepairSource& source, AddressRange 
                          request.range.through);
   remote->changed.push_back({remote->next, {.space = Address::Space::end}});
   if (compute_index_digest(local.changes, remote->changed) == remote->digest) {
-    if (!remote->data_digest ||
-        co_await compute_data_digest(*source.store, local_data, *remote) == *remote->data_digest)
-      co_return Comparison{remote->next, Verdict::equal};
-    const bool is_readable = std::ranges::none_of(local_data, is_lost_extent);
+    std::optional<bool> is_equal = true;
+    if (remote->data_digest) is_equal = co_await match_data_digest(*source.store, local_data, *remote);
+    if (is_equal.value_or(false)) co_return Comparison{remote->next, Verdict::equal};
+    const bool is_readable = is_equal && std::ranges::none_of(local_data.batch.changes, is_lost_extent);
     co_return Comparison{remote->next, is_readable ? Verdict::different_data : Verdict::unreadable_local_data};
   }
   // The local tail can replace omitted data too, and a new owner can still lack that tail.
@@ -149,6 +149,12 @@ Task<Result<Comparison>> compare_with_source(RepairSource& source, AddressRange 
                          request.range.through);
   }
   co_return Comparison{remote->next, Verdict::different_index};
+}
+
+Task<Result<Comparison>> compare_with_source(RepairSource& source, AddressRange addresses, Sequence data_after) {
+  FHV_TRY_VALUE(co_return, fast, co_await attempt_comparison(source, addresses, data_after, Attempt::fast));
+  if (fast.is_equal() || fast.verdict == Verdict::different_index) co_return fast;
+  co_return co_await attempt_comparison(source, std::move(addresses), data_after, Attempt::thorough);
 }
 
 // Compares several chunks at once if `source` answers quickly, so that the comparison keeps up with a fast transfer.
@@ -238,18 +244,28 @@ Task<Result<CompareIndexReply>> serve_comparison(Store& store, CompareIndexReque
     if (std::optional<CompareIndexReply> reply = co_await serve_key_comparison(store, request))
       co_return std::move(*reply);
   }
-  FHV_TRY_VALUE(co_return, listed, co_await run_cached_read(store, serve_index));
-  request.range.end = listed.next;
-  const ChangeRange extents = select_extents(request.range, request.data_after.value_or(0));
-  if (!request.data_after || extents.start >= extents.end) co_return listed;
-  FHV_TRY_VALUE(co_return, batch, co_await read_extent_data(store, request.target.volume, extents));
-  // The second listing includes what has changed during the read.
-  request.range.end = batch.next;
-  FHV_TRY_VALUE(co_return, reply, co_await run_cached_read(store, serve_index));
-  reply.lost = list_lost_ranges(batch.changes);
-  const std::vector<Change> data = select_live_parts(batch.changes, {{reply.next, {.space = Address::Space::end}}});
-  reply.data_digest = co_await compute_data_digest(store, data, reply);
-  co_return reply;
+  for (Attempt attempt = Attempt::fast;; attempt = Attempt::thorough) {
+    FHV_TRY_VALUE(co_return, reply, co_await run_cached_read(store, serve_index));
+    request.range.end = reply.next;
+    const ChangeRange extents = select_extents(request.range, request.data_after.value_or(0));
+    if (!request.data_after || extents.start >= extents.end) co_return reply;
+    const std::uint64_t modification_count = store.get_modification_count();
+    const bool is_filtered = request.accepts_stored_checksums && attempt == Attempt::fast;
+    const ExtentFilter filter = is_filtered ? lacks_checksum : ExtentFilter();
+    const Result<StreamedChanges> data =
+        co_await read_extent_data(store, request.target.volume, extents, attempt, filter);
+    if (!data && attempt == Attempt::fast) continue;
+    if (!data) co_return std::unexpected(data.error());
+    if (data->batch.next != reply.next || store.get_modification_count() != modification_count) {
+      // The second listing includes what has changed during the read.
+      request.range.end = data->batch.next;
+      FHV_TRY_VALUE(co_return, listed, co_await run_cached_read(store, serve_index));
+      reply = std::move(listed);
+    }
+    reply.lost = list_lost_ranges(data->batch.changes);
+    if (co_await add_data_digest(store, *data, is_filtered, reply)) co_return reply;
+    FHV_CHECK(attempt == Attempt::fast);
+  }
 }
 
 Task<std::optional<Address>> match_index_prefix(RepairSource& source, AddressRange range, DataComparison data) {

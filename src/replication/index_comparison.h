@@ -1,7 +1,8 @@
 #pragma once
 
 // Compares a new copy with its source while both keep changing: their keys, values, extent ranges and stamps, and the
-// extent data as both read it from their disks.
+// extent data. The new copy reads that back from its disk. The source uses the checksums that its index has kept since
+// each write, and reads only the extents without one.
 
 #include "replication/repair.h"
 

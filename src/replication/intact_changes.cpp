@@ -15,6 +15,7 @@ bool is_corrupt(const Result<T>& result) {
 
 // Precondition: [start, end) lies within `extent`.
 void clip_extent(Operation& extent, std::uint64_t start, std::uint64_t end) {
+  if (end - start != std::max(extent.length, extent.data.size())) extent.checksum = 0;
   if (extent.data.empty()) {
     extent.length = end - start;
   } else {
@@ -25,6 +26,7 @@ void clip_extent(Operation& extent, std::uint64_t start, std::uint64_t end) {
 
 void append_lost_extent(std::vector<Change>& changes, Change lost) {
   lost.operation.type = Operation::Type::lose_extent;
+  lost.operation.checksum = 0;
   if (!changes.empty() && is_lost_extent(changes.back()) && changes.back().sequence == lost.sequence &&
       get_address_range(changes.back().operation).end == get_address_range(lost.operation).start) {
     changes.back().operation.length += lost.operation.length;

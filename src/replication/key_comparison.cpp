@@ -15,7 +15,7 @@ constexpr std::size_t kChunkBytes = kMiB;
 // The source may scan further than a chunk, so that its reply covers all of one.
 constexpr std::size_t kMaxServedBytes = 2 * kChunkBytes;
 constexpr std::size_t kMaxChunkCount = 16;
-constexpr CallOptions kCompareOptions{Channel::bulk, 5s};
+constexpr CallOptions kCompareOptions{Channel::background, 5s};
 
 std::uint64_t count_snapshots(const std::vector<Sequence>& sequences, Sequence through) {
   return std::ranges::upper_bound(sequences, through) - sequences.begin();

@@ -28,7 +28,8 @@ Extent select_stamps(Extent extent, const ChangeRange& range) {
 //   std::int64_t kExtentCost             of a selected extent;
 //   std::uint64_t get_remaining_bytes()  0 stops the scan;
 //   void add_key(Sequence, std::string_view key, std::optional<std::string_view> value);
-//   void add_extent(const Extent&)       for each extent. A local one has at most get_remaining_bytes().
+//   void add_extent(const Extent&)       for each extent. A local one has at most get_remaining_bytes();
+//   bool keeps_checksums()               optional. If true, an extent with a checksum may have more, and stays whole.
 template <typename Consumer>
 class ChangeScan {
  public:
@@ -53,6 +54,13 @@ class ChangeScan {
  private:
   bool is_selected(Sequence stamp) const { return stamp > range_.after && stamp <= range_.through; }
   bool is_exhausted() const { return budget_ <= 0 || consumer_.get_remaining_bytes() == 0; }
+
+  bool is_divisible(const Extent& extent) const {
+    if constexpr (requires { consumer_.keeps_checksums(); }) {
+      if (extent.checksum != 0 && consumer_.keeps_checksums()) return false;
+    }
+    return extent.is_local();
+  }
 
   void charge_entry(Sequence stamp, std::size_t value_size) {
     budget_ -= (filter_ && stamp > filter_->after ? kVerifiedEntryCost : kEntryCost) +
@@ -139,7 +147,8 @@ class ChangeScan {
     while (extent.range.length > 0) {
       const std::uint64_t remaining = consumer_.get_remaining_bytes();
       if (remaining == 0) return Address{Address::Space::extents, {}, object, extent.range.offset};
-      const std::uint64_t length = extent.is_local() ? std::min(extent.range.length, remaining) : extent.range.length;
+      const std::uint64_t length =
+          is_divisible(extent) ? std::min(extent.range.length, remaining) : extent.range.length;
       consumer_.add_extent(extent.clip(0, extent.range.offset + length));
       extent = extent.clip(extent.range.offset + length, kMaxObjectSize);
     }
@@ -187,7 +196,9 @@ struct PlanBuilder {
     }
     const auto& [object, offset, length] = extent.range;
     const auto type = extent.is_allocated() ? Operation::Type::write_extent : Operation::Type::punch_extent;
-    plan.batch.changes.push_back({extent.stamp, {.type = type, .object = object, .offset = offset, .length = length}});
+    plan.batch.changes.push_back(
+        {extent.stamp,
+         {.type = type, .object = object, .offset = offset, .length = length, .checksum = extent.checksum}});
   }
 
   void add_extent(const Extent& extent) {
@@ -227,6 +238,7 @@ struct ChunkBuilder {
   std::vector<ChangeChunk> chunks{1};
   std::size_t key_count = 0;  // Of the last chunk.
 
+  bool keeps_checksums() const { return chunk_bytes >= 4 * kMaxChecksummedSize; }
   bool is_chunk_full() const {
     return chunks.back().byte_count >= chunk_bytes || key_count >= kMaxScannedChunkKeyCount;
   }

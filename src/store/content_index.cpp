@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "store/log_record.h"
+#include "store/packed_changes.h"
 #include "store/snapshots.h"
 
 namespace fhv::store {
@@ -33,7 +34,7 @@ QueuedTombstone decode_tombstone(std::string_view queue_key) {
 // `data_position` is that of a write_extent's data.
 Extent make_extent(const Operation& operation, Sequence stamp, Position data_position) {
   const ExtentRange range{operation.object, operation.offset, std::max(operation.length, get_extent_size(operation))};
-  if (operation.type == Operation::Type::write_extent) return {range, stamp, data_position};
+  if (operation.type == Operation::Type::write_extent) return {range, stamp, data_position, 0, operation.checksum};
   if (!is_remote_extent(operation))
     return {range, stamp, operation.type == Operation::Type::lose_extent ? Extent::kLost : Extent::kTombstone};
   const auto [base, version_stamp] = decode_descriptor(operation);
@@ -115,7 +116,17 @@ void ContentIndex::store_operation(ContentSummary& copy, Layers& layers, Deferre
   copy.highest_stamp = std::max(copy.highest_stamp, stamp);
   if (is_key_operation(operation)) return store_head_key(copy, layers, operation, stamp);
   if (operation.type == Operation::Type::punch_extent) queue_tombstone(copy, operation, stamp);
-  copy.add_growth(punches.start_change(extents_, copy.id, layers, make_extent(operation, stamp, data_position)));
+  const Extent extent = make_extent(operation, stamp, data_position);
+  // Only a mutation has its bytes here, unless it is replayed from the log.
+  const bool has_bytes = operation.type == Operation::Type::write_extent && !operation.data.empty();
+  if (!has_bytes) return copy.add_growth(punches.start_change(extents_, copy.id, layers, extent));
+  for (std::uint64_t offset = 0; offset < extent.range.length; offset += kMaxChecksummedSize) {
+    Extent part = extent.clip(operation.offset + offset, operation.offset + offset + kMaxChecksummedSize);
+    const Bytes bytes = operation.data.slice(offset, part.range.length);
+    part.checksum =
+        bytes.size() < kMinChecksummedSize ? 0 : compute_extent_checksum(compute_payload_checksum({&bytes, 1}));
+    copy.add_growth(punches.start_change(extents_, copy.id, layers, part));
+  }
 }
 
 void ContentIndex::store_changes(ContentSummary& copy, Layers& layers, DeferredPunches& punches,

@@ -22,7 +22,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::uint64_t kFormatVersion = 2;
+constexpr std::uint64_t kFormatVersion = 3;
 constexpr std::array<char, 8> kMagic = {'f', 'h', 'v', 's', 't', 'o', 'r', 'e'};
 constexpr const char* kFormatName = "format";
 constexpr const char* kPendingFormatName = "format.new";
@@ -186,8 +186,8 @@ Status Directory::format(const DiskStoreOptions& options, const IndexFormatter& 
   return status;
 }
 
-// Rewrites the file if it has an earlier version or a damaged copy. Format 2 reads all of format 1, so nothing else has
-// to change at once.
+// Rewrites the file if it has an earlier version or a damaged copy. Each format reads all earlier ones, so nothing else
+// has to change at once.
 Status Directory::load_format_file() {
   const fs::path path = path_ / kFormatName;
   FHV_TRY_VALUE(return, file, File::open(path, O_RDONLY));

@@ -1,5 +1,7 @@
 #include "store/disk_store.h"
 
+#include <variant>
+
 #include "base/log.h"
 #include "base/try.h"
 #include "store/change_scan.h"

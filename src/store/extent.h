@@ -16,6 +16,10 @@ struct ByteAddress {
 // Above the address of every byte.
 inline constexpr ByteAddress kAddressLimit{~0ULL, kMaxObjectSize};
 
+// A write is stored as extents of at most the second size, so that a small overwrite invalidates only one checksum.
+// Below the first, a checksum would add half to the index.
+inline constexpr std::uint64_t kMinChecksummedSize = 8 * kKiB, kMaxChecksummedSize = 256 * kKiB;
+
 // A stamped byte range of an object. The extents of a copy do not overlap.
 struct Extent {
   static constexpr Position kTombstone = ~0ULL;
@@ -25,6 +29,7 @@ struct Extent {
   Sequence stamp = 0;
   Position position = kTombstone;  // Of a remote extent: RemoteDescriptor::base.
   Sequence offload_stamp = 0;      // 0 unless the extent is remote.
+  std::uint32_t checksum = 0;      // As in Operation. A part of an extent has none.
 
   std::uint64_t get_end() const { return range.offset + range.length; }
   ByteAddress get_start_address() const { return {range.object, range.offset}; }
@@ -47,7 +52,8 @@ struct Extent {
     return {{range.object, start, end - start},
             stamp,
             has_data() ? position + (start - range.offset) : position,
-            offload_stamp};
+            offload_stamp,
+            end - start == range.length ? checksum : 0};
   }
 };
 using ExtentList = boost::container::small_vector<Extent, 4>;

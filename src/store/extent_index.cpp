@@ -112,7 +112,8 @@ void ExtentIndex::relocate_extent(CopyId copy, const Extent& source, Position ta
     const bool is_same_data = existing.position - existing.range.offset == source.position - source.range.offset;
     if (!existing.has_data() || !is_same_data) continue;
     const Extent removed = existing.clip(source.range.offset, source.get_end());
-    const Extent moved = Extent{source.range, existing.stamp, target}.clip(removed.range.offset, removed.get_end());
+    Extent moved = Extent{source.range, existing.stamp, target}.clip(removed.range.offset, removed.get_end());
+    if (moved.has_data()) moved.checksum = removed.checksum;
     usage_.remove_live_data({removed.position, removed.range.length});
     if (moved.has_data()) usage_.add_live_data(moved.position, {copy, moved.range});
     replace_extent(copy, existing,

@@ -17,11 +17,11 @@ enum class Location : std::uint8_t { log, bulk, adjacent, tombstone, lost, remot
 constexpr std::uint8_t kLocationMask = 7;
 // Each of these says that a field follows, which otherwise continues from the previous extent.
 constexpr std::uint8_t kHasObject = 8, kHasGap = 16, kHasLength = 32, kHasStamp = 64;
-constexpr std::uint8_t kReservedFlag = 128;
+constexpr std::uint8_t kHasChecksum = 128;  // Otherwise the extent has none.
 
 constexpr std::size_t kMaxVarintSize = 10;
 constexpr std::size_t kMaxHeaderSize = kStampSize + 4 + 2 * kMaxVarintSize;
-constexpr std::size_t kMaxEntrySize = 1 + 4 * kMaxVarintSize + 2 * sizeof(std::uint64_t);
+constexpr std::size_t kMaxEntrySize = 1 + 4 * kMaxVarintSize + 2 * sizeof(std::uint64_t) + sizeof(std::uint32_t);
 // Fixed-width fields are accessed as whole words.
 constexpr std::size_t kMaxPageSize = kMaxHeaderSize + kMaxPageExtents * kMaxEntrySize + sizeof(std::uint64_t);
 
@@ -128,8 +128,9 @@ void encode_page(std::span<const Extent> extents, std::string& output) {
     const bool has_length = extent.range.length != previous.range.length, has_stamp = extent.stamp != previous.stamp;
     const Location location = get_location(extent, previous);
     const auto stream = std::to_underlying(location);
-    writer.write_fixed(
-        stream | has_object * kHasObject | (gap != 0) * kHasGap | has_length * kHasLength | has_stamp * kHasStamp, 1);
+    writer.write_fixed(stream | has_object * kHasObject | (gap != 0) * kHasGap | has_length * kHasLength |
+                           has_stamp * kHasStamp | (extent.checksum != 0) * kHasChecksum,
+                       1);
     if (has_object) writer.write_varint(extent.range.object - previous.range.object);
     if (gap != 0) writer.write_varint(pack_size(gap));
     if (has_length) writer.write_varint(pack_size(extent.range.length));
@@ -140,6 +141,7 @@ void encode_page(std::span<const Extent> extents, std::string& output) {
       writer.write_fixed(extent.position, sizeof(Position));
       writer.write_varint(header.highest_stamp - extent.offload_stamp);
     }
+    if (extent.checksum != 0) writer.write_fixed(extent.checksum, sizeof extent.checksum);
     previous = extent;
   }
   output.assign(buffer.data(), writer.next);
@@ -170,7 +172,7 @@ Status decode_page(std::string_view key, std::string_view value, std::vector<Ext
   for (std::size_t index = 0; index < count; ++index) {
     const std::uint64_t flags = reader.read_fixed(1), stream = flags & kLocationMask;
     const auto location = static_cast<Location>(stream);
-    if (location > Location::same_remote || (flags & kReservedFlag) != 0) return make_malformed_error(key);
+    if (location > Location::same_remote) return make_malformed_error(key);
     if (location == Location::adjacent) extent.position += extent.range.length;
     extent.range.offset = flags & kHasObject ? 0 : extent.get_end();
     if (flags & kHasObject) extent.range.object += reader.read_varint();
@@ -186,6 +188,7 @@ Status decode_page(std::string_view key, std::string_view value, std::vector<Ext
     } else if (location == Location::tombstone || location == Location::lost) {
       extent.position = location == Location::lost ? Extent::kLost : Extent::kTombstone;
     }
+    extent.checksum = flags & kHasChecksum ? reader.read_fixed(sizeof extent.checksum) : 0;
     extents.push_back(extent);
   }
   if (std::cmp_greater(reader.next - buffer.data(), value.size()) || extent.get_end_address() > end)

@@ -3,6 +3,7 @@
 #include <atomic>
 #include <mutex>
 #include <unordered_map>
+#include <variant>
 
 #include "io/atomic_queue.h"
 #include "protocol/peer_messages.h"

@@ -4,6 +4,7 @@
 #include "fleet/move.h"
 #include "orchestrator/summary.h"
 #include "protocol/peer_messages.h"
+#include "support/function_filter.h"
 
 namespace fhv {
 namespace {
@@ -85,6 +86,31 @@ TEST_F(MovedData, BitThatFlipsInAPulledChunkIsNotStored) {
   });
   ASSERT_TRUE(caller->run_task(move_volume(get_transport(), {"v0", find_unused_node().name})));
   EXPECT_TRUE(has_flipped_bit);
+  expect_original_content();
+}
+
+TEST_F(MovedData, ChunkWhoseRecordsAreUnreadableIsPulledWithoutStreaming) {
+  std::set<std::uint64_t> streamed_ids;
+  cluster->network.set_call_observer([&](const ReceivedCall& call) -> ReplyObserver {
+    if (call.method != std::to_underlying(Method::pull_changes)) return {};
+    return [&](const Result<Bytes>& body) {
+      const auto reply = decode<PullChangesReply>(body.value()).value();
+      if (reply.is_streamed) streamed_ids.insert(reply.staged_id);
+    };
+  });
+  FunctionFilter filter;
+  filter.rewrite_reply = [&](const ReceivedCall& call, const Bytes& reply) {
+    const bool is_record = call.method == std::to_underlying(Method::fetch_fragment) &&
+                           streamed_ids.contains(decode<FetchFragmentRequest>(call.body)->staged_id);
+    return is_record ? encode(FetchFragmentReply{}) : reply;
+  };
+  cluster->network.set_call_filter(&filter);
+  const Instant start_time = cluster->simulator.get_time();
+  EXPECT_TRUE(caller->run_task(move_volume(get_transport(), {"v0", find_unused_node().name})));
+  EXPECT_LT(cluster->simulator.get_time() - start_time, 2s);
+  cluster->network.set_call_filter(nullptr);
+  cluster->network.set_call_observer({});
+  EXPECT_FALSE(streamed_ids.empty());
   expect_original_content();
 }
 

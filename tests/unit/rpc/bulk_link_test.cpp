@@ -81,6 +81,8 @@ TEST_P(BulkLinkTest, CompletesSingleCallsOfEverySize) {
 
 TEST_P(BulkLinkTest, LackOfDescriptorsFailsOnlyTheConnection) {
   if (!kCanExhaustDescriptors) GTEST_SKIP() << "UBSan needs free descriptors";
+  // The threads of an earlier test would free descriptors meanwhile.
+  run_until([] { return list_bulk_thread_ids().empty(); });
   const EchoRequest request{Bytes::copy_from("data")};
   ASSERT_TRUE(call_echo(*transport_, request, {}));
   rlimit original_limit{};

@@ -1,6 +1,7 @@
 #include "random_workload.h"
 
 #include "base/codec.h"
+#include "store/packed_changes.h"
 #include "store/snapshots.h"
 
 namespace fhv {
@@ -166,8 +167,13 @@ std::vector<Bytes> RandomWorkloadTest::collect_changes(Store& store, VolumeId vo
 
 std::vector<Bytes> RandomWorkloadTest::normalize_changes(const std::vector<Change>& stored, Sequence horizon) {
   std::vector<Change> changes;
-  for (const Change& change : stored) {
+  for (Change change : stored) {
     const auto type = change.operation.type;
+    // Only a disk store keeps checksums.
+    if (const std::uint32_t checksum = std::exchange(change.operation.checksum, 0);
+        checksum != 0 && !change.operation.data.empty()) {
+      EXPECT_EQ(checksum, compute_extent_checksum(compute_payload_checksum({&change.operation.data, 1})));
+    }
     const bool is_tombstone = type == Operation::Type::delete_key || type == Operation::Type::punch_extent;
     if (is_tombstone && change.sequence <= horizon) continue;
     if (changes.empty() || !join_changes(changes.back(), change)) changes.push_back(change);

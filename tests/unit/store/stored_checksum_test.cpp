@@ -1,0 +1,154 @@
+// The checksum of a write stays with its extent, and spares the source of a comparison its read.
+
+#include "replication/index_comparison.h"
+#include "store/packed_changes.h"
+#include "store_fixture.h"
+
+namespace fhv {
+namespace {
+
+constexpr VolumeId kSeed{2};
+constexpr std::uint64_t kWriteSize = 64 * kKiB, kWriteCount = 12;
+
+// Answers the comparisons of kSeed from kVolume, in the same store.
+class SourceTransport final : public Transport {
+ public:
+  explicit SourceTransport(Store& store) : store_(store) {}
+  Future<Result<Bytes>> start_call(const std::string&, std::uint16_t, ByteChain body, CallOptions) override {
+    return start_task(scope_, serve_request(decode<CompareIndexRequest>(Bytes::concatenate(body)).value()));
+  }
+  void disconnect(const std::string&) override {}
+  std::vector<NodeEntry> list_nodes() override { return {}; }
+
+  bool is_version_04 = false;
+  int call_count = 0;
+  std::size_t lost_range_count = 0;
+
+ private:
+  Task<Result<Bytes>> serve_request(CompareIndexRequest request) {
+    ++call_count;
+    request.target.volume = kVolume;
+    request.accepts_stored_checksums &= !is_version_04;
+    const Result<CompareIndexReply> reply = co_await serve_comparison(store_, request, [] { return Status(); });
+    lost_range_count += reply.value().lost.size();
+    co_return encode(*reply);
+  }
+
+  Store& store_;
+  TaskScope scope_;
+};
+
+class StoredChecksum : public DiskStoreTest {
+ protected:
+  StoredChecksum() {
+    open_store();
+    for (std::uint64_t index = 0; index < kWriteCount; ++index)
+      commit({make_write(index * kWriteSize, content_.slice(index * kWriteSize, kWriteSize))});
+    commit({make_write(kWriteSize + 100, make_random_bytes(10))});
+    sync_store();
+  }
+
+  ChangeBatch read_changes(VolumeId volume) {
+    return wait_for_result(store_->read_changes(volume, {}, kMaxMutationSize)).value();
+  }
+  // Returns the bytes that have a checksum, and expects each to be right.
+  std::uint64_t count_checksummed_bytes(VolumeId volume) {
+    std::uint64_t byte_count = 0;
+    for (const auto& [stamp, operation] : read_changes(volume).changes) {
+      if (operation.checksum == 0) continue;
+      EXPECT_EQ(operation.checksum, compute_extent_checksum(compute_payload_checksum({&operation.data, 1})));
+      byte_count += operation.data.size();
+    }
+    return byte_count;
+  }
+  // `alter` gets the changes on their way.
+  void copy_volume(const std::function<void(std::vector<Change>&)>& alter = {}) {
+    std::vector<Change> changes = read_changes(kVolume).changes;
+    if (alter) alter(changes);
+    store_->skip_to(kSeed, store_->get_copy(kVolume).applied);
+    wait_for_result(store_->merge(kSeed, std::move(changes)));
+    store_->set_gaps(kSeed, {});
+    source_.emplace(*store_);
+  }
+  bool compare_copies() {
+    RepairSource source{store_.get(), &*source_, {kSeed}, "n1"};
+    for (Address start; start.space != Address::Space::end;) {
+      const std::optional<Address> next =
+          loop_.run(match_index_prefix(source, {start, {.space = Address::Space::end}}));
+      if (!next) return false;
+      start = *next;
+    }
+    return true;
+  }
+
+  const Bytes content_ = make_random_bytes(kWriteCount * kWriteSize);
+  std::optional<SourceTransport> source_;
+};
+
+TEST_F(StoredChecksum, FollowsAWholeExtentThroughACopyAndARestart) {
+  commit({make_write(kGiB, make_random_bytes(kMiB))});
+  commit({make_write(kGiB, make_random_bytes(1))});
+  const std::uint64_t expected_bytes = (kWriteCount - 1) * kWriteSize + 768 * kKiB;
+  copy_volume();
+  wait_for_result(store_->take_checkpoint());
+  source_.reset();
+  open_store();
+  EXPECT_EQ(count_checksummed_bytes(kVolume), expected_bytes);
+  EXPECT_EQ(count_checksummed_bytes(kSeed), expected_bytes);
+}
+
+TEST_F(StoredChecksum, SourceDoesNotReadAnExtentThatHasOne) {
+  std::vector<Change> changes = read_changes(kVolume).changes;
+  flip_bit(get_segment_directory(), content_.view().substr(5 * kWriteSize + 2000, 16));
+  store_->skip_to(kSeed, store_->get_copy(kVolume).applied);
+  wait_for_result(store_->merge(kSeed, std::move(changes)));
+  store_->set_gaps(kSeed, {});
+  source_.emplace(*store_);
+  EXPECT_TRUE(compare_copies());
+  EXPECT_EQ(source_->lost_range_count, 0);
+  source_->is_version_04 = true;
+  EXPECT_TRUE(compare_copies());
+  EXPECT_EQ(source_->lost_range_count, 1);
+}
+
+// The copy has the right checksums in its index, so only its bytes show the fault.
+TEST_F(StoredChecksum, ChangedByteInAnyExtentIsADifference) {
+  for (std::size_t index = 0, count = read_changes(kVolume).changes.size(); index < count; ++index) {
+    store_->drop(kSeed);
+    copy_volume([&](std::vector<Change>& changes) { changes[index].operation.data.mutable_data()[9] ^= 1; });
+    EXPECT_FALSE(compare_copies()) << index;
+  }
+}
+
+TEST_F(StoredChecksum, SwappedExtentsAreADifference) {
+  copy_volume([](std::vector<Change>& changes) {
+    std::swap(changes[6].operation.data, changes[7].operation.data);
+    std::swap(changes[6].operation.checksum, changes[7].operation.checksum);
+  });
+  EXPECT_FALSE(compare_copies());
+}
+
+TEST_F(StoredChecksum, CopiesThatDivideTheirExtentsDifferentlyAreEqual) {
+  copy_volume([](std::vector<Change>& changes) {
+    Operation& first = changes.front().operation;
+    const Change second{changes.front().sequence, make_write(777, first.data.slice(777))};
+    first = make_write(0, first.data.slice(0, 777));
+    changes.push_back(second);
+  });
+  EXPECT_TRUE(compare_copies());
+  EXPECT_EQ(source_->call_count, 1);
+}
+
+TEST_F(StoredChecksum, LaterWritesOfTheSourceHideNoDifferenceBesideThem) {
+  for (const bool is_altered : {false, true}) {
+    store_->drop(kSeed);
+    copy_volume([&](std::vector<Change>& changes) { changes.back().operation.data.mutable_data()[9] ^= is_altered; });
+    const Sequence next = store_->get_copy(kVolume).applied + 1;
+    store_->append(kVolume, {next, {make_write(content_.size() - 50, make_random_bytes(10))}});
+    EXPECT_EQ(compare_copies(), !is_altered);
+    store_->truncate(kVolume, next - 1);
+  }
+}
+
+}  // namespace
+}  // namespace fhv
