@@ -3,19 +3,27 @@
 #include <gtest/gtest.h>
 
 #include "client/block_client.h"
+#include "fleet/intent.h"
 #include "fleet/volumes.h"
 #include "protocol/admin_messages.h"
 #include "support/simulated_cluster.h"
 
 namespace fhv {
 
-// A client writes continuously to a volume with owner n0 and mirror n1.
+// A client writes continuously to a volume with owner n0, mirror n1 and witness n2.
 class ContinuousWriterFixture : public testing::Test {
  protected:
   ContinuousWriterFixture() {
     cluster_.start_hosts();
     const VolumeSpec spec{{.name = "disk", .size_bytes = kMiB}, "n0", "n1"};
+    const auto set_cordon = [&](bool is_cordoned) {
+      const std::vector<NodeEntry>& nodes = cluster_.network.get_inventory();
+      caller_->run_task(
+          set_intent(caller_->get_transport(), {nodes.begin() + 3, nodes.end()}, {.is_cordoned = is_cordoned}));
+    };
+    set_cordon(true);
     EXPECT_TRUE(caller_->run_task(create_volume(caller_->get_transport(), spec, "test")));
+    set_cordon(false);
     disk_ = caller_->run_task(block::DiskClient::open_disk(*client_, "disk", "", 1s)).value();
     caller_->spawn(write_continuously());
     cluster_.simulator.run_for(1s);
