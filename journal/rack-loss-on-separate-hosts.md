@@ -49,3 +49,18 @@ The run of 0.4.0 had only disks under load, with 10,000 writes of 4 KiB a second
 
 The pacing did not slow a drain on fast links. `bench/drain --seed 911 --data-size 10G --no-aged --before 5s` had the ratios 1.67, 1.62 and 1.59 with 0.4.0, and
 alternately 1.53, 1.54 and 1.62 with `72d64e82`.
+
+## The question of the second run
+
+The first run moved almost no data, and its drain was ten times slower than on one machine. The pacer has been redesigned since, against simulated
+jitter only. Does it drain a rack with real data at the speed of these hosts, and do the tenants' limits still hold when it does? One machine
+cannot tell: it has neither that jitter nor a CPU per host. The cluster is again the one of 100 hosts, so that the runs compare.
+
+## The question of the third run
+
+The second run had tenant errors on a slow host, and requests of 3.9 s in the outage and 9.9 s at the return. All three need hosts whose CPUs saturate
+one by one. Do the changes of the retry timeout, the verdicts and the catch-ups remove them?
+
+## The question of the fourth run
+
+In the third, the new slow-host detector caused thousands of failovers, and requests still took 7 s at the return. Do its stricter rules and the failover of idle volumes end both?

@@ -76,12 +76,15 @@ class LocalCluster(Generic[CovariantOptions]):
 
     def run_command(self, *arguments: object) -> Any:
         """Returns the JSON output of `fhv *arguments`."""
+        return json.loads(self.capture_output(*arguments))
+
+    def capture_output(self, *arguments: object) -> str:
         words = [str(argument) for argument in arguments]
         result = subprocess.run([self.options.fhv, *words, "--json"], env=self.environment, text=True,
                                 capture_output=True, timeout=self.options.timeout)
         if result.returncode != 0:
             raise BenchmarkError(f"fhv {' '.join(words)} exited with {result.returncode}: {result.stderr[-2000:]}")
-        return json.loads(result.stdout)
+        return result.stdout
 
     def run_commands(self, commands: list[list[object]]) -> list[Any]:
         with concurrent.futures.ThreadPoolExecutor(PARALLEL_COMMAND_COUNT) as executor:

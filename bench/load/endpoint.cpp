@@ -28,7 +28,7 @@ Task<> PipelinedEndpoint::run_receiver() {
       failure_ = reply.error();
     } else if (const auto entry = pending_.extract(reply->request_id)) {
       entry.mapped().set_value(std::move(reply->body));
-    } else {
+    } else if (!ignores_unawaited_replies()) {
       failure_ = make_error(ErrorCode::corrupt, "reply to unknown request {}", reply->request_id).error();
     }
   }

@@ -55,6 +55,8 @@ class PipelinedEndpoint : public Endpoint {
   void start_receiver() { scope_.spawn(run_receiver()); }
   std::uint32_t allocate_request_id() { return ++last_request_id_; }
   Task<Result<Bytes>> exchange_request(std::uint32_t request_id, ByteChain request);
+  // RPC clients ignore such a reply, and the NFS gateway relies on that.
+  virtual bool ignores_unawaited_replies() const { return false; }
   // An error ends the connection.
   virtual Task<Result<Reply>> receive_reply() = 0;
 

@@ -101,6 +101,8 @@ class NfsEndpoint final : public PipelinedEndpoint {
     co_return co_await exchange_request(request_id, std::move(request));
   }
 
+  bool ignores_unawaited_replies() const override { return true; }
+
   Task<Result<Reply>> receive_reply() override {
     constexpr std::size_t kReplyHeaderSize = 28;  // With an empty verifier, and the procedure's status.
     const Result<Bytes> record_mark = co_await reader_->read_exactly(sizeof(std::uint32_t));

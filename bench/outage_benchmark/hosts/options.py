@@ -1,0 +1,56 @@
+"""The command line. Each step is a subcommand."""
+
+import argparse
+from collections.abc import Callable
+from pathlib import Path
+
+from drain_benchmark.options import REPOSITORY, parse_count, parse_duration, parse_size
+from outage_benchmark.hosts import report, steps
+from outage_benchmark.options import MIN_RACK_COUNT
+
+
+def parse_arguments(words: list[str]) -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description="Runs one step of a rack's loss during a drain on many machines.")
+    add = parser.add_argument
+    add("--cluster", type=Path, required=True, help="the directory that 'init' creates; every machine needs a copy")
+    add("--output-directory", type=Path, default=Path(), help="for this machine's logs and results")
+    add("--fhv", type=Path, default=REPOSITORY / "build" / "fhv", help="the binary to measure")
+    add("--load-generator", type=Path, default=REPOSITORY / "build" / "fhv-load")
+    add("--timeout", type=parse_duration, default="10m", help="for each phase of a step")
+    subparsers = parser.add_subparsers(required=True)
+
+    def add_step(name: str, function: Callable[[argparse.Namespace], int]) -> Callable[..., argparse.Action]:
+        subparser = subparsers.add_parser(name, help=function.__doc__, description=function.__doc__,
+                                          formatter_class=argparse.ArgumentDefaultsHelpFormatter)
+        subparser.set_defaults(run_step=function)
+        return subparser.add_argument
+
+    add = add_step("init", steps.initialize_cluster)
+    add("hosts", nargs="+", help="the storage hosts' addresses, which are assigned to the racks in turn")
+    add("--racks", type=parse_count, default=20, help=f"the number of racks, at least {MIN_RACK_COUNT}")
+    add("--nodes-per-host", type=parse_count, default=6)
+    add("--disks", type=parse_count, default=40000)
+    add("--trees", type=parse_count, default=6000)
+    add("--buckets", type=parse_count, default=270)
+    add("--data-size", type=parse_size, default="100G", help="of all volumes, beyond each one's minimum")
+    add("--tenant-iops", type=parse_count, default=6000, help="of all tenants; the mean request has 32 KiB")
+    add("--generators", type=parse_count, default=1, help="per host; each has a gateway for each kind")
+    add("--seed", type=int, default=1, help="selects the rates, the sizes and the data")
+
+    add = add_step("nodes", steps.start_nodes)
+    add("host")
+    add("--data-directory", type=Path, required=True, help="gets a directory for each node")
+    add("--capacity", default="1G", help="of each node")
+    add_step("create", steps.create_volumes)
+    add_step("tenants", steps.run_tenants)("host")
+    add_step("scan", steps.scan_fleet)("phase", choices=report.SCAN_PHASES)
+    add_step("drain", steps.drain_rack)
+    add = add_step("report", report.print_report)
+    add("--fault-time", type=float, required=True, help="when the failed rack went silent, in Unix seconds")
+    add("--return-time", type=float, required=True, help="when its nodes were started again")
+    add("--window", type=parse_duration, default="15s", help="how long to measure before the drain and after the return")
+
+    arguments = parser.parse_args(words)
+    if "racks" in arguments and not MIN_RACK_COUNT <= arguments.racks <= len(arguments.hosts):
+        parser.error(f"--racks {arguments.racks} is not between {MIN_RACK_COUNT} and the {len(arguments.hosts)} hosts")
+    return arguments
