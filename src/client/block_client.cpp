@@ -1,6 +1,7 @@
 #include "client/block_client.h"
 
 #include "base/try.h"
+#include "client/open_retry.h"
 #include "client/snapshot_client.h"
 #include "io/partial_effect.h"
 
@@ -96,10 +97,14 @@ DiskClient::DiskClient(std::shared_ptr<VolumeClient> volume, std::string holder,
 Task<Result<std::unique_ptr<DiskClient>>> DiskClient::open_disk(Client& client, std::string name, std::string holder,
                                                                 Duration attach_timeout, bool waits_if_detached) {
   const Instant deadline = get_time() + attach_timeout;
+  const auto open_volume = [&](const std::string& volume_name) {
+    return retry_while_unreachable(std::min(client.get_retry_timeout(), deadline - get_time()),
+                                   std::bind_front(&Client::open_volume, &client, volume_name));
+  };
   if (snapshot::is_snapshot_path(name)) {
     FHV_TRY_VALUE(co_return, path, snapshot::parse_snapshot_path(name));
     for (bool is_first_attempt = true;; is_first_attempt = false) {
-      FHV_TRY_VALUE(co_return, root, co_await client.open_volume(path.volume_name));
+      FHV_TRY_VALUE(co_return, root, co_await open_volume(path.volume_name));
       Result<std::unique_ptr<DiskClient>> disk = co_await open_snapshot(root, path.snapshot_name);
       // The name of a cached volume that was deleted may have a new one.
       const bool may_be_deleted =
@@ -110,7 +115,7 @@ Task<Result<std::unique_ptr<DiskClient>>> DiskClient::open_disk(Client& client, 
     }
   }
   for (bool is_first_attempt = true;; is_first_attempt = false) {
-    Result<std::shared_ptr<VolumeClient>> volume = co_await client.open_volume(name);
+    Result<std::shared_ptr<VolumeClient>> volume = co_await open_volume(name);
     if (!volume) co_return std::unexpected(std::move(volume.error()));
     // Locating a volume in a large fleet can use up the timeout, and the owner must still be asked once.
     Result<DiskDescription> description =

@@ -81,13 +81,16 @@ Task<Result<IoReply>> RoutedVolume::execute(IoCall call) {
   // It outlasts a handoff, during which other mutations would use up the probes for a generation that has ended.
   LivenessProof::ProbeLock probe_lock;
   bool may_have_executed = false;
-  Instant first_failure_time;
+  Instant retry_start_time;
+  // The routes to a congested owner work in turns, and each resend adds to its load. So they are twice as far apart.
+  Duration reroute_delay{};
   Error error;
   for (int failure_count = 1; !get_configuration().is_deleted; ++failure_count) {
     const std::uint64_t report_count = tracker_.get_report_count();
+    const Instant send_time = get_time();
     Result<IoReply> reply = co_await (call.is_mutation && call.connection != nullptr
-                                          ? send_for_connection(request, *call.connection, probe_lock)
-                                          : send_attempt(request));
+                                          ? send_for_connection(request, *call.connection, probe_lock, reroute_delay)
+                                          : send_attempt(request, reroute_delay));
     if (reply) {
       if (guard) guard->mark_settled();
       is_access_denied_ = false;
@@ -109,9 +112,14 @@ Task<Result<IoReply>> RoutedVolume::execute(IoCall call) {
     // The owner checks the space only after it has found no stored result.
     if (awaits_outcome && error.code == ErrorCode::no_space) may_have_executed = false;
     if (awaits_outcome && error.code == ErrorCode::timeout) error.code = ErrorCode::unknown;
-    if (failure_count == 1) first_failure_time = get_time();
+    reroute_delay = std::max(reroute_delay, 2 * (get_time() - send_time));
+    // The retry timeout excludes the time for which an owner that served has held a late request.
+    const Instant serving_time = tracker_.get_serving_time();
+    const bool was_owner_slow = error.code == ErrorCode::unknown && serving_time > send_time + kUnresponsiveTimeout;
+    if (was_owner_slow) retry_start_time += serving_time - send_time;
+    if (failure_count == 1) retry_start_time = get_time();
     const Reaction reaction = classify_failure(request, error);
-    if (!co_await wait_before_resend(reaction, report_count, first_failure_time, failure_count,
+    if (!co_await wait_before_resend(reaction, report_count, retry_start_time, failure_count,
                                      awaits_outcome ? kOutcomeTimeout : options_.retry_timeout)) {
       if (reaction == Reaction::wait_for_failover && !is_outcome_unknown(error.code)) {
         error.code = ErrorCode::unreachable;
@@ -168,7 +176,7 @@ void RoutedVolume::record_base(CallerConnection& connection) {
 
 // Sends the mutation with a base that was known before `connection` was seen open, until the owner finds no conflict.
 Task<Result<IoReply>> RoutedVolume::send_for_connection(IoRequest& request, CallerConnection& connection,
-                                                        LivenessProof::ProbeLock& probe_lock) {
+                                                        LivenessProof::ProbeLock& probe_lock, Duration reroute_delay) {
   static Metric& conflict_count = get_metric(MetricType::counter, "fhv_client_conflicts_total",
                                              "Mutations refused because another connection had just written there.");
   CallerConnection::Base& valid = connection.get_valid_base(get_configuration().volume);
@@ -201,7 +209,7 @@ Task<Result<IoReply>> RoutedVolume::send_for_connection(IoRequest& request, Call
     base.known_number = valid.known_number;
     if (refused_at.generation != get_configuration().generation) base.first_sequence = 0;
 
-    Result<IoReply> reply = co_await send_attempt(request);
+    Result<IoReply> reply = co_await send_attempt(request, reroute_delay);
     if (reply && reply->next_base != 0)
       valid.position = std::max(valid.position, {request.target.generation, reply->next_base});
     if (reply || reply.error().code != ErrorCode::conflict) co_return reply;
@@ -213,7 +221,7 @@ Task<Result<IoReply>> RoutedVolume::send_for_connection(IoRequest& request, Call
   }
 }
 
-Task<Result<IoReply>> RoutedVolume::send_attempt(IoRequest& request) {
+Task<Result<IoReply>> RoutedVolume::send_attempt(IoRequest& request, Duration reroute_delay) {
   const Configuration& configuration = get_configuration();
   const VolumeProperties& properties = configuration.properties;
   const RequestClass request_class = classify_request(properties.kind, request);
@@ -236,7 +244,8 @@ Task<Result<IoReply>> RoutedVolume::send_attempt(IoRequest& request) {
   Attempt attempt{.reply = tracker_.start_io(request, channel),
                   .owner_id = configuration.owner.id,
                   .owner_boot = configuration.owner.boot,
-                  .route_name = tracker_.get_route_name()};
+                  .route_name = tracker_.get_route_name(),
+                  .reroute_time = get_time() + reroute_delay};
   if (request_class == RequestClass::poll) co_await attempt.reply.wait_for(file::kNoticePollDurationMs * 1ms);
   const Instant send_time = get_time();
   // Every request involves the mirror. This way it wakes up at the same time as the owner, not after it.
@@ -289,11 +298,11 @@ RoutedVolume::Reaction RoutedVolume::classify_failure(const IoRequest& request, 
 }
 
 // Yields false if the failure is to be returned.
-Task<bool> RoutedVolume::wait_before_resend(Reaction reaction, std::uint64_t report_count, Instant first_failure_time,
+Task<bool> RoutedVolume::wait_before_resend(Reaction reaction, std::uint64_t report_count, Instant retry_start_time,
                                             int failure_count, Duration retry_timeout) {
   if (reaction == Reaction::fail || reaction == Reaction::resend) co_return reaction == Reaction::resend;
   const Instant deadline =
-      first_failure_time +
+      retry_start_time +
       (reaction == Reaction::wait_for_failover ? std::max(retry_timeout, kMinFailoverTimeout) : retry_timeout);
   const bool has_expired = get_time() >= deadline;
   // Even an expired request starts the polls, so that the caller's own retry finds the cache up to date.
@@ -333,7 +342,8 @@ void RoutedVolume::abandon_superseded_attempts() {
   for (const Attempt& attempt : attempts_) {
     const bool is_same_owner =
         attempt.owner_id == configuration.owner.id && attempt.owner_boot == configuration.owner.boot;
-    if (!attempt.is_late || (is_same_owner && attempt.route_name == tracker_.get_route_name())) continue;
+    const bool keeps_route = attempt.route_name == tracker_.get_route_name() || get_time() < attempt.reroute_time;
+    if (!attempt.is_late || (is_same_owner && keeps_route)) continue;
     attempt.reply.set_value(make_error(ErrorCode::unknown,
                                        "generation {} of volume '{}' has another owner or route than the request",
                                        configuration.generation, configuration.properties.name));

@@ -30,6 +30,7 @@ class RoutedVolume final : public VolumeClient {
     NodeId owner_id;
     BootId owner_boot;
     std::string route_name;
+    Instant reroute_time;  // From then on, another route to the same owner supersedes it.
     bool is_late = false;  // Unanswered for kUnresponsiveTimeout.
   };
   class MutationGuard;
@@ -37,10 +38,10 @@ class RoutedVolume final : public VolumeClient {
 
   Task<Status> locate_shard(VolumeId shard);
   Task<Result<IoReply>> send_for_connection(IoRequest& request, CallerConnection& connection,
-                                            LivenessProof::ProbeLock& probe_lock);
-  Task<Result<IoReply>> send_attempt(IoRequest& request);
+                                            LivenessProof::ProbeLock& probe_lock, Duration reroute_delay);
+  Task<Result<IoReply>> send_attempt(IoRequest& request, Duration reroute_delay);
   Reaction classify_failure(const IoRequest& request, const Error& error);
-  Task<bool> wait_before_resend(Reaction reaction, std::uint64_t report_count, Instant first_failure_time,
+  Task<bool> wait_before_resend(Reaction reaction, std::uint64_t report_count, Instant retry_start_time,
                                 int failure_count, Duration retry_timeout);
   void handle_advance();
   void abandon_superseded_attempts();

@@ -2,7 +2,7 @@
 
 #include "base/try.h"
 #include "client/bucket_client.h"
-#include "client/shared_backoff.h"
+#include "client/open_retry.h"
 #include "fleet/names.h"
 #include "ownership/bucket_names.h"
 
@@ -42,18 +42,6 @@ Task<Result<std::shared_ptr<VolumeClient>>> look_up_bucket(Client& client, std::
     co_return displaced;
   }
   co_return displaced || displaced.error().code == ErrorCode::not_found ? volume : displaced;
-}
-
-// A thread's first request for a volume waits for an outage as long as its later ones do.
-template <typename Function>
-Task<Result<std::shared_ptr<VolumeClient>>> retry_while_unreachable(Duration timeout, Function open_volume) {
-  const Instant deadline = get_time() + timeout;
-  for (SharedBackoff backoff;;) {
-    auto volume = co_await open_volume();
-    if (volume || volume.error().code != ErrorCode::unreachable || get_time() >= deadline) co_return volume;
-    backoff.record_failure(100ms, 4s);
-    co_await backoff.wait_for_turn(deadline);
-  }
 }
 
 }  // namespace

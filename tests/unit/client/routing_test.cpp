@@ -173,6 +173,44 @@ TEST_F(RoutingTest, WaitsForAnOwnerThatIsSlowButAnswersPolls) {
   EXPECT_EQ(volume_->get_configuration().owner.name, "n0");
 }
 
+TEST_F(RoutingTest, WaitsForASlowOwnerWhoseDirectPathStallsRepeatedly) {
+  constexpr std::uint64_t kWriteCount = 90;
+  open_disk(10s);
+  ASSERT_TRUE(operator_->run_task(update_volume(operator_->get_transport(), "disk", {.iops_limit = 1}, "test")));
+  operator_->spawn([](SimulatedNetwork& network) -> Task<> {
+    while (true) {
+      network.block_link("gateway", "n0");
+      co_await sleep_for(4s);
+      network.unblock_link("gateway", "n0");
+      co_await sleep_for(4s);
+    }
+  }(cluster_.network));
+  std::size_t attempt_count = 0;
+  cluster_.network.set_call_observer([&](const ReceivedCall& call) {
+    attempt_count += call.method == std::to_underlying(Method::io) ? 1 : 0;
+    return nullptr;
+  });
+  std::vector<Task<Status>> writes;
+  writes.reserve(kWriteCount);
+  for (std::size_t index = 0; index < kWriteCount; ++index) writes.push_back(disk_->zero_range(index, 1));
+  for (const Status& status : caller_->run_task(await_all(std::move(writes))))
+    ASSERT_TRUE(status) << status.error().message;
+  EXPECT_LT(attempt_count, 6 * kWriteCount);
+  cluster_.network.set_call_observer({});
+}
+
+TEST_F(RoutingTest, OpenWaitsForUnreachableMembersUntilTheRetryTimeout) {
+  for (SimulatedHost& host : cluster_.hosts) host.crash(/*loses_power=*/false);
+  operator_->spawn([](SimulatedCluster& cluster) -> Task<> {
+    co_await sleep_for(20s);
+    cluster.start_hosts();
+  }(cluster_));
+  client_ = create_client(caller_->get_transport(), {60s});
+  EXPECT_FALSE(caller_->run_task(DiskClient::open_disk(*client_, "disk", "", 5s)));
+  const auto disk = caller_->run_task(DiskClient::open_disk(*client_, "disk", "", 60s));
+  EXPECT_TRUE(disk) << disk.error().message;
+}
+
 TEST_F(RoutingTest, FindsTheVolumeAfterEveryCachedMemberIsGone) {
   open_disk(10s);
   const Configuration cached = volume_->get_configuration();
