@@ -35,6 +35,10 @@ An owner answers `timeout` if its volume does not serve within 20 s, and the cre
 they show generation 1 or the claim's cancellation, repeats an activation that the owner never received, and retries a cancelled claim.
 The run with 100,000 volumes was not repeated; `SampledCreation.SucceedsAfterTheTimeoutOfAnActivation` covers both orders.
 
-## Not done
+## Resizes and deletions
 
-Deletions, resizes and a bucket's growth still find their volume by asking every node.
+These asked every node too, and through the HTTP API up to three times. They now follow the location hint, and accept its volume only if the
+name index and the hints list no other with that name, and all three members confirm one generation. Every other case scans as before, so the
+refusal of an ambiguous name and the handling of lost volumes are unchanged.
+
+Volumes with shards still ask every node: their members can be most of the fleet, and only a scan finds a shard that no root has adopted.

@@ -150,7 +150,7 @@ Task<Status> delete_snapshot(Transport& transport, SnapshotPath path, bool is_fo
     FHV_TRY(co_return, check_no_open_import(catalog, path));
   }
   if (!is_forced && is_complete(snapshot)) {
-    FHV_TRY_VALUE(co_return, located, co_await find_volume(transport, path.volume_name));
+    FHV_TRY_VALUE(co_return, located, co_await find_volume_members(transport, path.volume_name));
     FHV_TRY(co_return,
             co_await check_snapshot_unused(transport, std::move(located), snapshot.cut, format_snapshot_path(path)));
   }

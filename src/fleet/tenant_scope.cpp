@@ -54,7 +54,7 @@ std::vector<ShardSet> list_tenant_volumes(const FleetView& view, const std::stri
 }
 
 Task<Result<LocatedVolume>> find_tenant_volume(Transport& transport, std::string tenant, std::string name) {
-  Result<LocatedVolume> located = co_await find_volume(transport, name);
+  Result<LocatedVolume> located = co_await find_volume_members(transport, name);
   if (located ? located->get_configuration().properties.tenant != tenant : located.error().code == ErrorCode::not_found)
     co_return make_absence(tenant, name);
   co_return located;

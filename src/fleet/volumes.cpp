@@ -5,6 +5,7 @@
 #include "base/log.h"
 #include "base/try.h"
 #include "fleet/completeness.h"
+#include "fleet/hinted_volume.h"
 #include "fleet/intent.h"
 #include "fleet/names.h"
 #include "fleet/scan.h"
@@ -360,7 +361,14 @@ Task<Result<LocatedVolume>> find_volume(Transport& transport, std::string name, 
   co_return LocatedVolume{std::move(view), id};
 }
 
+Task<Result<LocatedVolume>> find_volume_members(Transport& transport, std::string name) {
+  if (std::optional<LocatedVolume> hinted = co_await find_hinted_volume(transport, name)) co_return std::move(*hinted);
+  co_return co_await find_volume(transport, std::move(name));
+}
+
 Task<Result<LocatedVolume>> find_unique_volume(Transport& transport, std::string name, VolumeId id) {
+  if (auto hinted = co_await find_hinted_volume(transport, name); hinted && (!id || hinted->id == id))
+    co_return std::move(*hinted);
   if (id) {
     Result<LocatedVolume> located = co_await find_volume(transport, name);
     if (!located || located->id == id) co_return located;
@@ -518,7 +526,7 @@ Task<Status> delete_volume(Transport& transport, std::string name, std::string i
 
 Task<Result<VolumeStatus>> update_volume(Transport& transport, std::string name, PropertyChange change,
                                          std::string initiator) {
-  FHV_TRY_VALUE(co_return, located, co_await find_volume(transport, name));
+  FHV_TRY_VALUE(co_return, located, co_await find_volume_members(transport, name));
   if (change.expected_id && located.id != change.expected_id)
     co_return make_error(ErrorCode::not_found, "the volume was replaced");
   GenerationRetry retry;

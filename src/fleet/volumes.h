@@ -60,8 +60,11 @@ struct LocatedVolume {
 // `unreachable`.
 Task<Result<LocatedVolume>> find_volume(Transport& transport, std::string name, std::string required_node = {});
 
-// Like find_volume, for an operation that destroys data. Fails with `wrong_state` if several volumes have the name.
-// With `id`, it selects that one instead, and fails with `not_found` if only others have the name.
+// Like find_volume, for a caller that needs no status of other nodes than the members. It seldom asks every node.
+Task<Result<LocatedVolume>> find_volume_members(Transport& transport, std::string name);
+
+// Like find_volume_members, for an operation that destroys data. Fails with `wrong_state` if several volumes have the
+// name. With `id`, it selects that one instead, and fails with `not_found` if only others have the name.
 Task<Result<LocatedVolume>> find_unique_volume(Transport& transport, std::string name, VolumeId id = {});
 
 // Returns shard `index` of the root `located`, with a view of its own. Fails with `not_found` if the map has no such

@@ -263,7 +263,7 @@ Task<std::vector<Status>> create_user_volumes(Transport& transport, std::vector<
 Task<Result<VolumeStatus>> update_user_volume(Transport& transport, std::string name, PropertyChange change,
                                               std::string initiator) {
   if (!change.size_bytes && !change.tenant) co_return co_await update_volume(transport, name, change, initiator);
-  FHV_TRY_VALUE(co_return, located, co_await find_volume(transport, name));
+  FHV_TRY_VALUE(co_return, located, co_await find_volume_members(transport, name));
   if (!change.expected_id) change.expected_id = located.id;
   if (located.id != change.expected_id) co_return make_error(ErrorCode::not_found, "volume '{}' was deleted", name);
   const VolumeProperties current = located.get_configuration().properties;

@@ -49,6 +49,28 @@ TEST_F(SampledCreation, ContactsABoundedNumberOfNodesEvenWithoutARack) {
   EXPECT_LE(contacted_names.size(), kMaxContactCount);
 }
 
+TEST_F(SampledCreation, ResizeAndDeletionContactABoundedNumberOfNodes) {
+  constexpr std::size_t kMaxCount = 50;  // The holders, the registrars, the members, and samples for the roster.
+  contacted_names.clear();
+  ASSERT_TRUE(caller->run_task(update_volume(get_transport(), "v0", {.size_bytes = 2 * kGiB}, "test")));
+  EXPECT_LE(contacted_names.size(), kMaxCount);
+  contacted_names.clear();
+  ASSERT_TRUE(caller->run_task(delete_volume(get_transport(), "v0", "test")));
+  EXPECT_LE(contacted_names.size(), kMaxCount);
+  ASSERT_TRUE(create_disk("v0"));
+  EXPECT_LE(contacted_names.size(), kMaxContactCount);  // So the name index has recorded the deletion.
+}
+
+TEST_F(SampledCreation, DeletionFindsAVolumeWhoseHintIsOutdated) {
+  const Configuration initial = get_configuration("v0");
+  for (const Member& member : {initial.owner, initial.mirror, initial.witness}) {
+    const std::vector<NodeEntry> nodes = select_nodes(get_transport(), "", {member.name}).value();
+    ASSERT_TRUE(caller->run_task(drain_nodes(get_transport(), nodes, {}, {})));
+  }
+  ASSERT_TRUE(caller->run_task(delete_volume(get_transport(), "v0", "test")));
+  EXPECT_TRUE(list_live_volumes(scan()).empty());
+}
+
 TEST_F(SampledCreation, RefusesANameInUseEvenIfAllItsMembersAreDown) {
   EXPECT_EQ(create_disk("v0").error().code, ErrorCode::exists);
   const Configuration configuration = get_configuration("v0");
