@@ -139,6 +139,18 @@ takes longer, and so does every later verdict. Up to four ticks now count per wa
 on nine CPUs, the longest request was 7.5 s in one run before, and 5.1 and 7.4 s after this and the changes in [admission.md](admission.md),
 so those runs prove no gain. `OwnerThatWakesUpLateStillReplacesAFrozenMirrorInTime` covers it.
 
-A verdict is not remembered beyond the volumes that it queues. On 100 hosts, the p99 of a dead rack's volumes stayed at 2.2 s throughout
-the outage. The likely reason is that most pairs of nodes share one volume, so the first request to each waits for a verdict of its own.
-Sharing verdicts among a host's nodes, or taking one from the witness, would shorten that.
+## A silent rack
+
+On 100 hosts, the p99 of a dead rack's volumes stayed at 2.2 s throughout the outage. Most pairs of nodes share one volume, so the first request
+to each waited for a verdict of its own.
+
+| option | result |
+|---|---|
+| Share verdicts among a host's nodes, or take one from the witness | Not built. It needs a message, and one node's wrong verdict would spread |
+| Check the rack's other nodes as soon as one has been silent for 0.5 s | Not built. Under even load, the failovers of 2.3 s would all start in one instant |
+| Keep each verdict in its volumes, and fail over at a client's first report | Built and replaced. A verdict could be 5 s out of date, and ended with the generation |
+| Check the rack within 4 s of a verdict, remember the silent nodes, and confirm with 0.25 s of echoes | Chosen. From 12 s after the fault, that p99 was 0.7 s |
+| Also fail the idle volumes over after 12 s | Chosen. [They otherwise depend on the rack when it returns](restart-order.md). The cost: after 60 s they are backfilled, whereas the orchestrator alone waits 180 s |
+
+The simulator showed a write of 4.1 s that needed two verdicts. Its owner froze after its vote for a move of the mirror. The old mirror's verdict
+only completed that move, and the new mirror began its own check afterwards. A prepared destination now checks the owner once the handoff is 0.4 s late.

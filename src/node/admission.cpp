@@ -17,7 +17,7 @@ constexpr std::array<ClassProperties, 4> kClasses{
 
 // An operation that lasts longer is moving data, which the transfers pace, or waits for another node.
 constexpr Duration kMaxOperationTime = 1s;
-constexpr double kMinWindow = 1.0 / 32, kMaxWindow = 16;
+constexpr double kMinWindow = 1.0 / 32;
 // The window is stable if one request in eight is slow.
 constexpr double kFastRequestFactor = 1.1, kSlowRequestFactor = 0.5;
 // Few requests say little, so the window also doubles in this time while operations run.
@@ -88,12 +88,12 @@ void Admission::finish_operation(Duration duration) {
   changed_.notify_all();
 }
 
-void Admission::scale_window(double factor) { window_ = std::clamp(window_ * factor, kMinWindow, kMaxWindow); }
+void Admission::scale_window(double factor) { window_ = std::clamp(window_ * factor, kMinWindow, max_window_); }
 
 // Returns the time from which the window admits an operation.
 Instant Admission::get_next_start_time() const {
   const double window =
-      get_time() < std::max(last_latency_time_, tenant_notice_time_) + kIdleTime ? window_ : kMaxWindow;
+      get_time() < std::max(last_latency_time_, tenant_notice_time_) + kIdleTime ? window_ : max_window_;
   if (static_cast<double>(running_count_) >= window) return Instant::max();
   return last_end_time_ + scale_duration(last_duration_, std::max(1 / window - 1, 0.0));
 }

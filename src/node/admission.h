@@ -23,6 +23,9 @@ enum class WorkClass : std::uint8_t {
 // class goes first, and each class has a minimum rate that no window reduces.
 class Admission {
  public:
+  Admission() = default;
+  explicit Admission(double max_window) : max_window_(max_window) {}
+
   // Yields once the operation may start. It then counts as running until `operation` is cancelled, for at most a
   // second. Operations of one class start in the order of their calls.
   Task<Done> admit_operation(WorkClass work_class, TaskScope& operation);
@@ -61,6 +64,7 @@ class Admission {
   Instant start_due_operations();
   Task<> run_queues();
 
+  double max_window_ = 16;
   std::array<Queue, std::to_underlying(WorkClass::balance) + 1> queues_;
   std::size_t running_count_ = 0;
   double window_ = kInitialWindow;

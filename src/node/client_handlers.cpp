@@ -7,6 +7,7 @@
 #include "node/lost_tail.h"
 #include "node/mirror_role.h"
 #include "node/owner_role.h"
+#include "node/proposer.h"
 #include "node/recall_service.h"
 #include "node/usage_meter.h"
 #include "ownership/shards.h"
@@ -143,6 +144,7 @@ Task<Result<VolumeStatus>> locate_record(HandlerContext& context, LocateRequest 
   }
   FHV_TRY(co_return, check_access(identity, *volume));
   store_observed_position(*volume, request.observed, request.observed_mac);
+  if (Proposer* proposer = volume->get_proposer()) proposer->expedite_catch_up();
   const auto has_answer = [&] {
     if (volume->get_configuration().is_deleted) return true;
     return volume->get_configuration().generation >= request.generation &&

@@ -10,6 +10,7 @@
 #include "node/handlers.h"
 #include "node/identity.h"
 #include "node/metadata.h"
+#include "node/rack_check.h"
 #include "node/scrubber.h"
 #include "node/shared_limits.h"
 #include "node/usage_meter.h"
@@ -31,8 +32,7 @@ class StorageNode final : public Node {
                  .transport = transport,
                  .self = {metadata.node->id, draw_id<BootId>(), metadata.node->name},
                  .intent = metadata.node->intent,
-                 .monitor = {store, transport,
-                             [this](NodeId peer, std::optional<BootId> boot) { handle_probe_result(peer, boot); },
+                 .monitor = {store, transport, [this](const PeerMonitor::Verdict& verdict) { handle_verdict(verdict); },
                              [this](NodeId peer) { return context_.is_banned(peer); }},
                  .ban_fetcher = {transport, [this](const NodeStatus& status) { adopt_intent(status); }},
                  .transfers = {store, transport, metadata.node->name},
@@ -65,12 +65,13 @@ class StorageNode final : public Node {
   const Dispatcher& get_dispatcher() const override { return dispatcher_; }
 
  private:
-  // One probe result covers every volume whose other copy is on `peer`.
-  void handle_probe_result(NodeId peer, std::optional<BootId> boot) {
+  // One verdict covers every volume whose other copy is on that peer.
+  void handle_verdict(const PeerMonitor::Verdict& verdict) {
     for (const auto& [id, volume] : volumes_.get_volumes()) {
-      if (is_copy(volume->get_role()) && volume->get_other_copy().id == peer)
-        volume->get_copy_watch()->handle_verdict(boot);
+      if (is_copy(volume->get_role()) && volume->get_other_copy().id == verdict.peer.id)
+        volume->get_copy_watch()->handle_verdict(verdict.boot);
     }
+    if (verdict.is_silent) rack_check_.handle_silent_peer(verdict.peer);
   }
 
   // `retired_nodes` does not spread: what it permits is safe only on a node that the retirement's scan has informed.
@@ -90,6 +91,7 @@ class StorageNode final : public Node {
   EntryService entries_;
   UsageMeter usage_meter_{entries_, context_.self.id};
   VolumeTable volumes_{context_};
+  RackCheck rack_check_{context_, volumes_};
   Scrubber scrubber_{context_, volumes_};
   HandlerContext handlers_{context_, volumes_, scrubber_, usage_meter_};
   Dispatcher dispatcher_;

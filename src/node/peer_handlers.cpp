@@ -17,6 +17,7 @@ namespace fhv {
 namespace {
 
 constexpr Duration kActiveMoveLifetime = 4s;
+constexpr Duration kLateHandoffDelay = 400ms;
 constexpr Duration kRelayedProbeTimeout = 1s;
 
 Status check_peers(HandlerContext& context, NodeId receiver, const Member& sender) {
@@ -212,6 +213,12 @@ Task<Result<SubscribeReply>> handle_subscribe(HandlerContext& context, Subscribe
   co_return reply;
 }
 
+// If the owner fails after its vote, the old mirror's verdict only completes the move. The new one then needs its own.
+Task<> watch_prepared_handoff(Volume& volume) {
+  co_await sleep_for(kLateHandoffDelay);
+  volume.get_node().monitor.anticipate_verdict(volume.get_configuration().owner, volume.get_configuration().witness);
+}
+
 Task<Result<EmptyReply>> handle_forward(HandlerContext& context, ForwardRequest request) {
   NodeContext& node = context.node;
   const WriteQueue::Write write{request.target.volume, get_payload_size(request.mutations)};
@@ -230,6 +237,7 @@ Task<Result<EmptyReply>> handle_forward(HandlerContext& context, ForwardRequest 
   // During a slow sync the move can end and its data be dropped.
   const std::optional<MovePlan>& plan = (*volume)->get_record().incoming_move;
   if (!plan || plan->id != move) co_return (*volume)->refuse_in_state("prepare");
+  (*volume)->spawn(watch_prepared_handoff(**volume));
   context.node.observe_step("prepare");
   co_return EmptyReply{};
 }

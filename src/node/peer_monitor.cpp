@@ -21,6 +21,9 @@ constexpr int kIndirectProbeTickInterval = 10;
 // Bounds the delay by a third node that hears the peer, so that a partition between two copies still ends.
 constexpr int kCongestedTickLimit = 100;
 constexpr int kSlowPeerTickLimit = kSlowPeerTimeout / kTickInterval;
+// For a peer that is still silent since an earlier verdict. It covers a return that no probe has noticed yet.
+constexpr int kRepeatedTickLimit = 5;
+constexpr Duration kSilenceLifetime = 5min;
 constexpr Duration kMinWatchInterval = 50ms, kMaxWatchInterval = 5s;
 constexpr CallOptions kWatchCall{.timeout = 3s};
 constexpr Duration kSyncStallLimit = 3s;
@@ -85,11 +88,26 @@ bool is_transient_failure(const Error& error, Duration call_duration) {
 }
 
 void PeerMonitor::suspect_peer(const Member& peer, const Member& witness, bool has_waiting_client) {
+  Check& check = start_check(peer, witness);
+  check.is_anticipated = false;
+  check.has_waiting_client |= has_waiting_client;
+}
+
+void PeerMonitor::anticipate_verdict(const Member& peer, const Member& witness) {
+  if (!silent_peers_.contains(peer.id)) start_check(peer, witness);
+}
+
+PeerMonitor::Check& PeerMonitor::start_check(const Member& peer, const Member& witness) {
   const auto [entry, is_new] = checks_.try_emplace(peer.id);
   Check& check = entry->second;
-  check.has_waiting_client |= has_waiting_client;
   if (std::ranges::count(check.witness_names, witness.name) == 0) check.witness_names.push_back(witness.name);
   if (is_new) scope_.spawn(run_check(peer, check));
+  return check;
+}
+
+Task<> PeerMonitor::remember_silence(Member peer) {
+  co_await wait_for_answer(peer, get_time() + kSilenceLifetime);
+  silent_peers_.erase(peer.id);
 }
 
 Task<> PeerMonitor::run_check(Member peer, const Check& check) {
@@ -113,7 +131,10 @@ Task<> PeerMonitor::run_check(Member peer, const Check& check) {
     // After a partition, new connections work sooner than the old ones' retransmissions.
     transport_.disconnect(peer.name);
   }
+  const bool is_silent = !answer.is_ready(), is_anticipated = check.is_anticipated;
   checks_.erase(peer.id);
+  if (!is_silent) silent_peers_.erase(peer.id);
+  if (is_silent && silent_peers_.insert(peer.id).second) scope_.spawn(remember_silence(peer));
   ++get_metric(MetricType::counter, "fhv_peer_verdicts_total", "Completed checks of a suspected peer.",
                format_metric_label("verdict", boot ? "responsive" : "unresponsive"));
   if (boot) {
@@ -122,7 +143,7 @@ Task<> PeerMonitor::run_check(Member peer, const Check& check) {
     log_message(LogLevel::info, "node {} is unresponsive after {} ms: {}", peer.name, (get_time() - start_time) / 1ms,
                 describe_failure(answer));
   }
-  on_result_(peer.id, boot);
+  if (!is_anticipated) on_result_({peer, boot, is_silent});
 }
 
 Task<std::optional<BootId>> PeerMonitor::wait_for_answer(Member peer, Instant deadline) {
@@ -210,18 +231,20 @@ Task<> PeerMonitor::wait_for_probe(const Member& peer, const Check& check, Futur
     tick_time += elapsed_tick_count * kTickInterval;
     if (echo.is_ready()) {
       echo = {};
+      silent_peers_.erase(peer.id);
       silent_tick_count = 0;
       indirect_probes.clear();
       indirect = {};
     }
-    const int tick_limit = get_silent_tick_limit(indirect.finding);
+    const bool is_repeated = silent_peers_.contains(peer.id);
+    const int tick_limit = is_repeated ? kRepeatedTickLimit : get_silent_tick_limit(indirect.finding);
     const int previous_count = silent_tick_count;
     const bool may_skip_ticks = silent_tick_count < kUnresponsiveTickLimit;
     silent_tick_count += may_skip_ticks ? std::clamp(static_cast<int>(elapsed_tick_count), 1, kMaxTicksPerWakeup) : 1;
     if (silent_tick_count >= tick_limit) break;
     const auto is_due = [&](int interval) { return silent_tick_count / interval > previous_count / interval; };
     const bool is_dense = silent_tick_count > kDenseEchoTick && silent_tick_count < kUnresponsiveTickLimit;
-    if (is_dense || is_due(kEchoTickInterval)) transport_.send_echo_request(peer.name, echo);
+    if (is_repeated || is_dense || is_due(kEchoTickInterval)) transport_.send_echo_request(peer.name, echo);
     if (tick_limit > kUnresponsiveTickLimit && is_due(kIndirectProbeTickInterval)) {
       const std::string& third_name = check.witness_names[indirect_probe_count++ % check.witness_names.size()];
       if (TaskScope& scope = indirect_probes[third_name]; scope.is_empty())

@@ -19,8 +19,12 @@ bool is_transient_failure(const Error& error, Duration call_duration);
 // volumes.
 class PeerMonitor {
  public:
-  // `on_result(peer, boot)` gets the peer's current boot, or nullopt if it is unresponsive or its log has stopped.
-  using ResultHandler = std::function<void(NodeId, std::optional<BootId>)>;
+  struct Verdict {
+    Member peer;
+    std::optional<BootId> boot;  // The current one, or nullopt if the peer is unresponsive or its log has stopped.
+    bool is_silent = false;      // It has not even refused a connection.
+  };
+  using ResultHandler = std::function<void(const Verdict&)>;
   PeerMonitor(Store& store, Transport& transport, ResultHandler on_result, std::function<bool(NodeId)> is_banned)
       : store_(store), transport_(transport), on_result_(std::move(on_result)), is_banned_(std::move(is_banned)) {}
 
@@ -28,9 +32,13 @@ class PeerMonitor {
   // `witness` is that of the volume, and is asked to probe a silent peer too. `has_waiting_client` shortens the time
   // for which the peer's log may stall.
   void suspect_peer(const Member& peer, const Member& witness, bool has_waiting_client);
+  // Checks a peer that no volume suspects yet, without calling the handler. Like any check that finds the peer silent,
+  // it shortens the later ones until the peer answers again.
+  void anticipate_verdict(const Member& peer, const Member& witness);
+  bool is_silent(NodeId peer) const { return silent_peers_.contains(peer); }
 
-  // For a peer that has left a call unanswered. Yields once a node answers under its name, with what `on_result` would
-  // get, and with nullopt at `deadline` or the peer's ban. All callers share one series of probes.
+  // For a peer that has left a call unanswered. Yields once a node answers under its name, with Verdict::boot,
+  // and with nullopt at `deadline` or the peer's ban. All callers share one series of probes.
   Task<std::optional<BootId>> wait_for_answer(Member peer, Instant deadline = Instant::max());
 
   // Sends a probe that fills a packet of any MTU. Fails with `timeout` if it stays unanswered for 30 s in which small
@@ -43,6 +51,7 @@ class PeerMonitor {
 
  private:
   struct Check {
+    bool is_anticipated = true;
     bool has_waiting_client = false;
     std::vector<std::string> witness_names;
   };
@@ -52,6 +61,8 @@ class PeerMonitor {
 
   Task<> run_padded_probe(std::string node_name, Future<Result<ProbeReply>> answer);
   Task<> run_shared_probe(std::string node_name, Future<Result<ProbeReply>> answer);
+  Check& start_check(const Member& peer, const Member& witness);
+  Task<> remember_silence(Member peer);
   Task<> run_check(Member peer, const Check& check);
   Task<> wait_for_probe(const Member& peer, const Check& check, Future<Result<ProbeReply>> answer);
   Task<> run_watch(Member peer, const std::shared_ptr<Watch>& watch);
@@ -64,6 +75,7 @@ class PeerMonitor {
   std::map<NodeId, Check> checks_;
   std::map<NodeId, std::shared_ptr<Watch>> watches_;  // Each waiting caller holds another reference.
   std::set<NodeId> unresponsive_peers_;               // By their last verdicts, of which only the first is logged.
+  std::set<NodeId> silent_peers_;                     // By a recent verdict, and every probe since.
   Instant next_padded_probe_time_;
   std::map<std::string, Future<Result<ProbeReply>>> padded_probes_;
   std::map<std::string, Future<Result<ProbeReply>>> shared_probes_;

@@ -184,7 +184,16 @@ Task<> Proposer::catch_up_without_skipped_member(Future<Done> finished) {
   finished.set_value({});
 }
 
+Task<> Proposer::wait_for_catch_up_turn() {
+  co_await node_.catch_up_admission.admit_operation(WorkClass::repair, admitted_catch_up_);
+  expedite_catch_up();
+}
+
 Task<> Proposer::run_catch_up() {
+  TaskScope admission;
+  admission.spawn(wait_for_catch_up_turn());
+  co_await catch_up_due_;
+  admission.cancel();
   const Future<Done> finished;
   TaskScope alternatives;
   alternatives.spawn(catch_up_from_all_members(finished));
@@ -195,6 +204,7 @@ Task<> Proposer::run_catch_up() {
   has_caught_up_ = true;
   volume_.get_change_signal().notify_all();
   if (volume_.get_role() == Role::witness) {
+    admitted_catch_up_.cancel();
     if (volume_.get_configuration().generation == 0) co_await run_claim_expiry();
     co_return;
   }
@@ -216,6 +226,7 @@ Task<> Proposer::catch_up_from(Member peer) {
       catch_up_progress_.notify_all();
       co_return;
     }
+    admitted_catch_up_.cancel();
     // A peer that has banned this node may have continued alone.
     if (reply.error().code == ErrorCode::permission_denied) {
       silent_peers_.erase(peer.id);

@@ -13,6 +13,8 @@ class Proposer {
   explicit Proposer(Volume& volume) : volume_(volume), node_(volume.get_node()) {}
 
   void start();
+  // Somebody waits for this member, so its catch-up starts ahead of those that the node has yet to admit.
+  void expedite_catch_up() { catch_up_due_.set_value({}); }
   bool can_vote() const { return (has_caught_up_ || volume_.is_in_listed_boot()) && !node_.is_self_banned(); }
 
   // The state of this node's disk since the boot that the configuration lists.
@@ -63,6 +65,7 @@ class Proposer {
   };
 
   std::vector<Member> list_other_members() const;
+  Task<> wait_for_catch_up_turn();
   Task<> run_catch_up();
   Task<> catch_up_from_all_members(Future<Done> finished);
   Task<> catch_up_from_confirmed_copies(Future<Done> finished);
@@ -99,6 +102,8 @@ class Proposer {
   std::map<NodeId, MemberReport> peer_reports_;
   std::set<NodeId> silent_peers_;  // Those whose last request of the catch-up got no report.
   NodeId skipped_peer_;
+  Future<Done> catch_up_due_;
+  TaskScope admitted_catch_up_;
   Signal catch_up_progress_;
   Ballot highest_ballot_;
   Instant claim_renewal_time_ = Instant::min();

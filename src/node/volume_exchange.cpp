@@ -127,6 +127,7 @@ bool VolumeExchange::perform_action(const ExchangeRequest& request) {
   const bool is_mirror = volume_.get_mirror() != nullptr;
   if (proposer == nullptr || sender_role == Role::none) return false;
   proposer->handle_contact(request.sender);
+  if (request.action != Action::notify) proposer->expedite_catch_up();
   if (owner != nullptr && sender_role == Role::witness) owner->observe_witness(request.sender);
   const bool is_from_own_owner = is_mirror && volume_.is_active_copy() && sender_role == Role::owner;
   bool is_granted = true;

@@ -82,6 +82,19 @@ TEST_F(FaultWork, RestartedWitnessDetachesFewVolumesAtOnce) {
     EXPECT_EQ(status.configuration.witness, cluster->get_host("n2").get_member());
 }
 
+TEST_F(FaultWork, RestartedOwnerResumesAnAwaitedVolumeFirst) {
+  cluster->network.set_cpu_costs("n0", {.message = 2ms});
+  cluster->get_host("n0").crash(false);
+  cluster->get_host("n0").start();
+  cluster->simulator.run_for(50ms);
+  const Instant start_time = cluster->simulator.get_time();
+  const LocateRequest request{.volume = volumes.back().configuration.volume, .generation = 2, .wait_ms = 30'000};
+  EXPECT_EQ(caller->call_node("n0", request, {.timeout = 1min}).value().state, LocalState::attached);
+  EXPECT_LT(cluster->simulator.get_time() - start_time, 1s);
+  cluster->simulator.run_for(30s);
+  EXPECT_EQ(std::ranges::count(list_volumes("n0"), LocalState::attached, &VolumeStatus::state), kVolumeCount);
+}
+
 TEST_F(FaultWork, UnreachableWitnessIsPolledOnceForAllVolumes) {
   filter.is_rejected = [this](const ReceivedCall& call) {
     witness_call_count += call.client_name == "n0" && call.server_name == "n2" ? 1 : 0;
@@ -93,6 +106,48 @@ TEST_F(FaultWork, UnreachableWitnessIsPolledOnceForAllVolumes) {
   witness_call_count = 0;
   cluster->simulator.run_for(5min);
   EXPECT_LT(witness_call_count, kVolumeCount);
+}
+
+// The volumes have their mirrors on n0, and their owners on separate nodes of another rack, which is frozen.
+class SilentRack : public SimulatedFleet {
+ protected:
+  void SetUp() override {
+    start_cluster(9, 3, 0);
+    for (const NodeEntry& owner : get_rack("r1"))
+      specs.push_back({make_spec(fmt::format("v{}", specs.size())).properties, owner.name, "n0"});
+    for (const Status& status : caller->run_task(create_volumes(get_transport(), specs, "test"))) ASSERT_TRUE(status);
+    cluster->simulator.run_for(10s);
+    for (const NodeEntry& node : get_rack("r1")) cluster->get_host(node.name).get_process().freeze(false);
+    ASSERT_EQ(report_owner("v0", 3s), 2);
+    cluster->simulator.run_for(6s);
+  }
+
+  Configuration get_configuration(const std::string& name) {
+    return caller->call_node("n0", LocateRequest{.name = name}).value().configuration;
+  }
+
+  // Returns the generation after `duration`.
+  Generation report_owner(const std::string& name, Duration duration) {
+    const Configuration current = get_configuration(name);
+    EXPECT_TRUE(caller->call_node("n0", ReportUnresponsiveRequest{{current.volume, current.mirror.id, 1}}));
+    cluster->simulator.run_for(duration);
+    return get_configuration(name).generation;
+  }
+};
+
+TEST_F(SilentRack, IdleVolumeFailsOverOnlyIfTheOutageLasts) {
+  EXPECT_EQ(get_configuration("v1").generation, 1);
+  cluster->simulator.run_for(10s);
+  EXPECT_EQ(get_configuration("v1").owner.name, "n0");
+}
+
+TEST_F(SilentRack, LaterRequestNeedsNoFullVerdict) { EXPECT_EQ(report_owner("v1", 400ms), 2); }
+
+TEST_F(SilentRack, VerdictEndsWithTheOutage) {
+  for (const NodeEntry& node : get_rack("r1")) cluster->get_host(node.name).get_process().resume();
+  cluster->simulator.run_for(10s);
+  cluster->get_host(specs[1].owner_name).get_process().freeze(false);
+  EXPECT_EQ(report_owner("v1", 1s), 1);
 }
 
 }  // namespace
