@@ -64,3 +64,8 @@ one by one. Do the changes of the retry timeout, the verdicts and the catch-ups 
 ## The question of the fourth run
 
 In the third, the new slow-host detector caused thousands of failovers, and requests still took 7 s at the return. Do its stricter rules and the failover of idle volumes end both?
+
+## The question of the full size
+
+One machine runs 1,008 nodes with 15,060 volumes through this scenario. It cannot hold 4,000 nodes, 250,000 volumes and 2,000 gateways. Do they start, does a
+scan take under 15 s with a rack silent, and does one orchestrator keep up with a drain of 37,000 roles? 200 hosts of 20 nodes are the fewest whose disks hold that.

@@ -31,6 +31,10 @@ def select_names(entries: dict[str, Document], roles: Collection[str], node_name
     return {name for name, entry in entries.items() if any(entry[role] in node_names for role in roles)}
 
 
+def is_balancer_move(history_entry: Document) -> bool:
+    return (history_entry["cause"], history_entry["initiator"]) == ("move", "sender balance")
+
+
 class LoadedFleet:
     def __init__(self, cluster: LocalCluster[Options]) -> None:
         self.cluster = cluster
@@ -106,8 +110,8 @@ class LoadedFleet:
             if generation == initial_generation:
                 return False
             history = self.cluster.run_command("volume", "history", name)["history"] if generation else []
-            balancer_count = sum((entry["cause"], entry["initiator"]) == ("move", "sender balance")
-                                 for entry in history if entry["generation"] > initial_generation)
+            balancer_count = sum(is_balancer_move(entry) for entry in history
+                                 if entry["generation"] > initial_generation)
             return bool(generation != initial_generation + balancer_count)
 
         return sum(map(has_changed, names))

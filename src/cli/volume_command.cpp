@@ -60,8 +60,8 @@ Task<Status> run_show(const Arguments& arguments, Transport& transport) {
 }
 
 Task<Status> run_history(const Arguments& arguments, Transport& transport) {
-  const Result<LocatedVolume> located =
-      co_await find_shard(transport, arguments.get_text("NAME"), arguments.find_number("--shard").value_or(0));
+  FHV_TRY_VALUE(co_return, root, co_await find_volume_members(transport, arguments.get_text("NAME")));
+  const Result<LocatedVolume> located = select_shard(root, arguments.find_number("--shard").value_or(0));
   if (!located) co_return std::unexpected(located.error());
   const Result<Configuration> configuration = co_await fetch_history(transport, located->get_volume());
   if (!configuration) co_return std::unexpected(configuration.error());

@@ -222,6 +222,7 @@ Task<> PeerMonitor::wait_for_probe(const Member& peer, const Check& check, Futur
   TaskScope probe, fallback_probes;
   probe.spawn(send_probe(transport_, peer.name, Channel::control, answer));
   Future<Done> echo;
+  int min_tick_limit = 0;
   int silent_tick_count = 0;
   Instant tick_time = get_time();
   std::size_t indirect_probe_count = 0;
@@ -232,6 +233,10 @@ Task<> PeerMonitor::wait_for_probe(const Member& peer, const Check& check, Futur
     if (echo.is_ready()) {
       echo = {};
       silent_peers_.erase(peer.id);
+      // A peer that runs and has not answered the probe for this long is saturated, so its echoes have gaps too.
+      if (tick_count >= kUnresponsiveTickLimit) min_tick_limit = kCongestedTickLimit;
+      // An overload can use up the attempts of a probe, and end before the check does.
+      if (probe.is_empty()) probe.spawn(send_probe(transport_, peer.name, Channel::control, answer));
       silent_tick_count = 0;
       indirect_probes.clear();
       indirect = {};
@@ -241,7 +246,7 @@ Task<> PeerMonitor::wait_for_probe(const Member& peer, const Check& check, Futur
     const int previous_count = silent_tick_count;
     const bool may_skip_ticks = silent_tick_count < kUnresponsiveTickLimit;
     silent_tick_count += may_skip_ticks ? std::clamp(static_cast<int>(elapsed_tick_count), 1, kMaxTicksPerWakeup) : 1;
-    if (silent_tick_count >= tick_limit) break;
+    if (silent_tick_count >= std::max(tick_limit, min_tick_limit)) break;
     const auto is_due = [&](int interval) { return silent_tick_count / interval > previous_count / interval; };
     const bool is_dense = silent_tick_count > kDenseEchoTick && silent_tick_count < kUnresponsiveTickLimit;
     if (is_repeated || is_dense || is_due(kEchoTickInterval)) transport_.send_echo_request(peer.name, echo);

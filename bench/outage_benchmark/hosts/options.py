@@ -48,7 +48,7 @@ def parse_arguments(words: list[str]) -> argparse.Namespace:
     add = add_step("report", report.print_report)
     add("--fault-time", type=float, required=True, help="when the failed rack went silent, in Unix seconds")
     add("--return-time", type=float, required=True, help="when its nodes were started again")
-    add("--window", type=parse_duration, default="15s", help="how long to measure before the drain and after the return")
+    add("--window", type=parse_duration, default="15s", help="the time to measure before the drain and at the return")
 
     arguments = parser.parse_args(words)
     if "racks" in arguments and not MIN_RACK_COUNT <= arguments.racks <= len(arguments.hosts):

@@ -48,6 +48,9 @@ class Plan:
             raise BenchmarkError(f"'{host}' is not one of the hosts that the step 'init' was given")
         return [node for node in self.list_nodes() if node.host == host]
 
+    def list_rack_nodes(self, rack: str) -> set[str]:
+        return {node.name for node in self.list_nodes() if node.rack == rack}
+
     def list_tenant_hosts(self) -> list[str]:
         """The failed rack runs no tenants, since their records of the data would be lost with it."""
         return sorted({node.host for node in self.list_nodes() if node.rack != FAILED_RACK})

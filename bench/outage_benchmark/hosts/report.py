@@ -9,7 +9,7 @@ from pathlib import Path
 from drain_benchmark.cluster import BenchmarkError, Document
 from drain_benchmark.report import summarize_values
 from outage_benchmark.fleet import COPY_ROLES, DRAINED_RACK, FAILED_RACK, ROLES, select_names
-from outage_benchmark.hosts.plan import read_plan
+from outage_benchmark.hosts.plan import Plan, read_plan
 from outage_benchmark.run import MAX_VIOLATION_COUNT
 
 SCAN_PHASES = ("before", "after", "erased")
@@ -22,6 +22,11 @@ def read_results(directory: Path, name_pattern: str, expected_count: int) -> lis
     return [json.loads(lzma.decompress(path.read_bytes())) for path in paths]
 
 
+def list_unrelated_names(plan: Plan, entries: dict[str, Document]) -> set[str]:
+    node_names = plan.list_rack_nodes(DRAINED_RACK) | plan.list_rack_nodes(FAILED_RACK)
+    return entries.keys() - select_names(entries, ROLES, node_names)
+
+
 def print_report(arguments: argparse.Namespace) -> int:
     """Prints the result as JSON. --output-directory must contain those of all machines, at any depth."""
     plan, directory = read_plan(arguments.cluster), arguments.output_directory
@@ -29,10 +34,10 @@ def print_report(arguments: argparse.Namespace) -> int:
     drain = read_results(directory, "drain", 1)[0]
     tenants = read_results(directory, "tenants-*", len(plan.list_tenant_hosts()))
     requests = {name: samples for tenant in tenants for name, samples in tenant["requests"].items()}
-    drained_nodes, failed_nodes = ({node.name for node in plan.list_nodes() if node.rack == rack}
-                                   for rack in (DRAINED_RACK, FAILED_RACK))
+    drained_nodes, failed_nodes = plan.list_rack_nodes(DRAINED_RACK), plan.list_rack_nodes(FAILED_RACK)
     before, after = scans["before"]["volumes"], scans["after"]["volumes"]
-    unrelated_names = before.keys() - select_names(before, ROLES, drained_nodes | failed_nodes)
+    # The balancer can have moved a volume into either rack.
+    unrelated_names = list_unrelated_names(plan, before) - set(scans["after"]["balanced_names"])
     moved_names, failed_names = (select_names(before, COPY_ROLES, nodes) for nodes in (drained_nodes, failed_nodes))
     violations = [message for tenant in tenants for message in tenant["violations"]]
     if drain["status"] != 0 or select_names(after, ROLES, drained_nodes):
@@ -56,6 +61,7 @@ def print_report(arguments: argparse.Namespace) -> int:
                   for phase, scan in scans.items()},
         "failed_rack_latency_ms": summarize_latencies(failed_names),
         "unrelated_latency_ms": summarize_latencies(unrelated_names),
+        "balanced_volume_count": len(scans["after"]["balanced_names"]),
         "unrelated_volume_count": len(unrelated_names),
         "unrelated_generation_changes": sum(after.get(name, {}).get("generation") != before[name]["generation"]
                                             for name in unrelated_names),

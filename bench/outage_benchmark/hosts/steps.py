@@ -13,8 +13,9 @@ from drain_benchmark.cluster import BenchmarkError, Document, LocalCluster, rais
 from drain_benchmark.options import LoadOptions
 from drain_benchmark.population import DISK_SIZE, create_access_keys
 from drain_benchmark.tenants import Tenants
-from outage_benchmark.fleet import DRAINED_RACK, ROLES
+from outage_benchmark.fleet import DRAINED_RACK, ROLES, is_balancer_move
 from outage_benchmark.hosts.plan import Plan, read_plan, write_plan
+from outage_benchmark.hosts.report import list_unrelated_names, read_results
 
 MAX_LOAD_SECONDS = 1800
 
@@ -106,16 +107,27 @@ def run_tenants(arguments: argparse.Namespace) -> int:
     return int(bool(violations))
 
 
+def list_balanced_names(arguments: argparse.Namespace, entries: dict[str, Document]) -> list[str]:
+    """Returns the volumes outside both racks whose first change since the scan 'before' was a move of the balancer."""
+    before = read_results(arguments.output_directory, "scan-before", 1)[0]["volumes"]
+    names = [name for name in list_unrelated_names(read_plan(arguments.cluster), before) & entries.keys()
+             if entries[name]["generation"] != before[name]["generation"]]
+    replies = open_machine(arguments).run_commands([["volume", "history", name] for name in names])
+    return [name for name, reply in zip(names, replies) for entry in reply["history"]
+            if entry["generation"] == before[name]["generation"] + 1 and is_balancer_move(entry)]
+
+
 def scan_fleet(arguments: argparse.Namespace) -> int:
     """Records every volume's generation and members, and the duration of the scan."""
     start_time = time.monotonic()
     output = open_machine(arguments).capture_output("scan")
     seconds = round(time.monotonic() - start_time, 1)
     scan = json.loads(output)
-    summary = {"seconds": seconds, "silent_node_count": len(scan["unreachable"])}
-    print(json.dumps(summary))
-    write_result(arguments, f"scan-{arguments.phase}", {**summary, "volumes": {
-        volume["name"]: {field: volume[field] for field in ("generation", *ROLES)} for volume in scan["volumes"]}})
+    result = {"seconds": seconds, "silent_node_count": len(scan["unreachable"])}
+    print(json.dumps(result))
+    entries = {volume["name"]: {field: volume[field] for field in ("generation", *ROLES)} for volume in scan["volumes"]}
+    balanced_names = list_balanced_names(arguments, entries) if arguments.phase == "after" else []
+    write_result(arguments, f"scan-{arguments.phase}", {**result, "volumes": entries, "balanced_names": balanced_names})
     return 0
 
 

@@ -53,6 +53,24 @@ TEST_F(PeerMonitorTest, WitnessWithLossyPathPostponesTheVerdictWithinABound) {
   EXPECT_GT(get_configuration("n2").generation, 1);
 }
 
+TEST_F(PeerMonitorTest, ProbeIsRepeatedAfterItsAttemptsHaveFailed) {
+  cluster_.network.set_options({.reset_probability = 1});
+  cluster_.simulator.run_for(8s);
+  cluster_.network.set_options({});
+  EXPECT_EQ(count_failovers_during({}, 30s), 0);
+}
+
+TEST_F(PeerMonitorTest, SaturatedPeerMayMissEchoesForLonger) {
+  SimulatedProcess& mirror = cluster_.get_host("n1").get_process();
+  cluster_.network.set_cpu_costs("n1", {.message = 4s});
+  cluster_.simulator.run_for(3s);
+  mirror.freeze(false);
+  cluster_.simulator.run_for(3s);
+  mirror.resume();
+  cluster_.network.set_cpu_costs("n1", {});
+  EXPECT_EQ(count_failovers_during({}, 30s), 0);
+}
+
 TEST_F(PeerMonitorTest, StalledLogOfMirrorFailsOverWhileAClientWaits) {
   cluster_.get_host("n1").get_store().set_stalled(true);
   EXPECT_TRUE(wait_for_writes(4s));
