@@ -1,5 +1,6 @@
 #pragma once
 
+#include "node/offload/blob_sender.h"
 #include "node/volume.h"
 #include "replication/space_credit.h"
 
@@ -19,6 +20,10 @@ class MirrorRole {
 
   Result<ReplicateReply> handle_start(const StartGenerationRequest& request);
   Result<ReplicateReply> handle_replicate(ReplicateRequest request);
+  BlobSender& get_blob_sender() {
+    if (!blob_sender_) blob_sender_ = std::make_unique<BlobSender>(volume_);
+    return *blob_sender_;
+  }
   void confirm_sequence(Sequence logged) { confirmed_sequence_ = std::max(confirmed_sequence_, logged); }
 
   // Both logs hold the mutations up to it.
@@ -41,6 +46,7 @@ class MirrorRole {
   Volume& volume_;
   NodeContext& node_;
   MirrorCredit credit_{node_.store, volume_.get_configuration().volume, node_.mirror_count};
+  std::unique_ptr<BlobSender> blob_sender_;
   Sequence confirmed_sequence_ = 0;
   Sequence acknowledged_sequence_ = 0;  // The last that the owner may commit without a confirmation.
   bool is_started_ = false;

@@ -170,6 +170,12 @@ Task<Result<EmptyReply>> handle_confirm(HandlerContext& context, ConfirmRequest 
   co_return EmptyReply{};
 }
 
+Task<Result<SentBlob>> handle_send_blob(HandlerContext& context, SendBlobRequest request) {
+  FHV_TRY_VALUE(co_return, volume, find_mirror(context, request.target));
+  apply_committed(context.node.store, request.target.volume, request.range.through);
+  co_return co_await volume->get_mirror()->get_blob_sender().serve_request(std::move(request));
+}
+
 Task<Result<DigestReply>> handle_digest(HandlerContext& context, DigestRequest request) {
   const Result<Volume*> volume = find_mirror(context, request.target);
   if (!volume) co_return std::unexpected(volume.error());
@@ -348,6 +354,7 @@ void add_peer_handlers(Dispatcher& dispatcher, HandlerContext& context) {
   add_administrator_handler<ReplicateRequest>(dispatcher, context, handle_replicate);
   add_administrator_handler<ConfirmRequest>(dispatcher, context, handle_confirm);
   add_administrator_handler<DigestRequest>(dispatcher, context, handle_digest);
+  add_administrator_handler<SendBlobRequest>(dispatcher, context, handle_send_blob);
   add_administrator_handler<SubscribeRequest>(dispatcher, context, handle_subscribe);
   add_administrator_handler<ForwardRequest>(dispatcher, context, handle_forward);
   add_administrator_handler<SplitChangesRequest>(dispatcher, context, handle_split);

@@ -68,6 +68,7 @@ enum class Method : std::uint16_t {
   hand_over_entries,
   append_audit_event,
   reserve_space,
+  send_blob,
 };
 
 // Names what a request is meant for. The receiver checks all three fields.

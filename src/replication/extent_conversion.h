@@ -2,14 +2,9 @@
 
 // The mutation that turns versions of a copy into remote extents, once their bytes are stored elsewhere (R29).
 
-#include "store/store.h"
+#include "protocol/blob_messages.h"
 
 namespace fhv {
-
-struct OffloadedVersion {
-  RemoteExtent extent;
-  Sequence stamp = 0;
-};
 
 struct Conversion {
   std::vector<Operation> operations;

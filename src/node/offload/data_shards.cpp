@@ -16,6 +16,8 @@ namespace fhv {
 namespace {
 
 constexpr Duration kRetryDelay = 2s;
+// Outlasts the mirror's retries at a data shard.
+constexpr CallOptions kSendOptions{Channel::data, 30s};
 constexpr std::size_t kMaxDescriptionCount = 32;
 // Consecutive blobs then go to as many shards, so even one file is read over several links.
 constexpr std::uint32_t kMinGrowthCount = 3;
@@ -48,19 +50,19 @@ std::uint32_t DataShards::choose_shard() const {
   return best;
 }
 
-template <typename Command>
-Task<Result<typename Command::Reply>> DataShards::execute_on_shard(std::uint32_t index, Command command, Bytes data) {
+Task<Result<std::uint64_t>> DataShards::load_min_offset(std::uint32_t index) {
   Store& store = root_.get_node().store;
   const auto load_blob_end = [&] {
     return store.get_value(root_.get_configuration().volume, file::make_blob_end_key(index));
   };
   FHV_TRY_VALUE(co_return, blob_end, co_await run_cached_read(store, load_blob_end));
-  if (blob_end) command.min_offset = decode<std::uint64_t>(*blob_end).value_or(file::kShardOffsetLimit);
-  FHV_TRY_VALUE(co_return, shard, co_await file::open_data_shard(root_client_, index));
-  IoCall call = snapshot::make_call(command);
-  call.data = std::move(data);
-  FHV_TRY_VALUE(co_return, reply, co_await shard->execute(std::move(call)));
-  co_return decode<typename Command::Reply>(reply.result);
+  co_return blob_end ? decode<std::uint64_t>(*blob_end).value_or(file::kShardOffsetLimit) : 0;
+}
+
+Task<Result<file::DataShardStatus>> DataShards::fetch_status(std::uint32_t index) {
+  FHV_TRY_VALUE(co_return, min_offset, co_await load_min_offset(index));
+  FHV_TRY_VALUE(co_return, shard, co_await file::open_data_shard(get_root(), index));
+  co_return co_await snapshot::execute_command(*shard, file::DescribeDataShard{min_offset});
 }
 
 // The newest shards are the likeliest to have room.
@@ -77,7 +79,7 @@ Task<> DataShards::describe_shard(std::uint32_t index) {
   Shard& shard = shards_[index];
   const ScopedAmount description(description_count_, 1, changed_);
   shard.is_describing = true;
-  const Result<file::DataShardStatus> status = co_await execute_on_shard(index, file::DescribeDataShard{});
+  const Result<file::DataShardStatus> status = co_await fetch_status(index);
   shard.is_describing = false;
   shard.retry_time = get_time() + kRetryDelay;
   if (status) shard.status = *status;
@@ -129,13 +131,32 @@ Task<Status> DataShards::add_shards() {
   co_return Status();
 }
 
-Task<Result<std::uint64_t>> DataShards::append_blob(std::uint32_t index, Bytes data) {
-  Shard& shard = shards_[index];
-  const Result<std::uint64_t> offset = co_await execute_on_shard(index, file::AppendBlob{}, std::move(data));
-  if (offset) co_return file::make_address(index, *offset);
-  shard.status.reset();
-  shard.retry_time = get_time() + kRetryDelay;
-  co_return std::unexpected(offset.error());
+// The owner's link already carries each written byte to the mirror, whose own outgoing link is idle.
+Task<std::optional<SentBlob>> DataShards::send_from_mirror(SendBlobRequest request) {
+  if (get_time() < mirror_retry_time_) co_return std::nullopt;
+  const Configuration& configuration = root_.get_configuration();
+  request.target = {configuration.volume, configuration.mirror.id, configuration.generation};
+  Result<SentBlob> sent = co_await root_.get_node().transport.call(configuration.mirror.name, request, kSendOptions);
+  if (sent) co_return std::move(*sent);
+  unreported_blob_count_ += is_outcome_unknown(sent.error().code) ? 1 : 0;
+  mirror_retry_time_ = get_time() + kRetryDelay;
+  co_return std::nullopt;
+}
+
+Task<Result<SentBlob>> DataShards::send_blob(std::uint32_t index, ChangeRange range) {
+  FHV_TRY_VALUE(co_return, min_offset, co_await load_min_offset(index));
+  const SendBlobRequest request{.range = std::move(range), .shard_index = index, .min_offset = min_offset};
+  Result<SentBlob> sent;
+  if (std::optional<SentBlob> from_mirror = co_await send_from_mirror(request)) {
+    sent = std::move(*from_mirror);
+  } else {
+    sent = co_await sender_.send_blob(request);
+  }
+  if (sent && sent->shard_error) {
+    shards_[index].status.reset();
+    shards_[index].retry_time = get_time() + kRetryDelay;
+  }
+  co_return sent;
 }
 
 void DataShards::record_freed_bytes(std::uint32_t index, std::uint64_t byte_count) {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "node/owner_work.h"
+#include "node/offload/blob_sender.h"
 #include "volume/file/data_shard.h"
 
 namespace fhv {
@@ -16,12 +16,14 @@ class DataShards {
   Task<Result<std::uint32_t>> reserve_room(std::uint64_t byte_count);
   // Ends a reservation, of which `unused_bytes` have not been appended.
   void end_reservation(std::uint32_t index, std::uint64_t unused_bytes);
-  // Yields the blob's address. After a failure, the shard may hold the blob anyway.
-  Task<Result<std::uint64_t>> append_blob(std::uint32_t index, Bytes data);
+  // Has a copy of the root send a prefix of `range` to that shard.
+  Task<Result<SentBlob>> send_blob(std::uint32_t index, ChangeRange range);
+  // How often the mirror may have sent a blob without saying so.
+  std::uint64_t get_unreported_blob_count() const { return unreported_blob_count_; }
   // For a shard of which `byte_count` bytes have been freed.
   void record_freed_bytes(std::uint32_t index, std::uint64_t byte_count);
 
-  VolumeClient& get_root() { return root_client_; }
+  VolumeClient& get_root() { return sender_.get_root(); }
 
  private:
   struct Shard {
@@ -38,17 +40,20 @@ class DataShards {
   // Starts the due descriptions, and returns whether any is in progress.
   bool start_descriptions();
   Task<> describe_shard(std::uint32_t index);
-  // Sets the `min_offset` of `command`.
-  template <typename Command>
-  Task<Result<typename Command::Reply>> execute_on_shard(std::uint32_t index, Command command, Bytes data = {});
+  Task<Result<file::DataShardStatus>> fetch_status(std::uint32_t index);
+  Task<Result<std::uint64_t>> load_min_offset(std::uint32_t index);
+  // Yields nullopt if the owner must send the blob itself.
+  Task<std::optional<SentBlob>> send_from_mirror(SendBlobRequest request);
   Task<Status> add_shards();
 
   Volume& root_;
-  LocalVolume root_client_{root_};
+  BlobSender sender_{root_};
   const std::uint64_t shard_size_;
   std::vector<Shard> shards_;  // By index. The first is unused.
   std::size_t description_count_ = 0;
   std::uint64_t turn_ = 0;
+  Instant mirror_retry_time_ = Instant::min();
+  std::uint64_t unreported_blob_count_ = 0;
   Signal changed_;
 };
 

@@ -4,15 +4,11 @@
 #include "base/metrics.h"
 #include "base/try.h"
 #include "node/owner_role.h"
-#include "replication/intact_changes.h"
 #include "store/cached_reads.h"
-#include "store/packed_changes.h"
 
 namespace fhv {
 namespace {
 
-// A blob takes a data shard's event loop about as long as a tenant's large write.
-constexpr std::uint64_t kMaxChunkBytes = 2 * kMiB;
 constexpr std::uint64_t kMinChunksPerShard = 8;
 // The small window leaves the link to the tenant, and applies until writers are about to wait.
 constexpr std::size_t kSmallWindow = 2, kLargeWindow = 8;
@@ -26,15 +22,6 @@ constexpr Duration kMinRetryDelay = 10ms, kMinGrowthRetryDelay = 1s, kMaxRetryDe
 bool is_growth_impossible(const Error& error) {
   return error.code == ErrorCode::no_space || error.code == ErrorCode::unsupported ||
          error.code == ErrorCode::unreachable;
-}
-
-Task<Result<PackedChanges>> read_versions(Store& store, VolumeId volume, ChangeRange range) {
-  const auto start_read = [&] { return store.read_packed_changes(volume, range, kMaxChunkBytes, IoClass::drain); };
-  Task<Result<PackedChanges>> read = co_await run_cached_read(store, start_read);
-  if (Result<PackedChanges> packed = co_await read; packed || packed.error().code != ErrorCode::corrupt)
-    co_return packed;
-  FHV_TRY_VALUE(co_return, batch, co_await read_intact_changes(store, volume, range, kMaxChunkBytes));
-  co_return pack_changes(std::move(batch));
 }
 
 }  // namespace
@@ -132,7 +119,7 @@ Task<> Offloader::start_pass() {
 }
 
 Task<Status> Offloader::start_chunk() {
-  const std::uint64_t chunk_bytes = std::min(shard_size_ / kMinChunksPerShard, kMaxChunkBytes);
+  const std::uint64_t chunk_bytes = std::min(shard_size_ / kMinChunksPerShard, kMaxOffloadedBytes);
   const auto split_pass = [&] { return store_.split_changes(volume_, pass_, chunk_bytes, 1); };
   FHV_TRY_VALUE(co_return, planned, co_await run_cached_read(store_, split_pass));
   Chunk chunk{pass_, planned.front().byte_count};
@@ -165,21 +152,14 @@ Task<> Offloader::run_chunk(Chunk chunk) {
 
 Task<Status> Offloader::offload_chunk(Chunk& chunk) {
   for (ChangeRange range = chunk.range; range.start < range.end;) {
-    FHV_TRY_VALUE(co_return, packed, co_await read_versions(store_, volume_, range));
-    range.start = std::move(packed.batch.next);
-    Bytes blob = Bytes::concatenate(std::exchange(packed.payload, {}));
-    if (blob.empty()) continue;
+    FHV_TRY_VALUE(co_return, blob, co_await shards_.send_blob(chunk.shard_index, range));
+    range.start = std::move(blob.next);
+    if (blob.byte_count == 0) continue;
     has_pass_read_data_ = true;
-    chunk.sent_bytes += blob.size();
-    FHV_TRY_VALUE(co_return, address, co_await shards_.append_blob(chunk.shard_index, std::move(blob)));
+    chunk.sent_bytes += blob.byte_count;
+    if (blob.shard_error) co_return std::unexpected(std::move(*blob.shard_error));
     root_.get_node().observe_step("offload");
-    std::vector<OffloadedVersion> versions;
-    for (const auto& [stamp, operation] : packed.batch.changes) {
-      if (operation.type != Operation::Type::write_extent) continue;
-      versions.push_back({{{operation.object, operation.offset, operation.length}, address}, stamp});
-      address += operation.length;
-    }
-    for (std::span<const OffloadedVersion> remaining = versions; !remaining.empty();) {
+    for (std::span<const OffloadedVersion> remaining = blob.versions; !remaining.empty();) {
       const std::size_t count = std::min(remaining.size(), kMaxConvertedVersionCount);
       FHV_TRY(co_return, co_await convert_versions(chunk, remaining.first(count)));
       remaining = remaining.subspan(count);

@@ -75,7 +75,8 @@ class Sweeper::Candidates {
 };
 
 std::uint64_t Sweeper::count_released_bytes() const {
-  return pipeline_.get_added_remote_bytes() + offloader_.get_abandoned_bytes() - root_.get_copy().remote_bytes;
+  return pipeline_.get_added_remote_bytes() + offloader_.get_abandoned_bytes() + shards_.get_unreported_blob_count() -
+         root_.get_copy().remote_bytes;
 }
 
 bool Sweeper::may_release_bytes() const {

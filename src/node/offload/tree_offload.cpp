@@ -2,6 +2,7 @@
 
 #include "client/file_client.h"
 #include "client/snapshot_client.h"
+#include "node/offload/generation_task.h"
 #include "node/offload/sweeper.h"
 #include "node/owner_role.h"
 #include "ownership/shards.h"
@@ -32,16 +33,6 @@ Task<Result<IoReply>> read_file(std::shared_ptr<VolumeClient> tree, IoRequest re
   if (!reply) co_return IoReply{encode(Response{static_cast<std::uint32_t>(reply.error())})};
   std::vector<Bytes> data(1, std::exchange(reply->data, {}));
   co_return IoReply{encode(Response{0, std::move(*reply)}), std::move(data)};
-}
-
-// The end of the generation cancels it.
-Task<> run_read(std::shared_ptr<VolumeClient> tree, IoRequest request, Future<Result<IoReply>> result) {
-  struct Refusal {
-    Future<Result<IoReply>>& result;
-    ~Refusal() { result.set_value(make_error(ErrorCode::wrong_state, "the generation ended during the read")); }
-  };
-  const Refusal refusal{result};
-  result.set_value(co_await read_file(std::move(tree), std::move(request)));
 }
 
 }  // namespace
@@ -76,9 +67,8 @@ void TreeOffload::observe_commit() {
 }
 
 Future<Result<IoReply>> TreeOffload::read_for_client(IoRequest request) {
-  Future<Result<IoReply>> result;
-  volume_.spawn(run_read({std::shared_ptr<void>(), &get_workers().shards.get_root()}, std::move(request), result));
-  return result;
+  const std::shared_ptr<VolumeClient> tree(std::shared_ptr<void>(), &get_workers().shards.get_root());
+  return start_in_generation(volume_, read_file(tree, std::move(request)), ErrorCode::wrong_state);
 }
 
 }  // namespace fhv

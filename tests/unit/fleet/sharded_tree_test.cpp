@@ -112,6 +112,26 @@ TEST_F(ShardedTree, WritersDoNotWaitWhileNoShardCanBeAdded) {
   EXPECT_TRUE(has_expected_content());
 }
 
+TEST_F(ShardedTree, MirrorSendsTheBlobsUnlessItFails) {
+  create_tree();
+  std::size_t request_count = 0, blob_count = 0;
+  bool is_mirror_failing = false;
+  filter.is_rejected = [&](const ReceivedCall& call) {
+    const bool is_request = call.method == std::to_underlying(Method::send_blob);
+    request_count += is_request ? 1 : 0;
+    blob_count += has_command<AppendBlob>(call) ? 1 : 0;
+    return is_request && is_mirror_failing;
+  };
+  write_blocks(0, 24);
+  EXPECT_GT(blob_count, 0);
+  EXPECT_GE(request_count, blob_count);
+  is_mirror_failing = true;
+  EXPECT_LE(write_blocks(24, 24), 2 * kShardSize);
+  EXPECT_EQ(measure_settled_space().unreferenced_bytes, 0);
+  EXPECT_TRUE(has_expected_content());
+  filter.is_rejected = {};
+}
+
 TEST_F(ShardedTree, LargeWholeTreeShrinksUnderLoad) {
   create_tree(kGiB);
   write_blocks(0, 64);
