@@ -64,11 +64,16 @@ upgrade. An impossible growth now lifts the limit at once.
 
 ## Cost
 
-The root's link carries each byte to the mirror and again to a data shard. Where that link is the limit, sustained writes fall from 39 to 22 MiB/s
-(`bench/trees links`), which is this design's floor of one half. Writing large sequential data straight to a blob would avoid that. It was neither built nor measured.
+Each byte is written twice on two copies. `bench/trees links` gives these sustained writes, against 39 to 43 MiB/s for a whole tree:
 
-One run of `bench/drain --shape skewed --nodes 20 --nodes-per-link 1 --link-rate 400mbit --copies 100 --data-size 3G` took 26.0 s, or 5.9 times the roofline.
-The tree had 16 shards, but the bucket was still whole, and its 1.1 GB alone need 22.7 s of one link.
+| who sends a blob | MiB/s | verdict |
+|---|---|---|
+| The root's owner | 21, 23, 22 | Its link carries each byte to the mirror and again to a shard, so one half is the floor. Kept for a mirror that is incomplete or damaged |
+| The root's mirror | 31, 36, 36 | Built. Its outgoing link was idle. A version is the same on both copies, and the owner still checks each before the conversion |
+| The client, for large sequential data | | Neither built nor measured. It would also halve the disk writes, but tenants would append blobs, and the sweep could not wait for those |
+
+One run of `bench/drain --shape skewed --nodes 20 --nodes-per-link 1 --link-rate 400mbit --copies 100 --data-size 3G` took 5.9 times the roofline
+while the bucket was still whole, since its 1.1 GB alone need 22.7 s of one link. With its ranges, the first run took 1.17 times.
 
 ## Wrong guesses
 
