@@ -17,6 +17,8 @@ of less than the one-hour limit.
 **Failed attempts:** A prototype requested the lease at the start of every get, and the script passed 6 of 6 times. It was
 dropped: it adds a lease and a release to every get of over 1 MiB, and a partition can still begin before that lease is stored.
 Awaiting the lease would make gets fail on a bucket that takes no writes. The client sees the remainder as a closed connection.
+The owner could remember which blobs it has just returned, and keep those for 16 s. That was not built: it cannot tell a finished get from a stalled one, so each object that is
+read and then deleted would stay four times as long, either outside the quota or as overhead that refuses puts.
 
 **Cost:** Such a get writes once per 3 s, and replaced data stays 20 s after it, not 10 s. A partition that begins in a
 get's first second still has only the grace period: a lease from the start would make every get of over 1 MiB a write,

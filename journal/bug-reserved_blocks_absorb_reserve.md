@@ -12,7 +12,7 @@ system. No data is lost.
 **Fix:** None in the program, whose index creates files at each start. The kernel's `ext4_has_free_clusters` then grants
 a block only to the file system's reserved user or group, or with `CAP_SYS_RESOURCE`. The packaged unit has no
 capability, and a unit with that one has not been tried. The documents specify `mkfs.ext4 -m 0`, with which the node
-starts.
+starts. The error at the start names the reserved bytes and `tune2fs`.
 
 **Failed attempts:** The unit was given `AmbientCapabilities=CAP_SYS_RESOURCE`, and that was taken back untested: the test machine lacks the capability, and
 on such a host the unit would not start at all. A refusal to format would refuse every developer's default file system. The [ledger](space-ledger.md) does not bind other programs.

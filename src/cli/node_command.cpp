@@ -109,6 +109,17 @@ Task<Result<std::unique_ptr<HttpServer>>> start_node_metrics(const Arguments& ar
   co_return nullptr;
 }
 
+// The blocks that a store frees from its reserve can count towards those that the file system keeps for root.
+Error explain_reserved_blocks(Error error, const std::filesystem::path& directory) {
+  std::error_code failure;
+  const std::filesystem::space_info space = std::filesystem::space(directory, failure);
+  if (error.code == ErrorCode::no_space && !failure && space.available == 0 && space.free > 0) {
+    error.message +=
+        fmt::format("; {} free bytes are reserved for root, which 'tune2fs -m 0 DEVICE' ends on ext4", space.free);
+  }
+  return error;
+}
+
 Task<Status> run_node(const Arguments& arguments, Transport& transport) {
   if (const auto credential = load_administrator_credential(arguments.cluster_directory); !credential) {
     co_return make_failure(credential.error());
@@ -130,7 +141,7 @@ Task<Status> run_node(const Arguments& arguments, Transport& transport) {
   const DiskStoreOptions store_options{.directory = arguments.get_text("--data-directory"),
                                        .capacity_bytes = arguments.get_number("--capacity")};
   const auto store = co_await open_with_retry(ErrorCode::busy, [&] { return open_disk_store(store_options); });
-  if (!store) co_return make_failure(store.error());
+  if (!store) co_return make_failure(explain_reserved_blocks(store.error(), store_options.directory));
   const DiskProbe disk_probe(store_options.directory);
   NodeOptions options = get_node_options(arguments);
   options.get_probe_stall = [&disk_probe] { return disk_probe.get_stall(); };

@@ -228,6 +228,8 @@ MUTATIONS = [
              "store_test", "RemoteExtentTest.*"),
     Mutation("R30-sweep-ignores-offloads", "node/offload/sweeper.cpp", "co_await offloader_.wait_for_sent_blobs();",
              ""),
+    force_false("R34-commits-unconfirmed", "replication/owner_pipeline.cpp",
+                "awaits_confirmation && through > committed_", "node_test", "OwnerCrashWithFullWitness.*"),
     remove_store_safeguard("directory-not-synced", "directory.cpp", "if (status) status = segments_->sync();"),
     remove_store_safeguard("relocation-not-synced", "bulk_writer.cpp", "offset, RWF_DSYNC}", "offset, 0}"),
     remove_store_safeguard("manifest-appended", "database.cpp", "options.max_manifest_file_size = 1;"),
