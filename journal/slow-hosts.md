@@ -44,9 +44,15 @@ poll, at exactly a second, always arrived then. The poll's interval is now 971 m
 
 A destination now acknowledges forwarded mutations before it syncs them, which is safe because only `prepare` makes it count (R4). Once its disk is 8 MiB or 1 s
 behind, it suspends the stream and pulls the changes later. The fourth time it slows the writers down instead, since the move would otherwise never end.
-An idle slow disk reveals itself only through the move, which can finish before the verdict. So a drain's destination whose syncs take four times the volume's commit
-latency postpones its handoffs for up to 10 s, once in 10 minutes.
+An idle slow disk reveals itself only through the move, which can finish before the verdict. So a drain's destination whose syncs take 9 ms and four times one volume's commit
+latency postpones all its handoffs for up to 10 s, once in 10 minutes.
 
 ## Results
 
-During development, `bench/outage slow-host` and `slow-destination` named the host after 4.2 to 8.0 s, and the p99 afterwards was 0.54 to 2.03 times that before.
+The first version named the host after 4.2 to 8.0 s, and the p99 afterwards was 0.54 to 2.03 times that before. [performance.md](../docs/performance.md) has the present figures.
+
+**The slow destination misses its target of twice the p99 before.** With 10 ms added, two runs gave 3.4 and 2.7 times, and with 50 ms one gave 2.5. Alternating runs with a healthy destination gave 4.9 and 2.3
+times, so the floor is the drain itself, which fills the links. With 10 ms, four volumes were still handed to the slow host before its first wait began, and left it at the mark. The drain took 6.2 to 8.4 s
+instead of 1.7 s, which is the wait for the verdict.
+
+The wait first began at 4 ms and applied only to volumes that had been written in their generation, which let six through. Since a disk under 9 ms is not marked within the wait, that only delayed the drain.

@@ -77,14 +77,19 @@ Task<Duration> HealthMeter::run_timed_sync() {
 }
 
 Task<bool> HealthMeter::should_await_verdict(Duration sync_latency, Duration commit_latency) {
-  const Duration limit = std::max<Duration>(kSlownessFactor * commit_latency, kSuspectLatencyUs * 1us);
-  const bool may_start_wait = get_time() >= verdict_deadline_ + kMinVerdictInterval;
-  if (commit_latency == 0s || sync_latency < limit || (!may_start_wait && get_time() >= verdict_deadline_))
-    co_return false;
+  // Once one volume has raised the suspicion, the others wait too, also those that have not been written recently.
+  const bool is_waiting = get_time() < verdict_deadline_;
+  const Duration limit =
+      is_waiting ? verdict_limit_ : std::max<Duration>(kSlownessFactor * commit_latency, kGrossSyncLatencyUs * 1us);
+  const bool may_start_wait = commit_latency > 0s && get_time() >= verdict_deadline_ + kMinVerdictInterval;
+  if (sync_latency < limit || !(is_waiting || may_start_wait)) co_return false;
   sync_latency = (co_await measure_sync_latency()).value_or(0s);
   if (sync_latency < limit) co_return false;
   record_latency(sync_latency);
-  if (may_start_wait) verdict_deadline_ = get_time() + kVerdictTimeout;
+  if (may_start_wait) {
+    verdict_deadline_ = get_time() + kVerdictTimeout;
+    verdict_limit_ = limit;
+  }
   co_return true;
 }
 

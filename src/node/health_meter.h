@@ -60,6 +60,7 @@ class HealthMeter {
   std::string slowest_mirror_name_;
   double usual_work_rate_ = 0;
   Instant verdict_deadline_ = Instant::min();
+  Duration verdict_limit_{};  // The sync latency from which handoffs wait until then.
 };
 
 }  // namespace fhv

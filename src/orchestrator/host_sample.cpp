@@ -17,7 +17,7 @@ constexpr int kLongBurstCount = 2;  // One can be long by chance.
 
 constexpr double kMinStarvedShare = 0.25;
 constexpr double kMinSyncSeconds = 0.004;
-constexpr double kMinGrossSyncSeconds = 0.009;
+constexpr double kMinGrossSyncSeconds = kGrossSyncLatencyUs / 1e6;
 constexpr double kMinGrossStarvedShare = 0.8;
 constexpr std::uint64_t kMinGrossLoopDelayUs = 100'000;
 constexpr double kMaxFreeCpuStarvedShare = 0.1;

@@ -30,5 +30,7 @@ struct SampleHealthRequest {
 inline constexpr int kSlownessFactor = 4;
 // From this NodeStatus::recent_latency_us on, an orchestrator examines the node's host.
 inline constexpr std::uint64_t kSuspectLatencyUs = 4000;
+// A disk whose small durable writes take less is marked only if that lasts.
+inline constexpr std::uint64_t kGrossSyncLatencyUs = 9000;
 
 }  // namespace fhv
