@@ -40,10 +40,8 @@ void InventoryProtocol::expand_start(int index) {
 void InventoryProtocol::expand_vote(int index, int node) {
   const InventoryEditor& editor = state_.editors.at(index);
   VoterDisk disk = state_.disks.at(node);
-  if (!has_node(get_voters(editor.version), node) || has_node(editor.granting_nodes, node) ||
-      disk.version >= editor.version)
-    return;
-  if (disk.vote_version > editor.version && options_.votes_for_earlier_version == 0) return;
+  if (!has_node(get_voters(editor.version), node) || has_node(editor.granting_nodes, node)) return;
+  if (disk.version + 1 != editor.version && options_.votes_on_any_version == 0) return;
   if (disk.vote_version != editor.version) disk = {disk.version, editor.version, 0, 0, 0};
   if (disk.promise > editor.ballot) return;
   InventoryState& next =

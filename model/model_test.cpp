@@ -34,6 +34,7 @@ TEST(Model, SmallBoundsHaveNoViolation) {
                              "retired=3 nodes=5 plain generations=2",
                              "retired=2 nodes=3 no_recorder plain",
                              "retired=2 no_recorder plain",
+                             "inventory_ballots=2",
                              "builders=1",
                              "builders=2 old_disk=0"}) {
     EXPECT_TRUE(run_search(bounds).is_exhaustive) << bounds;
@@ -126,6 +127,9 @@ const SwitchCase kSwitchCases[] = {
     {"learns_from_banned", "retired=2", Violation::two_authoritative},
     {"no_ban_fetch", "retired=2 nodes=5 generations=2", Violation::two_authoritative},
     {"trusts_partial_scan", "retired=2 unresponsive generations=2", Violation::two_authoritative},
+    {"quorums_share_one_voter", "inventory_ballots=2", Violation::two_successors},
+    {"spreads_accepted_edit", "inventory_ballots=2", Violation::two_successors},
+    {"ignores_accepted_edit", "inventory_ballots=2", Violation::two_successors},
     {"quorum_ignores_restarts", "builders=1", Violation::name_owned_twice},
     {"registers_after_promise", "builders=1", Violation::name_owned_twice},
     {"ignores_proposals", "builders=2 old_disk=0", Violation::name_owned_twice},

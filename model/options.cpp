@@ -67,7 +67,7 @@ const std::map<std::string, OptionField> kFields = {
     {"acknowledges_after_discard", {&Options::acknowledges_after_discard}},
     {"no_query_after_claim", {&Options::no_query_after_claim}},
     {"quorums_share_one_voter", {&Options::quorums_share_one_voter}},
-    {"votes_for_earlier_version", {&Options::votes_for_earlier_version}},
+    {"votes_on_any_version", {&Options::votes_on_any_version}},
     {"spreads_accepted_edit", {&Options::spreads_accepted_edit}},
     {"ignores_accepted_edit", {&Options::ignores_accepted_edit}},
     {"no_audit", {&Options::no_audit}},

@@ -63,7 +63,7 @@ struct Options {
   int no_query_after_claim = 0;
   int no_audit = 0;
   int quorums_share_one_voter = 0;
-  int votes_for_earlier_version = 0;
+  int votes_on_any_version = 0;
   int spreads_accepted_edit = 0;
   int ignores_accepted_edit = 0;
   int audit_ignores_missing_records = 0;

@@ -2,6 +2,8 @@
 
 #include <fcntl.h>
 #include <sys/file.h>
+#include <sys/stat.h>
+#include <unistd.h>
 
 #include "cli/command.h"
 #include "rpc/cluster.h"
@@ -25,6 +27,16 @@ Result<UniqueDescriptor> lock_cluster_directory(const std::filesystem::path& dir
     return make_system_error(errno, "lock cluster directory " + directory.string());
   }
   return lock;
+}
+
+Status assign_files_to_directory_owner(const std::filesystem::path& directory) {
+  struct stat status{};
+  if (::geteuid() != 0 || ::stat(directory.c_str(), &status) != 0) return {};
+  for (const std::string_view name : {kInventoryFileName, kCredentialFileName, kClusterSecretFileName}) {
+    if (::lchown((directory / name).c_str(), status.st_uid, status.st_gid) == 0 || errno == ENOENT) continue;
+    return make_system_error(errno, fmt::format("cannot change the owner of '{}'", (directory / name).string()));
+  }
+  return {};
 }
 
 }  // namespace fhv

@@ -15,4 +15,7 @@ Status check_cluster_directory(const std::filesystem::path& directory, Identity:
 // Serializes the commands that change `directory`, until the result is destroyed.
 Result<UniqueDescriptor> lock_cluster_directory(const std::filesystem::path& directory);
 
+// Lets root initialize the directory of a service that runs as another user.
+Status assign_files_to_directory_owner(const std::filesystem::path& directory);
+
 }  // namespace fhv

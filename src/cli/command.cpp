@@ -8,7 +8,9 @@
 
 #include "base/log.h"
 #include "base/try.h"
+#include "cli/local/local_cluster.h"
 #include "cli/units.h"
+#include "rpc/published_inventory.h"
 
 namespace fhv {
 namespace {
@@ -161,6 +163,7 @@ Status run_on_cluster(const Arguments& arguments, Identity::Role role,
   EventLoop loop;
   const Result<std::unique_ptr<Transport>> transport = open_transport(arguments.cluster_directory);
   if (!transport) return make_failure(transport.error());
+  if (!LocalCluster::exists(arguments.cluster_directory)) loop.run(refresh_inventory(**transport));
   return loop.run(run(**transport));
 }
 

@@ -6,6 +6,7 @@
 #include "base/try.h"
 #include "cli/command.h"
 #include "cli/output.h"
+#include "cli/revocation_output.h"
 #include "fleet/file_comparison.h"
 #include "orchestrator/credential_requests.h"
 #include "rpc/cluster_secret.h"
@@ -36,23 +37,23 @@ Task<Status> create_credential(const Arguments& arguments, Transport& transport)
   co_return Status();
 }
 
-Status run_revoke(const Arguments& arguments) {
+Task<Status> run_revoke(const Arguments& arguments, Transport& transport) {
   const std::string name = arguments.get_text("NAME");
   if (name == "administrator") {
     log_message(LogLevel::warning, "only 'fhv credential rotate' replaces the administrator's own credential");
   }
-  FHV_TRY_VALUE(return, lock, lock_cluster_directory(arguments.cluster_directory));
-  FHV_TRY(return, revoke_credential(arguments.cluster_directory, name));
+  FHV_TRY_VALUE(co_return, lock, lock_cluster_directory(arguments.cluster_directory));
+  FHV_TRY(co_return, revoke_credential(arguments.cluster_directory, name));
+  const RevocationReport report = co_await spread_revocations(transport, {.credential_names = {name}});
   if (!arguments.has_value("--force") && !is_issued_name(arguments.cluster_directory, name)) {
-    return make_error(ErrorCode::unknown,
-                      "the name {:?} is now revoked, but '{}' has no record of issuing it: check its spelling; for a "
-                      "credential from another directory or from version 0.3 or earlier, pass --force",
-                      name, arguments.cluster_directory.string());
+    co_return make_error(
+        ErrorCode::unknown,
+        "the name {:?} is now revoked, but '{}' has no record of issuing it: check its spelling; for a "
+        "credential from another directory or from version 0.3 or earlier, pass --force",
+        name, arguments.cluster_directory.string());
   }
-  print_result(arguments.is_json, {{"name", name}, {"revoked", true}},
-               fmt::format("Revoked {}. Each node refuses it once it has the updated {}: see 'fhv cluster check'.",
-                           name, kCredentialFileName));
-  return {};
+  print_revocation(arguments, report, "copy credential.toml to every node: see 'fhv cluster check'");
+  co_return Status();
 }
 
 RotationStep get_rotation_step(const Arguments& arguments) {
@@ -153,7 +154,7 @@ const CommandRegistration kRevoke({
                    {.name = "--force",
                     .help = "Accept a name that this directory has no record of issuing",
                     .type = ValueType::flag}},
-    .run = run_revoke,
+    .run = run_with_transport<run_revoke>,
 });
 
 const CommandRegistration kRotate({

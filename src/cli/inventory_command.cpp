@@ -1,8 +1,6 @@
 // The commands that create and edit the cluster directory of a cluster on real hosts.
 
 #include <fmt/ranges.h>
-#include <sys/stat.h>
-#include <unistd.h>
 
 #include <nlohmann/json.hpp>
 
@@ -12,6 +10,7 @@
 #include "cli/output.h"
 #include "fleet/erasure.h"
 #include "fleet/file_comparison.h"
+#include "fleet/inventory_editor.h"
 #include "fleet/scan.h"
 #include "io/socket_address.h"
 #include "rpc/credential.h"
@@ -25,18 +24,9 @@ Status print_inventory(const Arguments& arguments, const Inventory& inventory, c
     nodes.push_back(
         {{"name", node.name}, {"host", get_host_name(node)}, {"rack", node.rack}, {"address", node.address}});
   }
-  print_result(arguments.is_json, {{"nodes", nodes}}, line);
-  return {};
-}
-
-// Lets root initialize the directory of a service that runs as another user.
-Status assign_files_to_directory_owner(const std::filesystem::path& directory) {
-  struct stat status{};
-  if (::geteuid() != 0 || ::stat(directory.c_str(), &status) != 0) return {};
-  for (const std::string_view name : {kInventoryFileName, kCredentialFileName, kClusterSecretFileName}) {
-    if (::lchown((directory / name).c_str(), status.st_uid, status.st_gid) == 0) continue;
-    return make_system_error(errno, fmt::format("cannot change the owner of '{}'", (directory / name).string()));
-  }
+  Json document = {{"nodes", nodes}};
+  if (inventory.published_version != 0) document["published_version"] = inventory.published_version;
+  print_result(arguments.is_json, document, line);
   return {};
 }
 
@@ -60,17 +50,46 @@ Status initialize_cluster(const Arguments& arguments) {
   return print_inventory(arguments, inventory, "Created " + directory.string());
 }
 
-// `edit(nodes, entry)` gets the position of the node NAME, or nodes.end(). Running processes reread the file.
-template <typename Edit>
-Status edit_inventory(const Arguments& arguments, std::string_view outcome, Edit edit) {
-  const Result<UniqueDescriptor> lock = lock_cluster_directory(arguments.cluster_directory);
-  if (!lock) return std::unexpected(lock.error());
+// Gets the position of the node NAME, or nodes.end().
+using EntryEdit = std::function<Status(std::vector<NodeEntry>& nodes, std::vector<NodeEntry>::iterator entry)>;
+
+// The local file can predate the publication, so the nodes are asked too.
+bool is_published(const Arguments& arguments, const Inventory& inventory) {
+  if (inventory.is_pinned || inventory.nodes.empty() || LocalCluster::exists(arguments.cluster_directory)) return false;
+  std::uint64_t version = inventory.published_version;
+  const auto read_version = [&](Transport& transport) -> Task<Status> {
+    version = transport.get_inventory_version();
+    co_return Status();
+  };
+  return version != 0 || (run_on_cluster(arguments, Identity::Role::tenant, read_version) && version != 0);
+}
+
+// Publishes the edit if the inventory is published, and otherwise changes the file, which running processes reread.
+Status edit_inventory(const Arguments& arguments, std::string_view outcome, const EntryEdit& edit) {
+  const std::string name = arguments.get_text("NAME");
+  const auto change_nodes = [&](std::vector<NodeEntry> nodes) -> Result<std::vector<NodeEntry>> {
+    FHV_TRY(return, edit(nodes, std::ranges::find(nodes, name, &NodeEntry::name)));
+    return nodes;
+  };
+  const auto publish_edit = [&](Transport& transport) -> Task<Status> {
+    FHV_TRY_VALUE(co_return, published, co_await publish_inventory(transport, [&](const PublishedInventory& base) {
+                    return change_nodes(base.nodes);
+                  }));
+    co_return print_inventory(arguments, {.nodes = published.nodes, .published_version = published.version},
+                              fmt::format("{} {} in version {} of the inventory", outcome, name, published.version));
+  };
+  if (const Result<Inventory> local = load_inventory(arguments.cluster_directory);
+      local && is_published(arguments, *local)) {
+    return run_on_cluster(arguments, Identity::Role::administrator, [&](Transport& transport) {
+      return run_audited(arguments, transport, publish_edit(transport));
+    });
+  }
+  FHV_TRY_VALUE(return, lock, lock_cluster_directory(arguments.cluster_directory));
   Result<Inventory> inventory = load_inventory(arguments.cluster_directory);
   if (!inventory) return make_failure(inventory.error());
-  const std::string name = arguments.get_text("NAME");
-  Status edited = edit(inventory->nodes, std::ranges::find(inventory->nodes, name, &NodeEntry::name));
-  if (edited) edited = save_inventory(arguments.cluster_directory, *inventory);
-  if (!edited) return edited;
+  FHV_TRY_VALUE(return, nodes, change_nodes(inventory->nodes));
+  inventory->nodes = std::move(nodes);
+  FHV_TRY(return, save_inventory(arguments.cluster_directory, *inventory));
   return print_inventory(arguments, *inventory, fmt::format("{} {}", outcome, name));
 }
 
@@ -115,7 +134,8 @@ Status remove_node(const Arguments& arguments) {
     return make_error(ErrorCode::unsupported, "a node's index in a local cluster is fixed: use 'fhv cluster stop'");
   }
   if (!arguments.has_value("--force")) {
-    FHV_TRY(return, run_with_transport<check_node_is_unused>(arguments));
+    FHV_TRY(return, run_on_cluster(arguments, Identity::Role::administrator,
+                                   std::bind_front(check_node_is_unused, std::cref(arguments))));
   }
   return edit_inventory(arguments, "Removed", [&](std::vector<NodeEntry>& nodes, auto entry) -> Status {
     if (entry == nodes.end()) return refuse_unknown_node(arguments);

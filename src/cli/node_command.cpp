@@ -9,6 +9,7 @@
 #include "cli/step_observer.h"
 #include "cli/units.h"
 #include "io/disk_probe.h"
+#include "io/file.h"
 #include "io/socket_address.h"
 #include "io/thread_load.h"
 #include "node/node.h"
@@ -76,6 +77,9 @@ NodeOptions get_node_options(const Arguments& arguments) {
   options.open_position_file = [&arguments](NodeId id) { return open_node_position_file(arguments, id); };
   options.load_root_keys = [&arguments] {
     return load_administrator_credential(arguments.cluster_directory).value_or(Credential{}).root_keys;
+  };
+  options.read_credential_file = [&arguments] {
+    return read_small_file(arguments.cluster_directory / kCredentialFileName, 16 * kMiB);
   };
   options.step_observer = create_step_observer(options.name);
   return options;

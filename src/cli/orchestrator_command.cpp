@@ -4,6 +4,7 @@
 #include "base/try.h"
 #include "cli/command.h"
 #include "cli/output.h"
+#include "cli/revocation_output.h"
 #include "cli/server_options.h"
 #include "cli/service_manager.h"
 #include "fleet/tenant_scope.h"
@@ -95,15 +96,15 @@ Status print_token(const Arguments& arguments) {
   return {};
 }
 
-Status revoke_token(const Arguments& arguments) {
+Task<Status> revoke_token(const Arguments& arguments, Transport& transport) {
   const std::string name = arguments.get_text("NAME");
-  FHV_TRY(return, validate_token_name(name));
-  FHV_TRY_VALUE(return, lock, lock_cluster_directory(arguments.cluster_directory));
-  if (Status status = revoke_api_token(arguments.cluster_directory, name); !status) return make_failure(status.error());
-  print_result(arguments.is_json, {{"name", name}, {"revoked", true}},
-               fmt::format("Revoked token {}. Each orchestrator refuses it once it has the updated {}.", name,
-                           kClusterSecretFileName));
-  return {};
+  FHV_TRY(co_return, validate_token_name(name));
+  FHV_TRY_VALUE(co_return, lock, lock_cluster_directory(arguments.cluster_directory));
+  if (Status status = revoke_api_token(arguments.cluster_directory, name); !status)
+    co_return make_failure(status.error());
+  print_revocation(arguments, co_await spread_revocations(transport, {.token_names = {name}}),
+                   "copy cluster.secret to every orchestrator");
+  co_return Status();
 }
 
 const CommandRegistration kRun({
@@ -139,7 +140,7 @@ const CommandRegistration kRevokeToken({
     .name = "orchestrator revoke-token",
     .summary = "Refuse the API tokens with a name",
     .parameters = {{.name = "NAME", .help = "The name given to 'orchestrator token'", .is_required = true}},
-    .run = revoke_token,
+    .run = run_with_transport<revoke_token>,
 });
 
 }  // namespace

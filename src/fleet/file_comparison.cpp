@@ -5,6 +5,20 @@
 #include "protocol/admin_messages.h"
 
 namespace fhv {
+namespace {
+
+// True if the files differ only in revocations that the node has stored by itself.
+bool is_equivalent_credential(const ClusterFileDigests& node, const ClusterFileDigests& local) {
+  const auto list_revoked_names = [&](const ClusterFileDigests& file) {
+    std::set<std::string> names(node.spread_revoked_names.begin(), node.spread_revoked_names.end());
+    names.insert(file.revoked_names.begin(), file.revoked_names.end());
+    return names;
+  };
+  return node.root_key_ids == local.root_key_ids && node.active_key_id == local.active_key_id &&
+         list_revoked_names(node) == list_revoked_names(local);
+}
+
+}  // namespace
 
 Task<std::vector<FileComparison>> compare_cluster_files(Transport& transport) {
   constexpr Duration kTimeout = 5s;
@@ -31,7 +45,8 @@ Task<std::vector<FileComparison>> compare_cluster_files(Transport& transport) {
       continue;
     }
     comparison.has_other_inventory = digests->inventory != expected.inventory;
-    comparison.has_other_credential = digests->credential != expected.credential;
+    comparison.has_other_credential =
+        digests->credential != expected.credential && !is_equivalent_credential(*digests, expected);
     comparison.reload_error = digests->reload_error;
   }
   const std::vector<ReachedNode> reached_nodes =

@@ -316,7 +316,8 @@ Task<Result<MetricsReply>> handle_get_metrics(HandlerContext&, GetMetricsRequest
 }
 
 Task<Result<ClusterFileDigests>> handle_get_file_digests(HandlerContext& context, GetFileDigestsRequest) {
-  const ClusterFileDigests digests = context.node.transport.compute_file_digests();
+  ClusterFileDigests digests = context.node.transport.compute_file_digests();
+  digests.spread_revoked_names = context.node.spread_revoked_names;
   co_await store_root_key_ids(context.node);  // The next step of a rotation can remove every key stored so far.
   co_return digests;
 }

@@ -10,6 +10,8 @@ namespace {
 constexpr const char* kNodeKey = "node";
 constexpr const char* kScrubKey = "scrub";
 constexpr const char* kNameIndexKey = "name_index";
+constexpr const char* kFleetKey = "fleet";
+constexpr const char* kInventoryVoteKey = "inventory_vote";
 constexpr const char* kDiskKey = "disk";
 constexpr std::string_view kKeptPositionPrefix = "kept/";
 constexpr std::string_view kEntrySlotPrefix = "entry/";
@@ -46,6 +48,12 @@ Result<LoadedMetadata> load_node_metadata(Store& store) {
     } else if (key.starts_with(kNamePagePrefix)) {
       FHV_TRY_VALUE(return, entries, decode_value<std::vector<NameEntry>>(key, value));
       std::ranges::move(entries, std::back_inserter(loaded.name_entries));
+    } else if (key == kFleetKey) {
+      FHV_TRY_VALUE(return, record, decode_value<FleetRecord>(key, value));
+      loaded.fleet = std::move(record);
+    } else if (key == kInventoryVoteKey) {
+      FHV_TRY_VALUE(return, vote, decode_value<InventoryVote>(key, value));
+      loaded.inventory_vote = std::move(vote);
     } else if (key == kDiskKey) {
       FHV_TRY_VALUE(return, record, decode_value<DiskRecord>(key, value));
       loaded.disk = std::move(record);
@@ -93,6 +101,12 @@ void save_kept_position(Store& store, const KeptPosition& kept) {
 
 void save_entry_slot(Store& store, const EntrySlot& slot) {
   store.put_metadata(fmt::format("{}{}", kEntrySlotPrefix, slot.index), encode(slot));
+}
+
+void save_fleet_record(Store& store, const FleetRecord& record) { store.put_metadata(kFleetKey, encode(record)); }
+
+void save_inventory_vote(Store& store, const InventoryVote& vote) {
+  store.put_metadata(kInventoryVoteKey, encode(vote));
 }
 
 ScrubState load_scrub_state(Store& store) {

@@ -5,6 +5,7 @@
 #include "node/disk_check.h"
 #include "node/entry_table.h"
 #include "node/keeper.h"
+#include "protocol/inventory_messages.h"
 #include "protocol/name_index_messages.h"
 #include "protocol/peer_messages.h"
 
@@ -43,6 +44,12 @@ struct ScrubState {
   std::vector<ScrubFindings> findings;
 };
 
+// Stored under the key "fleet".
+struct FleetRecord {
+  PublishedInventory inventory;
+  Revocations revocations;
+};
+
 struct LoadedMetadata {
   std::optional<NodeMetadata> node;          // Absent in an empty store.
   std::vector<Record> records;               // Each stored under "volume/" and its id in hexadecimal.
@@ -51,6 +58,8 @@ struct LoadedMetadata {
   DiskRecord disk;                           // Stored under "disk".
   std::vector<KeptPosition> kept_positions;  // Each stored under "kept/" and the node's id in hexadecimal.
   std::vector<EntrySlot> entry_slots;        // Each stored under "entry/" and its index.
+  FleetRecord fleet;
+  InventoryVote inventory_vote;  // Stored under "inventory_vote".
 };
 
 // An unreadable value is an error, never an absent record.
@@ -64,6 +73,8 @@ void save_name_page(Store& store, std::uint32_t page, const std::vector<NameEntr
 void save_disk_record(Store& store, const DiskRecord& record);
 void save_kept_position(Store& store, const KeptPosition& kept);
 void save_entry_slot(Store& store, const EntrySlot& slot);
+void save_fleet_record(Store& store, const FleetRecord& record);
+void save_inventory_vote(Store& store, const InventoryVote& vote);
 ScrubState load_scrub_state(Store& store);
 void save_scrub_state(Store& store, const ScrubState& state);
 

@@ -7,6 +7,7 @@
 #include "node/drain_bids.h"
 #include "node/entry_service.h"
 #include "node/feature_gate.h"
+#include "node/fleet_state.h"
 #include "node/handlers.h"
 #include "node/identity.h"
 #include "node/metadata.h"
@@ -37,7 +38,9 @@ class StorageNode final : public Node {
                  .ban_fetcher = {transport, [this](const NodeStatus& status) { adopt_intent(status); }},
                  .transfers = {store, transport, metadata.node->name},
                  .registrar = {store, metadata.name_index, metadata.name_entries}},
-        entries_(context_, std::move(metadata.entry_slots)) {
+        entries_(context_, std::move(metadata.entry_slots)),
+        fleet_state_(context_, std::move(metadata.fleet), std::move(metadata.inventory_vote)) {
+    fleet_state_.start(dispatcher_);
     context_.known_peers = std::move(metadata.node->known_peers);
     context_.root_key_ids = std::move(metadata.node->root_key_ids);
     context_.disk_check.start(dispatcher_, std::move(metadata.disk), std::move(position_file));
@@ -89,6 +92,7 @@ class StorageNode final : public Node {
   std::optional<Instant> creation_time_;  // Set if this boot has drawn the node's id.
   NodeContext context_;
   EntryService entries_;
+  FleetState fleet_state_;
   UsageMeter usage_meter_{entries_, context_.self.id};
   VolumeTable volumes_{context_};
   RackCheck rack_check_{context_, volumes_};

@@ -37,6 +37,8 @@ struct NodeOptions {
   std::function<Result<std::shared_ptr<PositionFile>>(NodeId)> open_position_file;
   // Called at the start, and when the credential's root keys change.
   std::function<std::vector<Block256>()> load_root_keys = [] { return std::vector<Block256>(); };
+  // Returns the text of credential.toml, for a host that joins.
+  std::function<Result<std::string>()> read_credential_file = [] { return std::string(); };
   std::function<Duration()> get_cpu_time;  // Of the calling thread. Without it, the node's work takes no time.
 };
 

@@ -48,6 +48,7 @@ struct NodeContext {
   std::set<VolumeId> seeded_volumes;                                         // Those that have an incoming move.
   std::vector<Member> known_peers;                                           // As in NodeMetadata, like the next.
   std::vector<std::string> root_key_ids;
+  std::vector<std::string> spread_revoked_names;  // Of credentials. FleetState sets them.
   PositionSigner signer;
   Keeper keeper{*this};
   DiskCheck disk_check{*this};

@@ -136,6 +136,7 @@ std::span<const ApiHandler::Route> ApiHandler::list_routes() {
       {"PUT", "/api/v1/tenants/*/quota", Access::write, &ApiHandler::put_quota},
       {"POST", "/api/v1/credentials", Access::write, &ApiHandler::post_credential, Tenancy::none, false,
        kMaxListBodySize},
+      {"DELETE", "/api/v1/credentials/*", Access::write, &ApiHandler::delete_credential},
       {"PUT", "/api/v1/maintenance/*/*", Access::write, &ApiHandler::put_maintenance, Tenancy::none, true},
       {"DELETE", "/api/v1/maintenance/*/*", Access::write, &ApiHandler::delete_maintenance, Tenancy::none, true},
       {"GET", "/api/v1/drains/*/*", Access::read, &ApiHandler::get_drain, Tenancy::none, true},
@@ -172,6 +173,9 @@ Task<> ApiHandler::handle_request(HttpExchange& exchange) {
                   .initiator = "api@" + request.peer_host,
                   .caller = authenticate_request(request, cluster_secret_.get_secret(), is_local_listener_),
                   .idempotency_key = std::string(request.find_header("idempotency-key").value_or(""))};
+  if (!call.caller.token_name.empty() &&
+      std::ranges::binary_search((co_await revocations_.fetch_revocations())->token_names, call.caller.token_name))
+    call.caller = {};
   const Access access = call.caller.access;
   const std::string& tenant = call.caller.tenant;
   if (allowed_methods.empty()) {

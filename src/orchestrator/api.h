@@ -1,6 +1,7 @@
 #pragma once
 
 #include "client/client.h"
+#include "fleet/revocations.h"
 #include "naming/entry_writer.h"
 #include "orchestrator/api_access.h"
 #include "orchestrator/api_request.h"
@@ -63,6 +64,7 @@ class ApiHandler {
   Response get_export(ApiRequest& request);
   Response put_export(ApiRequest& request);
   Response post_credential(ApiRequest& request);
+  Response delete_credential(ApiRequest& request);
 
   // In api_keys.cpp. Each serves both a bucket and a tenant.
   Response get_keys(ApiRequest& request);
@@ -100,6 +102,7 @@ class ApiHandler {
   TenantLimiter tenant_limiter_;
   SharedScan shared_scan_{transport_};
   EntryWriter entry_writer_{transport_};
+  RevocationCache revocations_{transport_};
   // By label, the drains that were requested here. Each runs as it would in `fhv drain`, so that it also covers the
   // nodes that are unreachable and cannot store an intent.
   struct RequestedDrain {

@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "base/try.h"
+#include "base/visible_text.h"
 #include "orchestrator/api.h"
 #include "orchestrator/attachment_requests.h"
 #include "orchestrator/credential_requests.h"
@@ -64,6 +65,8 @@ ApiHandler::Response ApiHandler::post_credential(ApiRequest& request) {
     co_return make_error(ErrorCode::unsupported,
                          "this orchestrator issues no credentials, since it does not run with the administrator's");
   }
+  if (std::ranges::binary_search((co_await revocations_.fetch_revocations())->credential_names, name))
+    co_return make_error(ErrorCode::invalid_argument, "credential name '{}' is revoked; choose another name", name);
   FHV_TRY_VALUE(co_return, bound_names, co_await bind_volume_names(transport_, volumes));
   FHV_TRY_VALUE(co_return, files,
                 create_issued_files(cluster_directory_, {Identity::Role::tenant, name, std::move(bound_names)}));
@@ -72,6 +75,21 @@ ApiHandler::Response ApiHandler::post_credential(ApiRequest& request) {
     log_message(LogLevel::info, "revoking credential {:?} will need --force: {}", name, recorded.error().message);
   const Json texts = {{kInventoryFileName, files.inventory}, {kCredentialFileName, files.credential}};
   co_return ApiReply{dump_json({{"name", name}, {"role", "tenant"}, {"volumes", volumes}, {"files", texts}}), 201};
+}
+
+ApiHandler::Response ApiHandler::delete_credential(ApiRequest& request) {
+  FHV_TRY(co_return, request.query.finish());
+  const std::string& name = request.parameters[0];
+  FHV_TRY(co_return, validate_visible_text("credential name", name));
+  const Revocations revocations{.credential_names = {name}};
+  const RevocationReport report = co_await spread_revocations(transport_, revocations);
+  if (report.stored_count == 0 || !report.outdated_names.empty()) {
+    co_return make_error(ErrorCode::unknown,
+                         "{} nodes have stored the revocation of {:?}, and {} have version 0.4, which cannot",
+                         report.stored_count, name, report.outdated_names.size());
+  }
+  revocations_.add_revocations(revocations);
+  co_return ApiReply{dump_json(format_revocation(name, report))};
 }
 
 }  // namespace fhv

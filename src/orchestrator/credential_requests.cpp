@@ -2,6 +2,8 @@
 
 #include <fmt/ranges.h>
 
+#include <nlohmann/json.hpp>
+
 #include "fleet/scan.h"
 #include "ownership/shards.h"
 
@@ -33,6 +35,13 @@ Task<Result<std::vector<std::string>>> bind_volume_names(Transport& transport, s
     name = bind_volume_name(name, ids.at(name));
   }
   co_return names;
+}
+
+Json format_revocation(const std::string& name, const RevocationReport& report) {
+  return {{"name", name},
+          {"revoked", true},
+          {"node_count", report.stored_count},
+          {"unreachable", report.unreachable_names}};
 }
 
 }  // namespace fhv

@@ -443,6 +443,25 @@ paths:
       responses:
         "201": {$ref: "#/components/responses/Credential"}
         default: {$ref: "#/components/responses/Error"}
+  /credentials/{name}:
+    parameters: [{$ref: "#/components/parameters/name"}]
+    delete:
+      operationId: revokeCredential
+      summary: Makes every node refuse the tenants' and operators' credentials with this name, for good.
+      responses:
+        "200":
+          description: The unreachable nodes fetch the revocation from the others.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [name, revoked, node_count, unreachable]
+                properties:
+                  name: {type: string}
+                  revoked: {const: true}
+                  node_count: {type: integer, description: Of those that have stored it.}
+                  unreachable: {$ref: "#/components/schemas/Names"}
+        default: {$ref: "#/components/responses/Error"}
   /maintenance/{scope}/{name}:
     parameters: [{$ref: "#/components/parameters/scope"}, {$ref: "#/components/parameters/name"}]
     put:

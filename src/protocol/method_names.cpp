@@ -4,6 +4,7 @@
 
 #include "protocol/methods.h"
 #include "rpc/node_directory.h"
+#include "rpc/published_inventory.h"
 
 namespace fhv {
 namespace {
@@ -35,6 +36,7 @@ static_assert(kMethodNames[std::to_underlying(Method::io)] == "io" && kMethodNam
 std::string_view get_method_name(std::uint16_t method) {
   if (method == FindNodeRequest::kMethod) return "find_node";
   if (method == ListNodesRequest::kMethod) return "list_nodes";
+  if (method == FetchInventoryRequest::kMethod) return "fetch_inventory";
   return method < kMethodNames.size() ? kMethodNames.at(method) : kUnknownName;
 }
 

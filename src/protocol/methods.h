@@ -69,6 +69,10 @@ enum class Method : std::uint16_t {
   append_audit_event,
   reserve_space,
   send_blob,
+  sync_fleet_state,
+  vote_on_inventory,
+  apply_inventory_edit,
+  join_cluster,
 };
 
 // Names what a request is meant for. The receiver checks all three fields.

@@ -15,9 +15,11 @@ inline constexpr std::string_view kClusterSecretFileName = "cluster.secret";
 // The contents of cluster.toml.
 struct Inventory {
   std::vector<NodeEntry> nodes;
-  std::string orchestrator_address;  // HOST:PORT of the HTTP API; empty if there is none.
-  bool encrypt = true;               // False opts out of TLS between machines. Connections are still authenticated.
-  bool encrypt_loopback = false;     // Extends TLS to loopback connections, as a tunnel needs.
+  std::string orchestrator_address;     // HOST:PORT of the HTTP API; empty if there is none.
+  bool encrypt = true;                  // False opts out of TLS between machines. Connections are still authenticated.
+  bool encrypt_loopback = false;        // Extends TLS to loopback connections, as a tunnel needs.
+  std::uint64_t published_version = 0;  // From which `nodes` stem; 0 if the inventory is not published.
+  bool is_pinned = false;               // No published version replaces `nodes`.
 };
 
 // A cluster directory holds cluster.toml and credentials.

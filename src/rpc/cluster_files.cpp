@@ -1,6 +1,12 @@
 #include "rpc/cluster_files.h"
 
+#include <fcntl.h>
+#include <sys/file.h>
+
+#include <cerrno>
 #include <numeric>
+
+#include "io/descriptor.h"
 
 namespace fhv {
 
@@ -49,6 +55,7 @@ bool ClusterFiles::refresh_files() {
   next_check_time_ = get_time() + kFileCheckInterval;
   const bool has_new_inventory = inventory_file_.reload_if_changed([this] { return reload_inventory(); });
   const bool has_new_credential = credential_file_.reload_if_changed([this] { return reload_credential(); });
+  if (is_save_due_) save_published_nodes();
   return has_new_inventory || has_new_credential;
 }
 
@@ -61,6 +68,8 @@ ClusterFileDigests ClusterFiles::compute_digests() const {
   if (digests.reload_error.empty()) digests.reload_error = inventory_file_.get_error();
   for (const Block256& root_key : credential_->root_keys)
     digests.root_key_ids.push_back(format_secret(compute_key_id(root_key)));
+  digests.active_key_id = format_secret(credential_->reference.root_key_id);
+  digests.revoked_names = credential_->revoked_names;
   return digests;
 }
 
@@ -77,13 +86,52 @@ Status ClusterFiles::reload_inventory() {
   if (inventory->nodes.empty() && !inventory_.nodes.empty()) {
     return make_error(ErrorCode::invalid_argument, "'{}' lists no node", inventory_file_.get_path());
   }
+  // A copy of an earlier file must not undo a published version.
+  if (inventory->published_version < inventory_.published_version && !unsaved_inventory_ && use_ == Use::client)
+    unsaved_inventory_ = {inventory_.published_version, inventory_.nodes};
   inventory_ = std::move(*inventory);
   if (use_ == Use::server) inventory_.nodes = std::vector<NodeEntry>();
+  apply_published_nodes();
+  return {};
+}
+
+void ClusterFiles::apply_published_nodes() {
+  if (unsaved_inventory_ && (inventory_.is_pinned || unsaved_inventory_->version <= inventory_.published_version))
+    unsaved_inventory_.reset();
+  is_save_due_ = unsaved_inventory_.has_value();
+  if (unsaved_inventory_) {
+    inventory_.nodes = unsaved_inventory_->nodes;
+    inventory_.published_version = unsaved_inventory_->version;
+  }
   indexes_by_name_.resize(inventory_.nodes.size());
   std::iota(indexes_by_name_.begin(), indexes_by_name_.end(), 0);
   std::ranges::sort(indexes_by_name_, {},
                     [this](std::uint32_t index) -> auto& { return inventory_.nodes[index].name; });
-  return {};
+}
+
+bool ClusterFiles::adopt_inventory(const PublishedInventory& published) {
+  if (inventory_.is_pinned || published.version <= inventory_.published_version) return false;
+  log_message(LogLevel::debug, "adopting version {} of the inventory", published.version);
+  unsaved_inventory_ = published;
+  apply_published_nodes();
+  save_published_nodes();
+  return true;
+}
+
+// The file only seeds the next start, so a failure costs nothing while one of its nodes remains.
+void ClusterFiles::save_published_nodes() {
+  const UniqueDescriptor lock(open(directory_.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  // The next refresh tries again, unless the holder of the lock has replaced the file.
+  if (lock && flock(lock.get(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK) return;
+  is_save_due_ = false;
+  Result<Inventory> stored = load_inventory(directory_);
+  if (!stored || stored->is_pinned || stored->published_version >= unsaved_inventory_->version) return;
+  stored->nodes = unsaved_inventory_->nodes;
+  stored->published_version = unsaved_inventory_->version;
+  if (const Status saved = save_inventory(directory_, *stored); !saved) {
+    log_message(LogLevel::info, "version {} of the inventory stays in memory: {}", stored->published_version,
+                saved.error().message);
+  }
 }
 
 Status ClusterFiles::reload_credential() {

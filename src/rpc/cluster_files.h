@@ -3,6 +3,7 @@
 #include "io/watched_file.h"
 #include "rpc/cluster.h"
 #include "rpc/credential.h"
+#include "rpc/published_inventory.h"
 
 namespace fhv {
 
@@ -22,6 +23,9 @@ class ClusterFiles {
   // The same, at most once per kFileCheckInterval.
   bool refresh_files_if_due(Instant now) { return now >= next_check_time_ && refresh_files(); }
 
+  // As in Transport. It also replaces cluster.toml if it may, and returns whether the inventory has changed.
+  bool adopt_inventory(const PublishedInventory& published);
+
   const Inventory& get_inventory() const { return inventory_; }
   // A reload replaces the pointer, so comparing pointers detects a change.
   const std::shared_ptr<const Credential>& get_credential() const { return credential_; }
@@ -34,6 +38,8 @@ class ClusterFiles {
  private:
   ClusterFiles(const std::filesystem::path& cluster_directory, Use use);
   Status reload_inventory();
+  void apply_published_nodes();
+  void save_published_nodes();
   Status reload_credential();
 
   std::filesystem::path directory_;
@@ -42,6 +48,8 @@ class ClusterFiles {
   WatchedFile credential_file_;
   Instant next_check_time_;
   Inventory inventory_;
+  std::optional<PublishedInventory> unsaved_inventory_;  // While cluster.toml has an earlier version.
+  bool is_save_due_ = false;
   std::vector<std::uint32_t> indexes_by_name_;  // Into inventory_.nodes.
   std::shared_ptr<const Credential> credential_;
   Identity::Role initial_role_ = Identity::Role::tenant;

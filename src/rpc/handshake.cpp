@@ -187,12 +187,15 @@ Result<Authentication> verify_authentication(const Session& session, const Crede
   return authentication;
 }
 
-Status check_validity(const Authentication& authentication, const Credential& server_credential) {
+Status check_validity(const Authentication& authentication, const Credential& server_credential,
+                      const std::set<std::string>* further_revoked_names) {
   const Identity& identity = authentication.identity;
   if (identity.feature_level < kMinFeatureLevel) return refuse_outdated_program("this program");
   const std::vector<std::string>& revoked = server_credential.revoked_names;
   const bool is_issued = authentication.reference.grant_digest != server_credential.reference.grant_digest;
-  if (is_issued && std::ranges::find(revoked, identity.name) != revoked.end()) {
+  const bool is_revoked = std::ranges::count(revoked, identity.name) > 0 ||
+                          (further_revoked_names != nullptr && further_revoked_names->contains(identity.name));
+  if (is_issued && is_revoked) {
     return make_error(ErrorCode::permission_denied, "credential '{}' is revoked", identity.name);
   }
   if (server_credential.derive_key(authentication.reference)) return {};

@@ -61,7 +61,8 @@ ByteChain make_authentication_frame(const Session& session, const Credential& cr
 Result<Authentication> verify_authentication(const Session& session, const Credential& server_credential, Bytes body);
 // Fails if the root key of `authentication` has been retired or its name revoked, or if the program is below
 // kMinFeatureLevel. Every version shows the message of such a rejection to its user, which a hello cannot carry.
-Status check_validity(const Authentication& authentication, const Credential& server_credential);
+Status check_validity(const Authentication& authentication, const Credential& server_credential,
+                      const std::set<std::string>* further_revoked_names = nullptr);
 
 // Makes the kernel resend lost packets soon, and end the connection when the peer's machine stops responding.
 void set_tcp_timeouts(const Stream& socket, CallSide side);

@@ -118,10 +118,13 @@ Result<Inventory> load_inventory(const std::filesystem::path& cluster_directory)
   TomlFile file(cluster_directory / kInventoryFileName, kFormatVersion);
   const toml::table& root = file.get_root();
   if (root.empty()) file.add_error(root, "the file is empty");
-  file.check_keys(root, {"version", "orchestrator", "encrypt", "encrypt_loopback", "node"});
+  file.check_keys(root,
+                  {"version", "orchestrator", "encrypt", "encrypt_loopback", "published_version", "pinned", "node"});
   Inventory inventory{.orchestrator_address = file.get_string(root, "orchestrator", ""),
                       .encrypt = file.get_boolean(root, "encrypt", true),
-                      .encrypt_loopback = file.get_boolean(root, "encrypt_loopback", false)};
+                      .encrypt_loopback = file.get_boolean(root, "encrypt_loopback", false),
+                      .published_version = file.get_count(root, "published_version"),
+                      .is_pinned = file.get_boolean(root, "pinned", false)};
   if (const Status status = validate_orchestrator_address(inventory.orchestrator_address); !status) {
     file.add_error(*root.get("orchestrator"), status.error().message);
   }
@@ -143,6 +146,8 @@ Result<std::string> format_inventory(const Inventory& inventory) {
   FHV_TRY(return, validate_orchestrator_address(inventory.orchestrator_address));
   std::string text = fmt::format("version = {}\nencrypt = {}\n", kFormatVersion, inventory.encrypt);
   if (inventory.encrypt_loopback) text += "encrypt_loopback = true\n";
+  if (inventory.published_version != 0) text += fmt::format("published_version = {}\n", inventory.published_version);
+  if (inventory.is_pinned) text += "pinned = true\n";
   if (!inventory.orchestrator_address.empty()) {
     text += fmt::format("orchestrator = {}\n", format_toml_string(inventory.orchestrator_address));
   }

@@ -116,14 +116,17 @@ class ServerConnection {
     ++metrics.call_count;
     metrics.request_bytes += request.header.body_size;
     files_.refresh_files_if_due(get_time());
-    if (checked_credential_ != files_.get_credential()) {
-      if (const Status status = check_validity(*authentication_, *files_.get_credential()); !status) {
+    if (checked_credential_ != files_.get_credential() || checked_revocations_ != dispatcher_.revoked_names) {
+      if (const Status status =
+              check_validity(*authentication_, *files_.get_credential(), dispatcher_.revoked_names.get());
+          !status) {
         authentication_->identity.connection_closed.set_value({});
         link_->allow_bulk_routes(false);
         return send_response(request.header, FrameKind::rejection, encode_chain(status.error()));
       }
       checked_credential_ = files_.get_credential();
       link_->allow_bulk_routes(authentication_->identity.role == Identity::Role::administrator);
+      checked_revocations_ = dispatcher_.revoked_names;
     }
     handlers_.spawn(run_request(std::move(request), authentication_));
   }
@@ -177,6 +180,7 @@ class ServerConnection {
   FrameLink* link_ = &*direct_link_;  // Whichever of the two exists.
   std::shared_ptr<const Authentication> authentication_;
   std::shared_ptr<const Credential> checked_credential_;  // The server's, when authentication_ was last found valid.
+  std::shared_ptr<const std::set<std::string>> checked_revocations_;
   bool is_closed_ = false;
   std::size_t running_count_ = 0;
   std::size_t running_bytes_ = 0;

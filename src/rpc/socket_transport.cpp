@@ -18,6 +18,8 @@ constexpr std::size_t kRandomInformantCount = 16;
 constexpr Duration kInitialLookupTimeout = 12s;
 // Requests that follow each other more closely overlap, so the CPU time of this thread limits them, not their latency.
 constexpr Duration kMinWakeupInterval = 100us;
+// A process asks for a later inventory along with its calls, so an idle one sends nothing.
+constexpr Duration kInventoryPollInterval = 15s;
 
 class SocketTransport final : public Transport {
  public:
@@ -101,6 +103,13 @@ class SocketTransport final : public Transport {
     return files_.get_inventory().nodes;
   }
 
+  std::uint64_t get_inventory_version() override { return files_.get_inventory().published_version; }
+
+  void adopt_inventory(const PublishedInventory& published) override {
+    const bool has_new_file = files_.refresh_files();
+    if (files_.adopt_inventory(published) || has_new_file) handle_changed_files();
+  }
+
   ClusterFileDigests compute_file_digests() override {
     if (files_.refresh_files()) handle_changed_files();
     return files_.compute_digests();
@@ -111,7 +120,18 @@ class SocketTransport final : public Transport {
                                   CallOptions options) {
     const Instant now = get_time();
     if (files_.refresh_files_if_due(now)) handle_changed_files();
+    if (now >= next_poll_time_) {
+      next_poll_time_ = now + draw_jitter(kInventoryPollInterval);
+      poll_.spawn(poll_inventory(node_name));
+    }
     return open_connection(node_name, options.channel).start_call(method, std::move(body), now, options);
+  }
+
+  // The node may have another address by now, so others are asked if it does not answer.
+  Task<> poll_inventory(std::string node_name) {
+    co_await defer_until_idle();
+    if (files_.get_inventory().is_pinned || co_await fetch_inventory(*this, std::move(node_name))) co_return;
+    co_await refresh_inventory(*this);
   }
 
   void start_echo(const std::string& node_name, const EchoClient::Answer& answer) {
@@ -171,6 +191,8 @@ class SocketTransport final : public Transport {
   std::unordered_map<std::string, std::array<std::unique_ptr<ClientConnection>, kChannelCount>> connections_;
   QueryLimiter query_limiter_{std::bind_front(&SocketTransport::send_call, this)};
   NodeDirectory directory_{*this, [this] { return list_informants(); }};
+  Instant next_poll_time_ = get_time() + kInventoryPollInterval / 3;
+  TaskScope poll_;
 };
 
 }  // namespace

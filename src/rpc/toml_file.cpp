@@ -58,6 +58,13 @@ bool TomlFile::get_boolean(const toml::table& table, std::string_view key, bool 
   return default_value;
 }
 
+std::uint64_t TomlFile::get_count(const toml::table& table, std::string_view key) {
+  const toml::node* value = table.get(key);
+  if (value != nullptr && value->is_integer() && value->as_integer()->get() >= 0) return value->as_integer()->get();
+  if (value != nullptr) add_error(*value, fmt::format("'{}' must be an unsigned integer, without quotes", key));
+  return 0;
+}
+
 Block256 TomlFile::parse_secret_value(std::string_view key, const std::string& text) {
   const std::optional<Block256> secret = parse_secret(text);
   const toml::node* location = root_.get(key);

@@ -27,6 +27,8 @@ class TomlFile {
   std::string get_string(const toml::table& table, std::string_view key,
                          std::optional<std::string_view> default_value = std::nullopt);
   bool get_boolean(const toml::table& table, std::string_view key, bool default_value);
+  // Returns 0 if the key is absent.
+  std::uint64_t get_count(const toml::table& table, std::string_view key);
   // Reads 64 hexadecimal digits from `key` of the root table, or from `text`, which is an element of it. The error
   // never contains the value.
   Block256 get_secret(std::string_view key) { return parse_secret_value(key, get_string(root_, key)); }

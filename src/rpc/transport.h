@@ -2,7 +2,9 @@
 
 #include <algorithm>
 #include <functional>
+#include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <unordered_map>
 #include <vector>
@@ -50,7 +52,10 @@ struct NodeEntry {
   std::string address;
   std::string rack;
   std::string host;  // Empty selects the default. Read it with get_host_name.
+  bool operator==(const NodeEntry&) const = default;
 };
+
+struct PublishedInventory;
 
 // The machine of a node: `entry.host`, or else the host of its address in lower case. A loopback address or a Unix
 // socket identifies no machine, so such a node is a host of its own, under the node's name.
@@ -79,6 +84,10 @@ struct ClusterFileDigests {
   std::string credential;
   std::string reload_error;  // Why a file on the disk is not the one in use. Empty if both are.
   std::vector<std::string> root_key_ids;
+  // Version 0.4 omits these.
+  std::string active_key_id;
+  std::vector<std::string> revoked_names;         // In credential.toml.
+  std::vector<std::string> spread_revoked_names;  // Those that a node has stored by itself.
 };
 
 // True if a call that failed with `code` has got no answer from its node.
@@ -109,6 +118,10 @@ class Transport {
   virtual void disconnect(const std::string& node_name) = 0;
   // The current inventory, in file order.
   virtual std::vector<NodeEntry> list_nodes() = 0;
+  // The published version that it has, or 0.
+  virtual std::uint64_t get_inventory_version() { return 0; }
+  // Replaces the inventory's nodes if `published` has a higher version.
+  virtual void adopt_inventory(const PublishedInventory& /*published*/) {}
   // Yields the entry under which calls reach `node_name`. If the inventory lacks it, those of other nodes are asked.
   virtual Future<std::optional<NodeEntry>> look_up_node(const std::string& /*node_name*/) {
     return Future<std::optional<NodeEntry>>::make_ready(std::nullopt);
@@ -183,6 +196,8 @@ class Dispatcher {
   }
   using BulkRoutes = std::unordered_map<std::uint16_t, std::function<Result<ByteChain>(const Bytes&)>>;
   const BulkRoutes& get_bulk_routes() const { return bulk_routes_; }
+  // The server refuses the issued credentials with these names. A change replaces the pointer.
+  std::shared_ptr<const std::set<std::string>> revoked_names;
 
   // `identity` must outlive the task.
   Task<Result<ByteChain>> dispatch(std::uint16_t method, Bytes body, const Identity& identity) const;

@@ -71,6 +71,10 @@ def hand_over_disk_through_api(api):
         first.pwrite(b"stale", 0)
     assert api.call("get", VOLUME + "/attachment", name="vm") == cluster.run_json("attachment", "show", "vm")
     assert api.call("post", VOLUME + "/attachment/release", name="vm")["holder"] is None
+    assert api.call("delete", "/credentials/{name}", name="hv2")["node_count"] == 8
+    with pytest.raises(nbd.Error):
+        second.pread(5, 0)
+    api.call("post", "/credentials", {"name": "hv2", "volumes": ["vm"]}, expected_status=400)
     for gateway in gateways.values():
         gateway.stop()
     api.call("delete", VOLUME, query="?force=true", name="vm")

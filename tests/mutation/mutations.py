@@ -241,4 +241,8 @@ MUTATIONS = [
     remove_store_safeguard("checkpoint-ahead-of-log", "checkpointer.cpp", "of it. co_await log_.sync();", "of it."),
     remove_store_safeguard("page-cache-replayed", "frame_reader.cpp", "FHV_TRY(return, (*file)->sync());"),
     Mutation("P5-served-while-detached", "replication/owner_pipeline.cpp", "is_paused_ = true;", ""),
+    Mutation("R36-accepted-edit-ignored", "fleet/inventory_editor.cpp", "vote.accepted_edit.value_or(own_edit)",
+             "(std::ignore = vote, own_edit)", "fleet_test", "PublishedFleet.*"),
+    force_false("R37-revocations-not-passed-on", "node/fleet_state.cpp",
+                "!request.known_digest.empty()", "fleet_test", "PublishedFleet.*"),
 ]

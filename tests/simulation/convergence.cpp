@@ -100,17 +100,23 @@ void check_redundancy(SimulatedCluster& cluster, Oracle& oracle, Report& report,
   if (!pending_work.empty()) report.record_violation("no convergence, {}", pending_work);
 }
 
-// An idle node only refreshes its keepers and looks for missing ones, at most every 15 s.
+// An idle node only refreshes its keepers and looks for missing ones, at most every 15 s, and compares its inventory
+// with one other node's, at most every 10 s.
 void check_quiescence(SimulatedCluster& cluster, Report& report) {
   const Instant deadline = cluster.simulator.get_time() + kQuietTimeout;
   const SimulatedNetwork& network = cluster.network;
-  const auto count_other_requests = [&] { return network.get_request_count() - network.get_keeper_request_count(); };
+  const auto count_other_requests = [&] {
+    return network.get_request_count() - network.get_keeper_request_count() - network.get_comparison_count();
+  };
   const std::uint64_t max_refresh_count = cluster.hosts.size() * (cluster.hosts.size() - 1) * (kQuietPeriod / 15s);
   while (true) {
     const std::uint64_t other_count = count_other_requests();
     const std::uint64_t keeper_count = network.get_keeper_request_count();
+    const std::uint64_t max_comparison_count =
+        network.get_comparison_count() + cluster.hosts.size() * (kQuietPeriod / 10s);
     if (!cluster.simulator.run_until([&] { return count_other_requests() != other_count; }, kQuietPeriod) &&
-        network.get_keeper_request_count() - keeper_count <= max_refresh_count)
+        network.get_keeper_request_count() - keeper_count <= max_refresh_count &&
+        network.get_comparison_count() <= max_comparison_count)
       return;
     if (cluster.simulator.get_time() > deadline)
       return report.record_violation("idle nodes send requests: after {} s", kQuietTimeout / 1s);

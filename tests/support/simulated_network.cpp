@@ -101,6 +101,8 @@ void SimulatedNetwork::send_message(const std::shared_ptr<Connection>& connectio
   if (message.type == Message::Type::request && message.method != std::to_underlying(Method::digest)) ++request_count_;
   if (message.type == Message::Type::request && message.method == std::to_underlying(Method::keep_position))
     ++keeper_request_count_;
+  if (message.type == Message::Type::request && message.method == std::to_underlying(Method::sync_fleet_state))
+    ++comparison_count_;
   const std::size_t size = message.body ? message.body->size() : 0;
   byte_count_ += size;
   if (!has_link_rates_) return propagate_message(connection, direction, std::move(message));

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "rpc/published_inventory.h"
 #include "rpc/query_limiter.h"
 #include "rpc/reconnect_backoff.h"
 #include "support/simulator.h"
@@ -90,6 +91,8 @@ class SimulatedNetwork {
   std::uint64_t get_request_count() const { return request_count_; }
   // The part of those that goes to keepers.
   std::uint64_t get_keeper_request_count() const { return keeper_request_count_; }
+  // The part that compares the nodes' inventories and revocations.
+  std::uint64_t get_comparison_count() const { return comparison_count_; }
   std::uint64_t get_byte_count() const { return byte_count_; }
 
  private:
@@ -132,8 +135,9 @@ class SimulatedNetwork {
   std::map<std::string, Identity> identities_;
   std::vector<NodeEntry> inventory_;
   std::map<std::string, std::vector<NodeEntry>> inventories_by_process_;
-  std::map<std::string, std::string> host_names_;  // By node name.
-  std::map<std::string, Link> links_;              // By host name. A process outside the inventory has its own.
+  std::map<std::string, std::uint64_t> inventory_versions_;  // By process name.
+  std::map<std::string, std::string> host_names_;            // By node name.
+  std::map<std::string, Link> links_;  // By host name. A process outside the inventory has its own.
   bool has_link_rates_ = false;
   bool has_cpu_costs_ = false;
   std::map<std::string, SimulatedTransport*> listeners_;
@@ -143,6 +147,7 @@ class SimulatedNetwork {
   std::vector<std::pair<std::shared_ptr<Connection>, Direction>> blocked_deliveries_;
   std::uint64_t request_count_ = 0;
   std::uint64_t keeper_request_count_ = 0;
+  std::uint64_t comparison_count_ = 0;
   std::uint64_t byte_count_ = 0;
 };
 
@@ -160,6 +165,13 @@ class SimulatedTransport final : public Transport {
   std::vector<NodeEntry> list_nodes() override {
     const auto found = network_.inventories_by_process_.find(process_.get_name());
     return found == network_.inventories_by_process_.end() ? network_.inventory_ : found->second;
+  }
+  // Like the file of a real process, an adopted inventory outlasts a restart.
+  std::uint64_t get_inventory_version() override { return network_.inventory_versions_[process_.get_name()]; }
+  void adopt_inventory(const PublishedInventory& published) override {
+    if (published.version <= get_inventory_version()) return;
+    network_.inventory_versions_[process_.get_name()] = published.version;
+    network_.set_inventory(process_.get_name(), published.nodes);
   }
   Traffic get_foreground_traffic() override { return traffic_; }
 

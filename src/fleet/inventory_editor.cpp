@@ -1,0 +1,209 @@
+#include "fleet/inventory_editor.h"
+
+#include <fmt/ranges.h>
+
+#include <ranges>
+#include <set>
+
+#include "base/try.h"
+#include "fleet/fleet_broadcast.h"
+#include "io/partial_effect.h"
+#include "rpc/cluster.h"
+
+namespace fhv {
+namespace {
+
+constexpr int kBallotRandomBits = 40;  // They keep the ballots of concurrent editors apart.
+constexpr Duration kContentionTimeout = 30s;
+constexpr Duration kMaxBackoff = 1s;
+constexpr std::size_t kMaxListedCount = 16;
+
+std::vector<std::string> list_voters(const PublishedInventory& inventory) {
+  const std::set<std::string> non_voters(inventory.non_voters.begin(), inventory.non_voters.end());
+  std::vector<std::string> names = list_entry_names(inventory.nodes);
+  std::erase_if(names, [&](const std::string& name) { return non_voters.contains(name); });
+  return names;
+}
+
+class InventoryEditor {
+ public:
+  InventoryEditor(Transport& transport, InventoryChange change, bool ignores_missing_voters)
+      : transport_(transport), change_(std::move(change)), ignores_missing_voters_(ignores_missing_voters) {}
+
+  Task<Result<PublishedInventory>> publish_change() {
+    const Instant deadline = get_time() + kContentionTimeout;
+    for (Duration backoff = 10ms;; backoff = std::min(2 * backoff, kMaxBackoff)) {
+      Status status = co_await read_latest_version();
+      if (status && std::ranges::count(base_.edit_ids, edit_id_) == 0) status = co_await run_ballot();
+      if (std::ranges::count(base_.edit_ids, edit_id_) > 0) co_return base_;
+      if (!status && (status.error().code != ErrorCode::busy || get_time() >= deadline)) {
+        if (proposed_version_ <= base_.version) co_return std::unexpected(std::move(status.error()));
+        co_return make_partial_failure(status.error(), "the next change of the inventory may still publish this one");
+      }
+      if (!status) co_await sleep_for(draw_jitter(backoff));
+    }
+  }
+
+ private:
+  struct Round {
+    std::size_t granted_count = 0;
+    std::size_t pending_count = 0;
+    bool is_refused = false;
+    InventoryVote highest_vote;
+    Signal answered;
+  };
+
+  bool has_answered(const std::string& name) const { return replies_.contains(name) && replies_.at(name).has_value(); }
+
+  std::vector<std::string> list_answering_names() const {
+    std::vector<std::string> names;
+    std::ranges::copy_if(std::views::keys(replies_), std::back_inserter(names),
+                         [this](const std::string& name) { return has_answered(name); });
+    return names;
+  }
+
+  // Sends the whole base to those of `replies` that have an earlier version.
+  Task<> update_lagging_nodes(const FleetStateReplies& replies) {
+    std::vector<std::string> names;
+    for (const auto& [name, reply] : replies) {
+      if (reply && reply->inventory_version < base_.version) names.push_back(name);
+    }
+    co_await broadcast_fleet_state(transport_, std::move(names), SyncFleetStateRequest{.inventory = base_});
+  }
+
+  // A later version can list further nodes, which can have a later one still.
+  Task<Status> read_latest_version() {
+    std::erase_if(replies_, [](const auto& entry) { return entry.second.has_value(); });
+    for (std::vector<std::string> names = list_entry_names(transport_.list_nodes());;
+         names = list_entry_names(base_.nodes)) {
+      std::erase_if(names, [this](const std::string& name) { return replies_.contains(name); });
+      replies_.merge(co_await broadcast_fleet_state(transport_, std::move(names), SyncFleetStateRequest{}));
+      const std::uint64_t known_version = base_.version;
+      for (const auto& [name, reply] : replies_) {
+        if (!reply || reply->inventory_version <= base_.version) continue;
+        const auto later = co_await transport_.call(name, FetchInventoryRequest{base_.version});
+        if (later && *later) base_ = **later;
+      }
+      if (base_.version == known_version) break;
+      transport_.adopt_inventory(base_);
+    }
+    if (base_.version >= transport_.get_inventory_version()) co_return Status();
+    if (!ignores_missing_voters_) {
+      co_return make_error(ErrorCode::unreachable, "no node that answers has version {} of the inventory",
+                           transport_.get_inventory_version());
+    }
+    base_ = {transport_.get_inventory_version(), transport_.list_nodes(), {}, {draw_id<InventoryEditId>()}};
+    co_return Status();
+  }
+
+  // A node that is silent or draining would only weaken later quorums.
+  Result<InventoryEdit> make_edit() const {
+    FHV_TRY_VALUE(return, nodes, change_(base_));
+    FHV_TRY(return, format_inventory({nodes}));
+    InventoryEdit edit{edit_id_};
+    std::map<std::string, NodeEntry> remaining;
+    for (const NodeEntry& node : base_.nodes) remaining.emplace(node.name, node);
+    std::vector<std::string> draining_names;
+    for (const NodeEntry& node : nodes) {
+      if (const auto previous = remaining.extract(node.name); !previous || previous.mapped() != node)
+        edit.stored_nodes.push_back(node);
+      if (!has_answered(node.name)) {
+        edit.non_voters.push_back(node.name);
+      } else if (replies_.at(node.name)->is_draining) {
+        draining_names.push_back(node.name);
+      }
+    }
+    std::ranges::copy(std::views::keys(remaining), std::back_inserter(edit.removed_names));
+    if (edit.non_voters.size() == nodes.size())
+      return make_error(ErrorCode::unreachable, "none of the {} nodes of the new inventory answers", nodes.size());
+    if (edit.non_voters.size() + 2 * draining_names.size() < nodes.size())
+      std::ranges::move(draining_names, std::back_inserter(edit.non_voters));
+    return edit;
+  }
+
+  Task<> request_vote(std::string name, Task<Result<InventoryVoteReply>> call, Round& round) {
+    Result<InventoryVoteReply> reply = co_await call;
+    --round.pending_count;
+    round.answered.notify_all();
+    if (!reply || reply->node_name != name) co_return;
+    highest_ballot_ = std::max(highest_ballot_, reply->vote.promise);
+    round.is_refused |= !reply->is_granted;
+    if (!reply->is_granted) co_return;
+    ++round.granted_count;
+    if (reply->vote.accepted_ballot > round.highest_vote.accepted_ballot) round.highest_vote = std::move(reply->vote);
+  }
+
+  // Yields the vote with the highest accepted ballot in a quorum.
+  Task<Result<InventoryVote>> collect_votes(const std::vector<std::string>& voters, VoteOnInventoryRequest request) {
+    Round round;
+    const std::size_t quorum = get_inventory_quorum(voters.size());
+    TaskScope calls;
+    for (const std::string& name : voters) {
+      if (!has_answered(name)) continue;
+      ++round.pending_count;
+      calls.spawn(request_vote(name, transport_.call(name, request, make_broadcast_options(voters.size())), round));
+    }
+    while (round.granted_count < quorum && round.pending_count > 0) co_await round.answered.wait();
+    if (round.granted_count >= quorum) co_return std::move(round.highest_vote);
+    if (round.is_refused) co_return make_error(ErrorCode::busy, "other commands keep changing the inventory");
+    std::vector<std::string> missing_names = voters;
+    std::erase_if(missing_names, [this](const std::string& name) { return has_answered(name); });
+    missing_names.resize(std::min(missing_names.size(), kMaxListedCount));
+    co_return make_error(
+        ErrorCode::unreachable,
+        "a change of the inventory needs {} of its {} voters, but {} answered: start the others ({}), or run "
+        "'fhv cluster publish --force' if they never run again",
+        quorum, voters.size(), round.granted_count, fmt::join(missing_names, ", "));
+  }
+
+  // Success means that a version was published, possibly with the edit of an earlier ballot.
+  Task<Status> run_ballot() {
+    std::vector<std::string> voters =
+        base_.version == 0 ? list_entry_names(transport_.list_nodes()) : list_voters(base_);
+    if (ignores_missing_voters_) voters = list_answering_names();
+    FHV_TRY_VALUE(co_return, own_edit, make_edit());
+    co_await update_lagging_nodes(replies_);
+    highest_ballot_ =
+        ((highest_ballot_ >> kBallotRandomBits) + 1) << kBallotRandomBits | draw_random() >> (64 - kBallotRandomBits);
+    VoteOnInventoryRequest request{base_.version + 1, highest_ballot_};
+    FHV_TRY_VALUE(co_return, vote, co_await collect_votes(voters, request));
+    request.edit = vote.accepted_edit.value_or(own_edit);
+    if (request.edit->id == edit_id_) proposed_version_ = request.version;
+    FHV_TRY(co_return, co_await collect_votes(voters, request));
+    co_await announce_edit(*request.edit);
+    co_return Status();
+  }
+
+  // The nodes that miss this fetch the version from others.
+  Task<> announce_edit(InventoryEdit edit) {
+    const ApplyInventoryEditRequest request{get_last_edit_id(base_), edit};
+    base_ = apply_edit(std::move(base_), edit);
+    const FleetStateReplies replies = co_await broadcast_fleet_state(transport_, list_answering_names(), request);
+    co_await update_lagging_nodes(replies);
+    transport_.adopt_inventory(base_);
+  }
+
+  Transport& transport_;
+  const InventoryChange change_;
+  const bool ignores_missing_voters_;
+  const InventoryEditId edit_id_ = draw_id<InventoryEditId>();
+  PublishedInventory base_;
+  FleetStateReplies replies_;  // A node that has failed is not waited for again.
+  std::uint64_t highest_ballot_ = 0;
+  std::uint64_t proposed_version_ = 0;  // The last one for which a voter may have accepted this editor's edit.
+};
+
+}  // namespace
+
+std::size_t get_inventory_quorum(std::size_t voter_count) {
+  const std::size_t lost_vote_count = std::max<std::size_t>(voter_count / 10, 1);
+  return std::clamp<std::size_t>((voter_count + lost_vote_count) / 2 + 1, 1, std::max<std::size_t>(voter_count, 1));
+}
+
+Task<Result<PublishedInventory>> publish_inventory(Transport& transport, InventoryChange change,
+                                                   bool ignores_missing_voters) {
+  InventoryEditor editor(transport, std::move(change), ignores_missing_voters);
+  co_return co_await editor.publish_change();
+}
+
+}  // namespace fhv

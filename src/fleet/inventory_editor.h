@@ -1,0 +1,25 @@
+#pragma once
+
+// Publishes versions of the inventory. Any number of processes may do so at once (R36).
+
+#include <functional>
+
+#include "protocol/inventory_messages.h"
+
+namespace fhv {
+
+// Returns the nodes of the successor of `base`, whose version is 0 before the first publication. It is called again if
+// another editor has published a version meanwhile.
+using InventoryChange = std::function<Result<std::vector<NodeEntry>>(const PublishedInventory& base)>;
+
+// Two quorums share two voters, or a tenth of them, so they agree although one has lost its vote with its disk.
+std::size_t get_inventory_quorum(std::size_t voter_count);
+
+// Yields a version that includes `change`, which the nodes that answer have stored. The voters of the first version are
+// the nodes that `transport` lists. Fails with `unreachable` without a quorum, and with `unknown` if a later editor may
+// still publish the change. With `ignores_missing_voters`, the nodes that answer are the voters, which is safe only if
+// the others never run again.
+Task<Result<PublishedInventory>> publish_inventory(Transport& transport, InventoryChange change,
+                                                   bool ignores_missing_voters = false);
+
+}  // namespace fhv

@@ -1,0 +1,201 @@
+"""Hosts with directories of their own join and leave, and learn of revocations, without a copied file."""
+
+import shutil
+import signal
+import subprocess
+import time
+import tomllib
+
+import nbd
+import pytest
+
+from harness import reserve_port, wait_until
+from harness.api import DescribedApi
+from harness.block_writer import BlockWriter, connect_nbd
+from harness.gateway import Server, accepts_connections
+
+
+class Host(Server):
+    """One node, with a cluster directory of its own."""
+
+    def __init__(self, cluster, name):
+        self.name, self.rack = name, name[0]
+        self.directory = cluster.root / name
+        self.port = reserve_port()
+        self.address = f"127.0.0.1:{self.port}"
+        super().__init__(cluster, name, ["node", "run", "--name", name, "--cluster", self.directory,
+                                         "--data-directory", cluster.root / f"{name}-data"])
+
+    def is_ready(self):
+        return accepts_connections("127.0.0.1", self.port)
+
+    def spawn_join(self, token):
+        process = self.cluster.spawn("cluster", "join", f"{self.name}={self.address}", "--rack", self.rack,
+                                     "--cluster", self.directory, stdin=subprocess.PIPE)
+        process.stdin.write(token)
+        process.stdin.close()
+        return process
+
+
+def read_inventory(directory):
+    return tomllib.loads((directory / "cluster.toml").read_text())
+
+
+def list_names(directory):
+    return sorted(node["name"] for node in read_inventory(directory)["node"])
+
+
+@pytest.fixture
+def fleet(create_cluster):
+    """Returns a cluster whose directory is an operator's workstation, and its hosts, installed as for version 0.4."""
+    cluster = create_cluster(None)
+    cluster.run("cluster", "init")
+    hosts = {name: Host(cluster, name) for name in ("a1", "a2", "b1", "b2", "c1", "c2")}
+    for host in hosts.values():
+        cluster.run("cluster", "add-node", host.name, "--address", host.address, "--rack", host.rack)
+    for host in hosts.values():
+        shutil.copytree(cluster.directory, host.directory, ignore=shutil.ignore_patterns("logs", "cluster.secret"))
+        host.start()
+    return cluster, hosts
+
+
+def issue_credential(cluster, name, *options):
+    cluster.run("credential", "create", name, *options, "--output", cluster.root / name)
+    return cluster.root / name
+
+
+def test_rack_is_added_and_another_removed_under_load(fleet):
+    cluster, hosts = fleet
+    cluster.create_volume("disk", size="4M", owner="a1", mirror="b1")
+    hypervisor = issue_credential(cluster, "hypervisor", "--volume", "disk")
+    unused_workstation = issue_credential(cluster, "colleague", "--operator")
+    with BlockWriter(cluster.start_gateway("nbd", "--cluster", hypervisor, "--retry-timeout", "60s"), "disk") as writer:
+        token = cluster.run("cluster", "join-token").stdout
+        # In a fleet of this size, every node is a registrar of the name index and a voter.
+        hosts["c1"].process.send_signal(signal.SIGSTOP)
+        new_hosts = [Host(cluster, name) for name in ("d1", "d2", "d3")]
+        for join in [host.spawn_join(token) for host in new_hosts]:
+            assert join.wait() == 0, join.stderr.read()
+        hosts.update({host.name: host.start() for host in new_hosts})
+        hosts["c1"].process.send_signal(signal.SIGCONT)
+        wait_until(lambda: list_names(hosts["c1"].directory) == sorted(hosts), "the frozen node to catch up")
+
+        cluster.run("drain", "--rack", "a")
+        removals = [cluster.spawn("cluster", "remove-node", name, "--force", "--cluster", directory)
+                    for name, directory in (("a1", cluster.directory), ("a2", unused_workstation))]
+        for name, removal in zip(("a1", "a2"), removals):
+            assert removal.wait() == 0, removal.stderr.read()
+            hosts.pop(name).stop()
+        cluster.run("drain", "--node", "d3")
+        cluster.run("cluster", "remove-node", "d3")
+        hosts.pop("d3").stop()
+        cluster.run("move", "disk", "--to", next(name for name in ("d1", "d2", "c1")
+                                                 if name != cluster.get_volume("disk")["owner"]))
+        writer.wait_for_progress()
+        cluster.run("cluster", "check")
+        wait_until(lambda: list_names(hypervisor) == sorted(hosts), "the gateway to replace its file")
+    assert [list_names(host.directory) for host in hosts.values()] == [sorted(hosts)] * 6
+    assert [event["action"] for event in cluster.run_json("audit", "a")["events"]] == ["drain"]
+    assert cluster.run_json("audit", "a2")["events"][-1]["credential"] == "colleague"
+
+
+def test_minority_changes_nothing_and_a_local_file_overrides_an_address(fleet):
+    cluster, hosts = fleet
+    cluster.run("cluster", "publish")
+    for name in ("a1", "a2", "b1"):
+        hosts[name].kill()
+    failure = cluster.run("cluster", "add-node", "d1", "--address", "127.0.0.1:1", "--rack", "d", expected_status=1)
+    assert "4 of its 6 voters" in failure.stderr and "a1, a2, b1" in failure.stderr
+
+    moved = hosts["a1"]
+    old_address, moved.port = moved.address, reserve_port()
+    for directory in (cluster.directory, moved.directory):
+        path = directory / "cluster.toml"
+        path.write_text(path.read_text().replace(old_address, f"127.0.0.1:{moved.port}"))
+    moved.start()
+    assert cluster.run_json("cluster", "publish")["published_version"] == 2
+    assert read_inventory(hosts["c2"].directory)["node"] == read_inventory(cluster.directory)["node"]
+    assert "d1" not in list_names(cluster.directory)
+
+
+def test_outdated_and_pinned_files(fleet):
+    cluster, hosts = fleet
+    outdated, pinned = (issue_credential(cluster, name, "--operator") for name in ("outdated", "pinned"))
+    original_text = (pinned / "cluster.toml").read_text()
+    (pinned / "cluster.toml").write_text("pinned = true\n" + original_text)
+    cluster.run("cluster", "update-node", "a1", "--rack", "e", "--cluster", hosts["b1"].directory)
+    assert "b1" in cluster.run("cluster", "publish", expected_status=3).stderr
+    (hosts["b1"].directory / "cluster.toml").write_text(original_text)
+    cluster.run("cluster", "publish")
+    cluster.run("cluster", "add-node", "d1", "--address", "127.0.0.1:1", "--rack", "d")
+
+    error = cluster.run_json("cluster", "publish", "--cluster", outdated, expected_status=3)
+    assert error["error"] == "stale_generation" and "d1" in list_names(outdated)
+    cluster.run("node", "list", "--cluster", pinned)
+    assert "d1" not in list_names(pinned)
+    (hosts["b1"].directory / "cluster.toml").write_text(original_text)
+    wait_until(lambda: "d1" in list_names(hosts["b1"].directory), "the node to restore its file")
+
+
+def test_join_refuses_bad_tokens_and_conflicts_and_can_be_repeated(fleet):
+    cluster, hosts = fleet
+    host = Host(cluster, "d1")
+
+    def check_refusal(token, expected_text):
+        join = host.spawn_join(token)
+        assert join.wait() != 0 and expected_text in join.stderr.read()
+        assert not host.directory.exists() or not list(host.directory.iterdir())
+
+    expired = cluster.run("cluster", "join-token", "--lifetime", "1ms").stdout
+    revoked = cluster.run_json("cluster", "join-token")
+    cluster.run("credential", "revoke", revoked["name"])
+    token = cluster.run("cluster", "join-token").stdout
+    time.sleep(0.01)
+    for text, expected_text in ((expired, "expired"), (revoked["token"], "revoked"), (token[:-41], "whole output"),
+                                ("", "whole output")):
+        check_refusal(text, expected_text)
+    cluster.run("cluster", "join-token", "--lifetime", "2d", expected_status=2)
+
+    for _ in range(2):
+        assert host.spawn_join(" " + token.strip() + "\r\n").wait() == 0
+    assert (host.directory / "credential.toml").stat().st_mode & 0o777 == 0o600
+    host.address = "127.0.0.1:1"
+    assert host.spawn_join(token).wait() == 3
+    foreign = Host(cluster, "e1")
+    cluster.run("cluster", "init", "--cluster", foreign.directory)
+    join = foreign.spawn_join(token)
+    assert join.wait() == 2 and "not replaced" in join.stderr.read()
+    assert list_names(hosts["a1"].directory) == sorted([*hosts, "d1"])
+
+
+def test_revocation_reaches_open_connections_and_a_stopped_node(fleet):
+    cluster, hosts = fleet
+    cluster.create_volume("disk", size="1M", owner="a1", mirror="b1")
+    hypervisor = issue_credential(cluster, "hypervisor", "--volume", "disk")
+    handle = connect_nbd(cluster.start_gateway("nbd", "--cluster", hypervisor), "disk")
+    handle.pwrite(b"before", 0)
+    colleague = issue_credential(cluster, "colleague", "--operator")
+    hosts["c2"].kill()
+    for name in ("hypervisor", "colleague"):
+        assert cluster.run_json("credential", "revoke", name)["unreachable"] == ["c2"]
+    with pytest.raises(nbd.Error):
+        handle.pwrite(b"after", 0)
+    hosts["c2"].start()
+    wait_until(lambda: cluster.run("node", "list", "--cluster", colleague, expected_status=None).returncode != 0,
+               "every node to refuse the credential")
+    cluster.run("cluster", "check")
+    for host in hosts.values():
+        host.kill()
+    hosts["c2"].start()
+    assert "revoked" in cluster.run("node", "list", "--cluster", colleague, expected_status=3).stderr
+
+
+def test_token_revoked_elsewhere_is_refused_by_the_orchestrator(create_cluster):
+    cluster = create_cluster(orchestrator=True)
+    api = DescribedApi(cluster).copy_with_token("--name", "portal")
+    workstation = issue_credential(cluster, "colleague", "--operator")
+    shutil.copy(cluster.directory / "cluster.secret", workstation)
+    api.call("get", "/nodes")
+    cluster.run("orchestrator", "revoke-token", "portal", "--cluster", workstation)
+    cluster.restart("orchestrator")
+    api.call("get", "/nodes", expected_status=401)

@@ -1,0 +1,199 @@
+// The fleet grows and shrinks through a published inventory, on the simulator (R36, R37).
+
+#include "fleet/inventory_editor.h"
+
+#include "../orchestrator/simulated_fleet.h"
+#include "fleet/revocations.h"
+#include "node/metadata.h"
+
+namespace fhv {
+namespace {
+
+constexpr std::size_t kHostCount = 9;
+constexpr std::size_t kInitialCount = 6;
+
+NodeEntry make_entry(std::size_t index) {
+  return {fmt::format("n{}", index), fmt::format("10.0.0.{}:7400", index), fmt::format("r{}", index / 3)};
+}
+
+class PublishedFleet : public SimulatedFleet {
+ protected:
+  void start_fleet(std::uint64_t seed) {
+    editors.clear();
+    caller.reset();
+    cluster.reset();
+    cluster = std::make_unique<SimulatedCluster>(
+        SimulatedCluster::Options{.seed = seed, .node_count = kHostCount, .rack_count = kHostCount});
+    std::vector<NodeEntry> nodes;
+    nodes.reserve(kInitialCount);
+    for (std::size_t index = 0; index < kInitialCount; ++index) nodes.push_back(make_entry(index));
+    for (const SimulatedHost& host : cluster->hosts) cluster->network.set_inventory(host.get_name(), nodes);
+    for (const char* name : {"operator", "editor0", "editor1"}) cluster->network.set_inventory(name, nodes);
+    for (std::size_t index = 0; index < kInitialCount; ++index) cluster->hosts[index].start();
+    cluster->simulator.run_for(1s);
+    caller = cluster->create_caller("operator");
+    for (const char* name : {"editor0", "editor1"}) editors.push_back(cluster->create_caller(name));
+    ASSERT_TRUE(caller->run_task(publish_inventory(get_transport(), [&](const PublishedInventory&) { return nodes; })));
+  }
+  void TearDown() override { editors.clear(); }
+
+  static InventoryChange make_addition(NodeEntry node) {
+    return [node](const PublishedInventory& base) {
+      std::vector<NodeEntry> nodes = base.nodes;
+      nodes.push_back(node);
+      return nodes;
+    };
+  }
+  static InventoryChange make_removal(std::string name) {
+    return [name](const PublishedInventory& base) {
+      std::vector<NodeEntry> nodes = base.nodes;
+      std::erase_if(nodes, [&](const NodeEntry& node) { return node.name == name; });
+      return nodes;
+    };
+  }
+  Result<PublishedInventory> publish_change(InventoryChange change, bool is_forced = false) {
+    return caller->run_task(publish_inventory(get_transport(), std::move(change), is_forced));
+  }
+  FleetStateReply read_state(const std::string& name) {
+    return caller->call_node(name, SyncFleetStateRequest{0, "none"}).value();
+  }
+
+  // Adds nodes that never run, each once, and records the results.
+  Task<> run_editor(Transport& transport) {
+    while (true) {
+      const NodeEntry node = make_entry(next_index++);
+      const Result<PublishedInventory> published = co_await publish_inventory(transport, make_addition(node));
+      if (published || !is_outcome_unknown(published.error().code)) outcomes[node.name] = published.has_value();
+      co_await sleep_for(draw_jitter(1s));
+    }
+  }
+
+  // Fails if two nodes have ever stored different inventories under one version.
+  void compare_versions() {
+    for (SimulatedHost& host : cluster->hosts) {
+      const std::optional<Bytes> stored = host.is_running() ? host.get_store().find_metadata("fleet") : std::nullopt;
+      if (!stored) continue;
+      const PublishedInventory inventory = decode<FleetRecord>(*stored).value().inventory;
+      ASSERT_EQ(edits_by_version.try_emplace(inventory.version, inventory.edit_ids).first->second, inventory.edit_ids);
+    }
+  }
+
+  void inject_fault(bool& has_lost_disk) {
+    Simulator& simulator = cluster->simulator;
+    SimulatedHost& host = cluster->hosts[simulator.draw_below(kInitialCount)];
+    const std::size_t editor_index = simulator.draw_below(editors.size());
+    const std::string editor_name = fmt::format("editor{}", editor_index);
+    const auto link =
+        simulator.draw_chance(0.5) ? std::pair(editor_name, host.get_name()) : std::pair(host.get_name(), editor_name);
+    if (simulator.draw_chance(0.3)) {
+      editors[editor_index].reset();
+      editors[editor_index] = cluster->create_caller(editor_name);
+      editors[editor_index]->spawn(run_editor(editors[editor_index]->get_transport()));
+    } else if (blocked_links.erase(link) > 0) {
+      cluster->network.unblock_link(link.first, link.second);
+    } else if (blocked_links.size() < 4 && simulator.draw_chance(0.5)) {
+      blocked_links.insert(link);
+      cluster->network.block_link(link.first, link.second);
+    } else {
+      host.crash(simulator.draw_chance(0.5));
+      if (simulator.draw_chance(0.1) && !std::exchange(has_lost_disk, true)) host.replace_disk({});
+      host.start();
+    }
+  }
+
+  std::vector<std::unique_ptr<SimulatedCaller>> editors;
+  std::size_t next_index = kHostCount;
+  std::map<std::string, bool> outcomes;  // By node name: whether its addition has succeeded or was refused.
+  std::map<std::uint64_t, std::vector<InventoryEditId>> edits_by_version;
+  std::set<std::pair<std::string, std::string>> blocked_links;
+};
+
+TEST_F(PublishedFleet, ConcurrentEditorsLoseNoChangeThroughFaults) {
+  std::size_t success_count = 0;
+  for (std::uint64_t seed = 1; seed <= 30; ++seed) {
+    SCOPED_TRACE(seed);
+    start_fleet(seed);
+    next_index = kHostCount;
+    outcomes.clear();
+    edits_by_version.clear();
+    for (const auto& editor : editors) editor->spawn(run_editor(editor->get_transport()));
+    bool has_lost_disk = false;
+    for (int step = 0; step < 120; ++step) {
+      // Most faults follow the previous one within a ballot, which a restarted editor begins at once.
+      cluster->simulator.run_for(
+          cluster->simulator.draw_duration(step % 6 == 0 ? 500ms : 100us, step % 6 == 0 ? 4s : 3ms));
+      compare_versions();
+      inject_fault(has_lost_disk);
+    }
+    editors.clear();
+    for (const auto& [from, to] : std::exchange(blocked_links, {})) cluster->network.unblock_link(from, to);
+    cluster->simulator.run_for(5s);
+    const Result<PublishedInventory> last = publish_change(make_removal("none"));
+    ASSERT_TRUE(last) << last.error().message;
+    compare_versions();
+    for (const auto& [name, has_succeeded] : outcomes) {
+      EXPECT_EQ(std::ranges::count(last->nodes, name, &NodeEntry::name), has_succeeded ? 1 : 0) << name;
+      success_count += has_succeeded ? 1 : 0;
+    }
+  }
+  EXPECT_GT(success_count, 100U);
+}
+
+TEST_F(PublishedFleet, RackIsAddedAndAnotherRemovedWithItsVolumes) {
+  start_fleet(1);
+  for (int index = 0; index < 12; ++index) specs.push_back(make_spec(fmt::format("v{}", index)));
+  for (const Status& status : caller->run_task(create_volumes(get_transport(), specs, "test"))) ASSERT_TRUE(status);
+  ASSERT_EQ(caller->run_task(access_volumes(true)), specs.size());
+  cluster->get_host("n3").crash(true);
+  for (std::size_t index = kInitialCount; index < kHostCount; ++index) {
+    ASSERT_TRUE(publish_change(make_addition(make_entry(index))));
+    cluster->hosts[index].start();
+  }
+  cluster->get_host("n3").start();
+  cluster->simulator.run_for(30s);
+  const Status drained =
+      caller->run_task(drain_nodes(get_transport(), get_rack("r0"), std::nullopt, [](const Progress&) {}, true));
+  ASSERT_TRUE(drained) << drained.error().message;
+  for (const char* name : {"n0", "n1", "n2"}) {
+    ASSERT_TRUE(publish_change(make_removal(name)));
+    cluster->get_host(name).crash(true);
+  }
+  for (std::size_t index = 3; index < kHostCount; ++index)
+    EXPECT_EQ(cluster->hosts[index].get_transport().list_nodes(), get_transport().list_nodes());
+  EXPECT_EQ(get_transport().list_nodes().size(), 6U);
+  expect_redundant_data();
+}
+
+TEST_F(PublishedFleet, MinorityPublishesNothingUnlessForced) {
+  start_fleet(1);
+  for (const char* name : {"n3", "n4", "n5"}) cluster->get_host(name).crash(true);
+  EXPECT_EQ(publish_change(make_removal("n5")).error().code, ErrorCode::unreachable);
+  EXPECT_EQ(read_state("n0").inventory_version, 1U);
+  ASSERT_TRUE(publish_change(make_removal("n5"), /*is_forced=*/true));
+  EXPECT_EQ(publish_change(make_removal("n4")).value().version, 3U);
+}
+
+TEST_F(PublishedFleet, RevocationsOfBothSidesOfAPartitionReachEveryNode) {
+  start_fleet(1);
+  for (std::size_t index = 1; index < kInitialCount; ++index)
+    cluster->network.block_link("editor0", make_entry(index).name);
+  EXPECT_EQ(editors[0]->run_task(spread_revocations(editors[0]->get_transport(), {{"first"}, {}})).stored_count, 1U);
+  ASSERT_TRUE(caller->call_node("n5", SyncFleetStateRequest{.revocations = {{"second"}, {"token"}}}));
+  editors.clear();
+  cluster->simulator.run_for(2min);
+  for (std::size_t index = 0; index < kInitialCount; ++index) {
+    const Revocations stored = read_state(make_entry(index).name).revocations.value();
+    EXPECT_EQ(stored.credential_names, (std::vector<std::string>{"first", "second"}));
+    EXPECT_EQ(stored.token_names, std::vector<std::string>{"token"});
+  }
+}
+
+TEST(InventoryQuorum, AnyTwoShareTwoVotersAndTwoRacksOfThreeSuffice) {
+  for (std::size_t count = 2; count <= 8000; ++count) {
+    EXPECT_GE(2 * get_inventory_quorum(count), count + 2) << count;
+    if (count >= 6 && count % 3 == 0) EXPECT_LE(get_inventory_quorum(count), count / 3 * 2) << count;
+  }
+}
+
+}  // namespace
+}  // namespace fhv
