@@ -28,6 +28,9 @@ A wrong guess: a failover was expected to omit a few writes. With 200 writes in 
 because the successor finds the others in its log and answers them as repetitions. Counting those would need the fact "was counted" in
 the log. The omission is bounded by the queue depth and favours the tenant, so it is documented instead.
 
+Counting decodes each request once more. Random 4 KiB reads by fio at depth 64, alternately on a disk without and with a tenant, gave 150, 151 and
+150 against 150, 145 and 150 thousand a second.
+
 ## The quota
 
 Counting a disk's allocated bytes would need an allowance protocol in the write path of every shard, and would fail a VM's write in the middle
