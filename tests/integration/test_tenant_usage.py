@@ -7,7 +7,7 @@ from harness import wait_until
 from harness.api import SNAPSHOTS, TENANT, VOLUME, DescribedApi
 from harness.block_writer import connect_nbd
 from harness.nfs_client import FILE_SYNC, OK, WRITE, NfsClient
-from harness.s3 import S3Endpoint
+from harness.s3 import S3Endpoint, expect_s3_error
 
 MIB = 1 << 20
 BLOCK_SIZE = 4096
@@ -163,6 +163,24 @@ def test_sharded_bucket_counts_its_bytes_once(cluster):
     assert len(cluster.get_volume("photos")["shards"]) > 1
     assert read_counters(cluster) == (24, 24 * MIB, 24 * MIB)
     assert cluster.run_json("tenant", "usage", "acme")["allocated_bytes"] // MIB == 24
+
+
+def test_splitting_bucket_counts_each_object_once_and_is_suspended_in_every_range(cluster):
+    cluster.run("volume", "create", "logs", "--kind", "bucket", "--shard-size", "1M", "--tenant", "acme")
+    key = cluster.run_json("key", "create", "--tenant", "acme")
+    client = S3Endpoint(cluster, "--retry-timeout", "60s").create_client(key)
+    names = [f"{index * 37 % 200:03}" for index in range(200)]
+    object_size = 32 << 10
+    for name in names:
+        client.put_object(Bucket="logs", Key=name, Body=os.urandom(object_size))
+    wait_until(lambda: len(cluster.get_volume("logs")["shards"]) > 3, "the splits")
+    for name in names:
+        client.get_object(Bucket="logs", Key=name)["Body"].read()
+    assert read_counters(cluster) == (400, 200 * object_size, 200 * object_size)
+    cluster.run("tenant", "suspend", "acme")
+    for name in names[::10]:
+        with expect_s3_error("AccountProblem"):
+            client.get_object(Bucket="logs", Key=name)
 
 
 def test_offloaded_tree_counts_its_bytes_once(cluster):
