@@ -3,6 +3,8 @@
 --
 -- Object i has a pseudorandom key, and as its body a slice of the random POOL_FILE. `put` stores the objects from
 -- FIRST_INDEX on, `get` reads random ones of the first INDEX_COUNT, and `list` reads a page after a random key.
+-- `load` stores, and `verify` reads and compares, exactly the objects from FIRST_INDEX to INDEX_COUNT - 1. Each thread
+-- then prints "thread: finished", or else the first wrong answer.
 
 local ffi = require("ffi")
 ffi.cdef([[
@@ -55,16 +57,21 @@ function init(arguments)
   local object_size, thread_count = tonumber(arguments[6]), tonumber(arguments[7])
   local index_count = tonumber(arguments[9])
   local pool = assert(io.open(pool_file, "rb")):read("*a")
-  local timestamp = os.date("!%Y%m%dT%H%M%SZ")
-  local scope = timestamp:sub(1, 8) .. "/us-east-1/s3/aws4_request"
-  local sign = create_hmac("AWS4" .. secret_key)
-  for component in scope:gmatch("[^/]+") do sign = create_hmac(sign(component)) end
-  local headers = ("host:%s\nx-amz-content-sha256:UNSIGNED-PAYLOAD\nx-amz-date:%s\n"):format(wrk.headers.Host, timestamp)
   local names = "host;x-amz-content-sha256;x-amz-date"
-  local header_lines = ("%sAuthorization: AWS4-HMAC-SHA256 Credential=%s/%s, SignedHeaders=%s, Signature="):format(
-    headers:gsub("\n", "\r\n"), access_key, scope, names)
+  local expiry_time, timestamp, scope, sign, headers, header_lines = 0
+
+  local function renew_timestamp()
+    expiry_time, timestamp = os.time() + 60, os.date("!%Y%m%dT%H%M%SZ")
+    scope = timestamp:sub(1, 8) .. "/us-east-1/s3/aws4_request"
+    sign = create_hmac("AWS4" .. secret_key)
+    for component in scope:gmatch("[^/]+") do sign = create_hmac(sign(component)) end
+    headers = ("host:%s\nx-amz-content-sha256:UNSIGNED-PAYLOAD\nx-amz-date:%s\n"):format(wrk.headers.Host, timestamp)
+    header_lines = ("%sAuthorization: AWS4-HMAC-SHA256 Credential=%s/%s, SignedHeaders=%s, Signature="):format(
+      headers:gsub("\n", "\r\n"), access_key, scope, names)
+  end
 
   local function format_request(method, path, query, body)
+    if os.time() >= expiry_time then renew_timestamp() end
     local canonical = method .. "\n" .. path .. "\n" .. query .. "\n" .. headers .. "\n" .. names .. "\nUNSIGNED-PAYLOAD"
     local signature = sign("AWS4-HMAC-SHA256\n" .. timestamp .. "\n" .. scope .. "\n" .. encode_hex(compute_sha256(canonical)))
     return method .. " " .. path .. "?" .. query .. " HTTP/1.1\r\n" .. header_lines .. encode_hex(signature) ..
@@ -75,12 +82,48 @@ function init(arguments)
   next_index = tonumber(arguments[8]) + thread_index
   -- wrk calls request() once on its first thread, only to check the syntax.
   if thread_index == 0 then next_index = next_index - thread_count end
+  local function take_index()
+    next_index = next_index + thread_count
+    return next_index - thread_count
+  end
+  local function get_body(index)
+    local offset = get_pool_offset(index, #pool - object_size)
+    return pool:sub(offset + 1, offset + object_size)
+  end
+  local function format_put(index)
+    return format_request("PUT", "/" .. bucket .. "/" .. format_key(index), "", get_body(index))
+  end
+  -- The connections need a request while the last answers are outstanding. Its answer has no ETag.
+  local function limit_indexes(format_visit)
+    return function()
+      if next_index < index_count then return format_visit(take_index()) end
+      return format_request("GET", "/" .. bucket, "location=", "")
+    end
+  end
+  if operation == "load" or operation == "verify" then
+    local remaining_count = math.ceil((index_count - tonumber(arguments[8]) - thread_index) / thread_count)
+    local function finish_thread(message)
+      io.stdout:write("thread: " .. message .. "\n")
+      io.stdout:flush()
+      wrk.thread:stop()
+    end
+    function response(status, response_headers, body)
+      if status ~= 200 then return finish_thread(("status %d: %q"):format(status, body:gsub("\n", ""))) end
+      if not response_headers.ETag then return end
+      local index = operation == "verify" and tonumber(response_headers["content-type"])
+      if index and body ~= get_body(index) then return finish_thread(("object %d differs"):format(index)) end
+      if index == nil then return finish_thread("an answer names no object") end
+      remaining_count = remaining_count - 1
+      if remaining_count == 0 then finish_thread("finished") end
+    end
+  end
   create_request = ({
-    put = function()
-      local index, offset = next_index, get_pool_offset(next_index, #pool - object_size)
-      next_index = next_index + thread_count
-      return format_request("PUT", "/" .. bucket .. "/" .. format_key(index), "", pool:sub(offset + 1, offset + object_size))
-    end,
+    put = function() return format_put(take_index()) end,
+    load = limit_indexes(format_put),
+    -- The gateway echoes the parameter, which tells `response` the object.
+    verify = limit_indexes(function(index)
+      return format_request("GET", "/" .. bucket .. "/" .. format_key(index), ("response-content-type=%d"):format(index), "")
+    end),
     get = function()
       return format_request("GET", "/" .. bucket .. "/" .. format_key(math.random(0, index_count - 1)), "", "")
     end,
