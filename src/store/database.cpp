@@ -149,7 +149,15 @@ class RocksIterator final : public DatabaseIterator {
   std::string_view get_key() const override { return iterator_->key().ToStringView(); }
   std::string_view get_value() const override { return iterator_->value().ToStringView(); }
   Status get_status() const override {
-    return has_missed_ ? make_miss_error() : convert_status(iterator_->status(), path_);
+    if (has_missed_) return make_miss_error();
+    return iterator_->status().IsIncomplete() ? Status() : convert_status(iterator_->status(), path_);
+  }
+  std::optional<std::string> find_stop_key() const override {
+    if (has_missed_ || !iterator_->status().IsIncomplete()) return std::nullopt;
+    std::string key;
+    const rocksdb::Status status = iterator_->GetProperty("rocksdb.iterator.internal-key", &key);
+    FHV_CHECK(status.ok());
+    return key;
   }
 
  private:
@@ -403,8 +411,11 @@ Result<bool> Database::read_value(Family family, std::string_view key, std::stri
 }
 
 std::unique_ptr<DatabaseIterator> Database::create_iterator(Family family, std::optional<StampFilter> filter,
-                                                            const DatabaseSnapshot& snapshot) const {
-  return std::make_unique<RocksIterator>(*database_, get_handle(family), filter, make_read_options(snapshot), path_);
+                                                            const DatabaseSnapshot& snapshot,
+                                                            std::size_t max_skipped_count) const {
+  rocksdb::ReadOptions options = make_read_options(snapshot);
+  options.max_skippable_internal_keys = max_skipped_count;
+  return std::make_unique<RocksIterator>(*database_, get_handle(family), filter, std::move(options), path_);
 }
 
 std::uint64_t Database::get_file_bytes() const {

@@ -45,6 +45,8 @@ class DatabaseIterator {
   virtual std::string_view get_key() const = 0;
   virtual std::string_view get_value() const = 0;
   virtual Status get_status() const = 0;
+  // After seek or advance has returned false at the limit of skipped entries: the key from which a seek continues.
+  virtual std::optional<std::string> find_stop_key() const = 0;
 };
 
 // The RocksDB instance that holds the last checkpoint. Its methods block, and are thread-safe.
@@ -66,9 +68,11 @@ class Database {
   Result<bool> read_value(Family family, std::string_view key, std::string& value,
                           const DatabaseSnapshot& snapshot = {}) const;
   // With `filter`, files that hold no selected entry are skipped. Such an iterator yields every selected entry, but
-  // also outdated entries that a skipped file overrides.
+  // also outdated entries that a skipped file overrides. Unless `max_skipped_count` is 0, a step stops after that many
+  // deleted or hidden entries.
   std::unique_ptr<DatabaseIterator> create_iterator(Family family, std::optional<StampFilter> filter = {},
-                                                    const DatabaseSnapshot& snapshot = {}) const;
+                                                    const DatabaseSnapshot& snapshot = {},
+                                                    std::size_t max_skipped_count = 0) const;
   std::uint64_t get_file_bytes() const;
 
   // While it is enabled, commit and compact_range can block in it until the file system has space.

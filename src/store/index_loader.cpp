@@ -11,6 +11,8 @@ namespace {
 constexpr int kMaxLoadCount = 16;
 // The misses of one probe are divided among this many workers.
 constexpr std::size_t kMaxJobCount = 8;
+// More than a page of a listing or a directory.
+constexpr std::size_t kReadAheadKeyCount = 1100;
 
 }  // namespace
 
@@ -30,9 +32,13 @@ std::vector<Table::Miss> IndexLoader::run_probe(const auto& probe) {
 Task<Done> IndexLoader::load_misses(std::vector<Table::Miss> misses) {
   static Metric& load_count = get_metric(MetricType::counter, "fhv_store_index_loads_total",
                                          "Index lookups that a worker repeated because they needed the disk.");
-  load_count += misses.size();
   std::vector<Task<Done>> jobs;
-  const std::size_t job_size = round_up(misses.size(), kMaxJobCount) / kMaxJobCount;
+  for (const Table::Miss& miss : misses) {
+    if (miss.is_at_deletions) jobs.push_back(cross_deletions(miss));
+  }
+  std::erase_if(misses, std::mem_fn(&Table::Miss::is_at_deletions));
+  load_count += misses.size();
+  const std::size_t job_size = std::max<std::size_t>(round_up(misses.size(), kMaxJobCount) / kMaxJobCount, 1);
   split_range({0, misses.size()}, job_size, [&](StreamRange part) {
     const auto first = std::make_move_iterator(misses.begin() + part.position);
     jobs.push_back(worker_.run([&database = database_, own = std::vector(first, first + part.length)] {
@@ -41,6 +47,29 @@ Task<Done> IndexLoader::load_misses(std::vector<Table::Miss> misses) {
     }));
   });
   co_await await_all(std::move(jobs));
+  co_return Done{};
+}
+
+Task<Done> IndexLoader::cross_deletions(Table::Miss miss) {
+  std::size_t key_count = 0;
+  const auto advance_cursor = [&] {
+    Table::Cursor cursor(index_.get_key_table(), miss.start, *miss.end);
+    while (cursor.is_valid() && ++key_count < kReadAheadKeyCount) cursor.advance();
+  };
+  for (int load_count = 0; load_count < kMaxLoadCount;) {
+    co_await sleep_for(0s);
+    const std::size_t earlier_key_count = key_count;
+    std::vector<Table::Miss> misses = run_probe(advance_cursor);
+    if (misses.empty()) break;
+    if (misses.front().is_at_deletions) {
+      miss = std::move(misses.front());
+      load_count = 0;
+    } else {
+      key_count = earlier_key_count;
+      ++load_count;
+      co_await load_misses(std::move(misses));
+    }
+  }
   co_return Done{};
 }
 

@@ -37,6 +37,8 @@ class IndexLoader {
   // Returns the misses of `probe`.
   std::vector<Table::Miss> run_probe(const auto& probe);
   Task<Done> load_misses(std::vector<Table::Miss> misses);
+  // Advances a cursor from `miss` in bounded steps, so that the table remembers the gaps that a retry will meet.
+  Task<Done> cross_deletions(Table::Miss miss);
   void probe_tail(VolumeId volume, Sequence after, Sequence through);
   Task<Done> load_tail(VolumeId volume, Sequence after, Sequence through, std::vector<Table::Miss> misses,
                        Future<Done> previous);

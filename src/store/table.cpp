@@ -14,6 +14,11 @@ constexpr std::size_t kMaxMissCount = 1024;
 // A cursor that misses is likely to continue, so each load multiplies the distance that it can cover.
 constexpr std::uint64_t kReadAheadFactor = 4;
 constexpr std::uint64_t kMaxReadAheadBytes = 8 * kMiB;
+// Deleted keys stay in the buffers and the database until a compaction. In ReadMode::cached, a cursor remembers each
+// gap of kMinGapLength of them, and fails after kMaxGapStepCount steps in other such gaps (journal/deleted-keys.md).
+constexpr std::size_t kMaxDatabaseSkipCount = 128;
+constexpr std::size_t kMinGapLength = 32;
+constexpr std::size_t kMaxGapStepCount = 2048;
 
 // While a commit runs, the database holds the frozen entries but hides them, and an iterator steps over every hidden
 // entry up to its bound. Returns the frozen key below `end` that bounds a seek to a few of them, if one is needed.
@@ -35,6 +40,7 @@ void Table::record_miss(const Status& status, const auto& describe_miss) {
 void Table::take_misses(std::vector<Miss>& misses) {
   std::ranges::move(misses_, std::back_inserter(misses));
   misses_.clear();
+  gap_step_count_ = 0;
 }
 
 void Table::load_miss(const Database& database, const Miss& miss) {
@@ -56,19 +62,25 @@ Table::Cursor::Cursor(Table& table, std::string_view start, std::string_view end
       buffers_{table.frozen_->find_lower_bound(start), table.active_->find_lower_bound(start)} {
   const ScopedReadMode mode(table.read_mode_);
   if (filter || table.idle_iterators_.empty()) {
-    iterator_ = table.database_.create_iterator(table.family_, filter, table.snapshot_);
+    const std::size_t max_skipped_count = table.family_ == Family::keys && !filter ? kMaxDatabaseSkipCount : 0;
+    iterator_ = table.database_.create_iterator(table.family_, filter, table.snapshot_, max_skipped_count);
   } else {
     iterator_ = std::move(table.idle_iterators_.back());
     table.idle_iterators_.pop_back();
   }
   if (start < end) seek_database(start);
-  select_entry();
+  select_entry(start_);
 }
 
 void Table::Cursor::seek_database(std::string_view start) {
   seek_limit_ = find_seek_limit(buffers_.front(), end_);
   const ScopedReadMode mode(table_.read_mode_);
-  has_database_entry_ = iterator_->seek(start, seek_limit_.value_or(end_));
+  record_database_step(iterator_->seek(start, seek_limit_.value_or(end_)));
+}
+
+void Table::Cursor::record_database_step(bool has_entry) {
+  has_database_entry_ = has_entry;
+  stop_key_ = has_entry ? std::nullopt : iterator_->find_stop_key();
 }
 
 Table::Cursor::~Cursor() {
@@ -85,26 +97,70 @@ void Table::Cursor::advance() {
   select_entry();
 }
 
-void Table::Cursor::select_entry() {
-  for (;; skip_key()) {
-    // A seek would clear the iterator's error, which the destructor must report.
-    if (!has_database_entry_ && seek_limit_ && buffers_.front().get_entry() != nullptr &&
-        buffers_.front().get_entry()->key == *seek_limit_ && iterator_->get_status()) {
-      seek_database(*seek_limit_);
-    }
-    key_ = has_database_entry_ ? iterator_->get_key() : std::string_view(end_);
-    const WriteBuffer::Entry* entry = nullptr;
-    for (const WriteBuffer::Iterator& buffer : buffers_) {
-      if (buffer.get_entry() == nullptr || buffer.get_entry()->key > key_) continue;
-      entry = buffer.get_entry();
-      key_ = entry->key;
-    }
-    is_valid_ = entry != nullptr ? key_ < end_ : has_database_entry_;
-    if (!is_valid_) return;
-    value_ = entry != nullptr ? entry->get_value() : iterator_->get_value();
-    if (entry != nullptr ? !entry->is_deleted : !filter_ || verify_filtered_entry()) return;
-    ++table_.skipped_count_;
+const WriteBuffer::Entry* Table::Cursor::find_next_entry() {
+  // A seek would clear the iterator's error, which the destructor must report.
+  if (!has_database_entry_ && !stop_key_ && seek_limit_ && buffers_.front().get_entry() != nullptr &&
+      buffers_.front().get_entry()->key == *seek_limit_ && iterator_->get_status()) {
+    seek_database(*seek_limit_);
   }
+  key_ = has_database_entry_ ? iterator_->get_key() : std::string_view(stop_key_ ? *stop_key_ : end_);
+  const WriteBuffer::Entry* entry = nullptr;
+  for (const WriteBuffer::Iterator& buffer : buffers_) {
+    if (buffer.get_entry() == nullptr || buffer.get_entry()->key > key_) continue;
+    entry = buffer.get_entry();
+    key_ = entry->key;
+  }
+  return entry;
+}
+
+void Table::Cursor::select_entry(std::string_view known_gap_start) {
+  std::optional<std::string> gap_start;
+  for (std::size_t gap_length = 0;;) {
+    const WriteBuffer::Entry* entry = find_next_entry();
+    const bool is_at_stop = stop_key_ && key_ == *stop_key_;
+    if (!is_at_stop) {
+      is_valid_ = entry != nullptr ? key_ < end_ : has_database_entry_;
+      if (!is_valid_) break;
+      value_ = entry != nullptr ? entry->get_value() : iterator_->get_value();
+      if (entry != nullptr ? !entry->is_deleted : !filter_ || verify_filtered_entry()) break;
+      ++table_.skipped_count_;
+    }
+    const std::size_t step_count = is_at_stop ? kMaxDatabaseSkipCount : 1;
+    gap_length += step_count;
+    if (gap_length >= kMinGapLength && tracks_gaps()) {
+      // A gap can end at its first stop, as where buffered puts replace the deleted keys. No retry would be faster.
+      if (gap_start) table_.gap_step_count_ += step_count;
+      if (!gap_start) gap_start = known_gap_start.empty() ? key_ : known_gap_start;
+      if (const std::string* gap_end = table_.empty_ranges_.find_end(key_)) {
+        is_valid_ = *gap_end < end_;
+        if (!is_valid_) break;
+        buffers_ = {table_.frozen_->find_lower_bound(*gap_end), table_.active_->find_lower_bound(*gap_end)};
+        seek_database(*gap_end);
+        continue;
+      }
+      if (table_.gap_step_count_ > kMaxGapStepCount) {
+        table_.empty_ranges_.add_range(std::move(*gap_start), std::string(key_));
+        stop_in_gap();
+        return;
+      }
+    }
+    is_at_stop ? seek_database(std::string(*stop_key_)) : skip_key();
+  }
+  if (gap_start && tracks_gaps())
+    table_.empty_ranges_.add_range(std::move(*gap_start), is_valid_ ? std::string(key_) : end_);
+}
+
+// A worker's table does not see the puts that reach the database, and never reads in ReadMode::cached.
+bool Table::Cursor::tracks_gaps() const {
+  return table_.read_mode_ == ReadMode::cached && table_.family_ == Family::keys && !filter_ && iterator_->get_status();
+}
+
+void Table::Cursor::stop_in_gap() {
+  is_valid_ = false;
+  table_.status_ = make_error(ErrorCode::busy, "the scan has met too many deleted keys");
+  table_.record_miss(table_.status_, [&] {
+    return Miss{.family = table_.family_, .start = std::string(key_), .end = end_, .is_at_deletions = true};
+  });
 }
 
 void Table::Cursor::skip_key() {
@@ -114,7 +170,7 @@ void Table::Cursor::skip_key() {
   if (!has_database_entry_ || iterator_->get_key() != key_) return;
   byte_count_ += key_.size() + iterator_->get_value().size();
   const ScopedReadMode mode(table_.read_mode_);
-  has_database_entry_ = iterator_->advance();
+  record_database_step(iterator_->advance());
 }
 
 bool Table::Cursor::verify_filtered_entry() {

@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "store/database.h"
+#include "store/empty_ranges.h"
 #include "store/read_mode.h"
 
 namespace fhv::store {
@@ -20,6 +21,8 @@ class Table {
     std::optional<std::string> end;  // Absent for the lookup of one key.
     std::optional<StampFilter> filter;
     std::uint64_t byte_count = 0;  // How far a cursor had come.
+    // The cursor has met too many deleted keys, and stopped at `start`. A further one continues where it has stopped.
+    bool is_at_deletions = false;
   };
 
   // A table at one instant, for another thread. It is exact only within the ranges that copy_changes has covered.
@@ -51,7 +54,14 @@ class Table {
    private:
     // Precondition: the frozen buffer's iterator is at `start`.
     void seek_database(std::string_view start);
-    void select_entry();
+    void record_database_step(bool has_entry);
+    // Sets key_ to the lowest key of any source, and returns the newest buffered entry with that key, if any.
+    const WriteBuffer::Entry* find_next_entry();
+    // Unless it is empty, `known_gap_start` is a key from which no entry has been live.
+    void select_entry(std::string_view known_gap_start = {});
+    // True if the gaps between live entries are remembered, and count against the table's budget.
+    bool tracks_gaps() const;
+    void stop_in_gap();
     // Moves every source past key_.
     void skip_key();
     // Returns false if the entry, read through the filter, is selected but outdated.
@@ -64,6 +74,7 @@ class Table {
     std::uint64_t byte_count_ = 0;
     std::unique_ptr<DatabaseIterator> iterator_;
     bool has_database_entry_ = false;
+    std::optional<std::string> stop_key_;           // iterator_ has no further entry below it, and has stopped there.
     std::optional<std::string_view> seek_limit_;    // Where iterator_ stops, if that is before end_.
     std::array<WriteBuffer::Iterator, 2> buffers_;  // Oldest first.
     std::string_view key_, value_;
@@ -73,7 +84,7 @@ class Table {
   Table(const Database& database, Family family) : database_(database), family_(family) {}
 
   void set_read_mode(ReadMode mode) { read_mode_ = mode; }
-  // Moves the misses since the last call to `misses`.
+  // Moves the misses since the last call to `misses`, and renews the budget for stepping over deleted keys.
   void take_misses(std::vector<Miss>& misses);
   // Repeats a miss and reads ahead of it, so that the blocks are in memory. Blocks.
   static void load_miss(const Database& database, const Miss& miss);
@@ -87,6 +98,7 @@ class Table {
   // The value is the concatenation of `value` and `suffix`.
   void put_value(std::string_view key, std::string_view value, std::string_view suffix = {}) {
     active_->put_value(key, value, suffix);
+    empty_ranges_.remove_key(key);
   }
   void delete_key(std::string_view key) { active_->delete_key(key); }
   // Takes effect at the next checkpoint. Precondition: `range` is never read or written again.
@@ -126,6 +138,8 @@ class Table {
   std::vector<std::unique_ptr<DatabaseIterator>> idle_iterators_;
   std::string database_value_;
   std::uint64_t skipped_count_ = 0;
+  EmptyRanges empty_ranges_;
+  std::size_t gap_step_count_ = 0;  // Since take_misses.
   Status status_;
   ReadMode read_mode_ = ReadMode::blocking;
   std::vector<Miss> misses_;

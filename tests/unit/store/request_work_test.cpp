@@ -186,6 +186,27 @@ TEST_F(RequestWork, BlockStatusOfAFragmentedHeadStopsEarlyAndReportsNoDataAsAHol
   EXPECT_GE(count_block_status_requests(kLength, /*reads_snapshot=*/false), 2);
 }
 
+TEST_F(RequestWork, ScanOfTheHeadCrossesManyDeletedKeysOnceAndInManyPasses) {
+  constexpr int kLiveKeyCount = 10, kDeletionsPerLiveKey = 5000;
+  for (int group = 0; group < kLiveKeyCount; ++group) {
+    std::vector<Operation> puts{make_put(fmt::format("k{}z", group), {})}, deletions;
+    for (int index = 0; index < kDeletionsPerLiveKey; ++index) {
+      puts.push_back(make_put(fmt::format("k{}{}", group, index), {}));
+      deletions.push_back(make_delete(puts.back().key));
+    }
+    commit(std::move(puts));
+    commit(std::move(deletions));
+  }
+  const auto scan = [&] { return store_->scan_keys(kVolume, "k", "l", 100); };
+  const std::uint64_t first_pass = pass_count_;
+  EXPECT_EQ(loop_.run(run_cached_read(*store_, scan)).value().size(), kLiveKeyCount);
+  EXPECT_GE(pass_count_ - first_pass, 20);
+  commit({make_put("k52500", {})});
+  CachedReads reads(*store_);
+  EXPECT_EQ(reads.try_read(scan).value().size(), kLiveKeyCount + 1);
+  EXPECT_FALSE(reads.has_missed());
+}
+
 TEST_F(RequestWork, ScanOfASnapshotWithManyDeletedKeysTakesManyPassesOfTheEventLoop) {
   constexpr int kLiveKeyCount = 20, kDeletionsPerLiveKey = 5000;
   for (int group = 0; group < kLiveKeyCount; ++group) {

@@ -59,6 +59,52 @@ TEST_F(TableTest, CursorsMergeTheDatabaseWithBothBuffers) {
   }
 }
 
+// The deletions lie in both buffers and in the database.
+TEST_F(TableTest, CursorsThatStopAmongDeletedKeysOmitNoLiveOne) {
+  Table table(*database_, Family::keys);
+  std::size_t stop_count = 0;
+  const auto change_and_compare = [&] {
+    for (int run_count = 0; run_count < 3; ++run_count) {
+      const bool is_deletion = random_() % 3 != 0;
+      for (int number = random_() % 20'000, end = number + random_() % 2500; number < end; ++number) {
+        const std::string key = fmt::format("z{:05}", number);
+        if (is_deletion && random_() % 1000 != 0) {
+          table.delete_key(key);
+          expected_.erase(key);
+        } else {
+          table.put_value(key, expected_[key] = std::to_string(random_()));
+        }
+      }
+    }
+    const std::string start = fmt::format("z{:05}", random_() % 10'000), end = "z21000";
+    std::map<std::string, std::string> actual;
+    for (std::vector<Table::Miss> misses(1); !misses.empty();) {
+      misses.clear();
+      actual.clear();
+      table.set_read_mode(store::ReadMode::cached);
+      for (Table::Cursor cursor(table, start, end); cursor.is_valid(); cursor.advance())
+        actual.emplace(cursor.get_key(), cursor.get_value());
+      table.take_misses(misses);
+      ASSERT_EQ(table.take_status().has_value(), misses.empty());
+      for (const Table::Miss& miss : misses) {
+        if (miss.is_at_deletions) ++stop_count;
+        if (!miss.is_at_deletions) Table::load_miss(*database_, miss);
+      }
+    }
+    ASSERT_TRUE(actual == std::map(expected_.lower_bound(start), expected_.lower_bound(end)));
+  };
+  for (int round = 0; round < 12; ++round) {
+    change_and_compare();
+    const store::WriteBuffers buffers{std::make_shared<store::WriteBuffer>(), table.freeze()};
+    change_and_compare();
+    ASSERT_TRUE(database_->commit(buffers));
+    change_and_compare();
+    table.release_frozen();
+    change_and_compare();
+  }
+  EXPECT_GT(stop_count, 0U);
+}
+
 // RocksDB opens only 16 tables at its start, and the other ones of level 0 when it creates an iterator.
 TEST_F(TableTest, MissOfACursorOverAnEmptyRangeDoesNotFailTheNextRead) {
   const std::filesystem::path path = root_ / "uncompacted";
