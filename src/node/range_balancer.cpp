@@ -13,6 +13,12 @@ constexpr std::uint64_t kMaxRecipientFill = 70;  // An oversized range fills eac
 constexpr std::uint64_t kEndSplitFill = 85;      // The rest is for the objects that arrive out of order.
 constexpr std::uint64_t kSplitFill = 100;
 
+// A slice is refused, and occupies both owners, for about 10 us per record. So it is only as large as it must be to
+// outpace the mutations that the range has admitted during the previous one, unless the range is far above its size.
+constexpr std::uint64_t kMinSliceRecordCount = 64;
+constexpr std::uint64_t kSliceRecordsPerMutation = 4;
+constexpr std::uint64_t kOversizedFill = 200;
+
 // A shard that has just received keys is probably about to fill.
 constexpr std::uint64_t kMergeDelayMs = 3000;
 constexpr Duration kMinBackoff = 5ms;
@@ -176,6 +182,7 @@ Task<Result<Progress>> RangeBalancer::give_slices(DetachSlice command) {
   // A slice is refused until its recipient decides, so that must be serving.
   FHV_TRY(co_return, co_await run_operation(*recipient, DescribeRange{}));
   Progress progress = Progress::waiting;
+  command.record_count = kMinSliceRecordCount;
   for (bool is_finished = false; !is_finished; progress = Progress::advanced) {
     FHV_TRY_VALUE(co_return, detached, co_await run_operation(range_, command));
     if (detached.state.outgoing.is_empty()) break;
@@ -183,6 +190,10 @@ Task<Result<Progress>> RangeBalancer::give_slices(DetachSlice command) {
                   co_await transfer_slice(range_, *recipient, detached.state, /*sends_pages=*/true, observe_step_));
     if (!result.is_accepted) break;
     command.version = result.donor.state.version;
+    const std::uint64_t mutation_count = result.donor.position.sequence - detached.position.sequence;
+    command.record_count = result.donor.fill_percent >= kOversizedFill
+                               ? UINT64_MAX
+                               : std::max(kMinSliceRecordCount, kSliceRecordsPerMutation * mutation_count);
     is_finished = command.is_split
                       ? result.recipient_fill_percent >= std::min(result.donor.fill_percent, kMaxRecipientFill)
                       : command.start || result.donor.state.bounds.is_empty();

@@ -113,6 +113,7 @@ struct DetachSlice {
   std::uint32_t recipient = 0;
   std::optional<std::string> start;  // Selects all keys from this one on, instead of one page of the lowest keys.
   bool is_split = false;             // The range keeps at least one object, and sets RangeState::is_splitting.
+  std::uint64_t record_count = 0;    // Of the lowest keys. At least one object and at most one page are selected.
 };
 
 struct Slice {

@@ -14,10 +14,11 @@ constexpr std::uint64_t kMinSlicesPerShard = 8;
 constexpr std::size_t kRecordsPerLargeObject = 3;
 
 // Returns the end of the lowest keys that fill about one page.
-std::string choose_slice_end(Bucket& bucket, bool keeps_last_object) {
+std::string choose_slice_end(Bucket& bucket, const DetachSlice& command) {
   const KeyBounds& bounds = bucket.get_range().bounds;
   const std::uint64_t max_bytes =
       std::min(kMaxPageBytes, get_shard_size(bucket.get_transaction().get_properties()) / kMinSlicesPerShard);
+  const std::size_t max_record_count = std::clamp<std::size_t>(command.record_count, 1, kMaxPageRecordCount);
   const std::string end = make_key(Table::objects, bounds.end);
   std::string last_key;
   std::size_t record_count = 0;
@@ -27,13 +28,13 @@ std::string choose_slice_end(Bucket& bucket, bool keeps_last_object) {
     start = rows.size() < kScanBatchSize ? end : rows.back().key + '\0';
     for (const KeyValue& row : rows) {
       if (record_count != 0) last_key = get_object_key(row.key);
-      if (record_count >= kMaxPageRecordCount || byte_count >= max_bytes) return last_key;
+      if (record_count >= max_record_count || byte_count >= max_bytes) return last_key;
       const ObjectInfo info = bucket.parse<ObjectRecord>(row.value).value_or(ObjectRecord{}).info;
       record_count += has_blob_record(info) ? kRecordsPerLargeObject + info.part_count : 1;
       byte_count += row.key.size() + row.value.size() + (has_own_extent(info) ? info.size : 0);
     }
   }
-  return keeps_last_object ? last_key : bounds.end;
+  return command.is_split ? last_key : bounds.end;
 }
 
 bool has_outgoing_slice(Bucket& bucket, const BoundsVersion& version) {
@@ -146,7 +147,7 @@ Handled<RangeStatus> handle_command(Bucket& bucket, DetachSlice& command) {
   if (!status.is_idle() || status.state.version != command.version || bounds.is_empty()) return status;
   if (command.start && (!bounds.contains(*command.start) || command.start->contains('\0'))) return status;
   const KeyBounds slice = command.start ? KeyBounds{*command.start, bounds.end}
-                                        : KeyBounds{bounds.start, choose_slice_end(bucket, command.is_split)};
+                                        : KeyBounds{bounds.start, choose_slice_end(bucket, command)};
   if (slice.is_empty()) return status;
   RangeState& range = bucket.edit_range();
   range.bounds = command.start ? KeyBounds{bounds.start, slice.start} : KeyBounds{slice.end, bounds.end};
