@@ -33,7 +33,8 @@ Handled<void> check_fill(Bucket& bucket, const PutObject& command) {
   const VolumeProperties& properties = bucket.get_transaction().get_properties();
   const StateRecord& state = bucket.get_state();
   if (!command.may_wait || !state.is_paced || properties.is_kept_whole ||
-      state.movable_bytes < get_split_size(bucket) + get_shard_size(properties) / 4)
+      (state.movable_bytes < get_split_size(bucket) + get_shard_size(properties) / 4 &&
+       state.object_count < get_split_object_count(get_shard_size(properties)) / 4 * 5))
     return {};
   return std::unexpected(Outcome::range_full);
 }
@@ -180,7 +181,7 @@ void charge_object(Bucket& bucket, std::string_view key, const ObjectInfo& info)
   state.object_count += 1;
   state.used_bytes += get_charge(key, info);
   if (state.movable_bytes) {
-    state.is_paced = state.is_paced || *state.movable_bytes < get_split_size(bucket);
+    state.is_paced = state.is_paced || describe_range(bucket).fill_percent < 100;
     *state.movable_bytes += get_movable_bytes(key, info);
   }
   if (Recount* recount = find_recount(bucket, make_key(Table::objects, key))) {

@@ -96,6 +96,17 @@ TEST_F(BucketSplit, DonorDoesNotEndABlobInTransit) {
   EXPECT_EQ(execute_ok(ReadShardChunk{location.blob.id, location.segment}).data, make_data(kMaxRootOnlySize, 'k'));
 }
 
+TEST_F(BucketSplit, PutsWaitOnceTheObjectsExceedTheSplitCountByAQuarter) {
+  execute_ok(PutObject{"first"});
+  const std::string state_key = make_key(Table::state);
+  auto state = decode<StateRecord>(bucket_.list_rows(state_key, get_prefix_end(state_key)).at(0).value).value();
+  state.object_count = get_split_object_count(kDefaultShardSize) / 4 * 5 - 1;
+  bucket_.apply_operation({.key = state_key, .data = encode(state)});
+  EXPECT_EQ(get_outcome(PutObject{.key = "last", .may_wait = true}), Outcome::ok);
+  EXPECT_EQ(get_outcome(PutObject{.key = "further", .may_wait = true}), Outcome::range_full);
+  EXPECT_EQ(get_outcome(PutObject{.key = "first", .may_wait = true}), Outcome::ok);
+}
+
 TEST_F(BucketSplit, FencedRangeDecidesNoSlice) {
   execute_ok(PutObject{"key"});
   const AttachSlice page = detach_slice("b");
