@@ -31,6 +31,7 @@ editor learns that a version is chosen, stops before any node stores it, and has
 votes for that version. A node now votes only while it stores the previous version, and the editor sends that to nodes that lag.
 
 The simulator runs two editors through crashes, blocked links and a lost disk, and checks that no success is lost and no refusal takes effect.
+Those random faults did not catch an editor that ignores accepted edits, so a scripted test builds that state.
 An editor recognizes its own edit by an id in the version, since another editor can complete its ballot.
 
 ## How it reaches processes

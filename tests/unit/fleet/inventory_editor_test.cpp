@@ -139,6 +139,23 @@ TEST_F(PublishedFleet, ConcurrentEditorsLoseNoChangeThroughFaults) {
   EXPECT_GT(success_count, 100U);
 }
 
+// Its editor has stopped before any node learned that it was chosen.
+TEST_F(PublishedFleet, ChosenEditOutlastsItsEditorAndALostDisk) {
+  start_fleet(1);
+  const InventoryEdit chosen{InventoryEditId{1}, {make_entry(kHostCount)}, {}, {make_entry(kHostCount).name}};
+  for (const char* name : {"n0", "n1", "n2", "n3"})
+    ASSERT_TRUE(caller->call_node(name, VoteOnInventoryRequest{2, 1, chosen}).value().is_granted);
+  for (const char* name : {"n0", "n1", "n2", "n3"}) cluster->get_host(name).crash(true);
+  cluster->get_host("n2").replace_disk({});
+  for (const char* name : {"n2", "n3"}) cluster->get_host(name).start();
+  cluster->simulator.run_for(5s);
+  const Result<PublishedInventory> published = publish_change(make_addition(make_entry(kHostCount + 1)));
+  ASSERT_TRUE(published) << published.error().message;
+  EXPECT_EQ(published->version, 3U);
+  EXPECT_EQ(published->edit_ids.at(1), chosen.id);
+  EXPECT_EQ(published->nodes.size(), kInitialCount + 2);
+}
+
 TEST_F(PublishedFleet, RackIsAddedAndAnotherRemovedWithItsVolumes) {
   start_fleet(1);
   for (int index = 0; index < 12; ++index) specs.push_back(make_spec(fmt::format("v{}", index)));
