@@ -24,6 +24,14 @@ the owners hear of it, the margin of a twentieth absorbs them. With 60 mirrors, 
 the ledger costs nothing until a real disk is nearly full. Beyond the allowance, a write costs an index lookup, and if it allocates, a round trip without a disk
 write and a second execution of its command.
 
+That cost was measured with new writes of 1 MiB over NBD to nodes of 4 GiB on a tmpfs, with an `-O1` build on a loaded VM, in three alternating pairs. With 400 idle volumes on the same
+mirror, every write needs credit.
+
+| MiB/s | within the allowance | with credit |
+|---|---|---|
+| One write at a time | 496, 493, 505 | 456, 448, 482 |
+| Eight | 1,324, 1,216, 1,313 | 1,140, 1,133, 1,102 |
+
 **Limit:** A file system that another program fills takes no notice of the ledger. The store's reserve file covers that case as before.
 
 ## Reservations
