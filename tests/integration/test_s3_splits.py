@@ -97,6 +97,22 @@ def test_quota_is_exact_across_ranges(endpoint, scope):
             bucket.delete_objects(sorted(bucket.objects)[:deleted_count])
 
 
+@pytest.mark.parametrize("small_object_count", [0, 60])
+def test_small_multipart_objects_overfill_no_shard(endpoint, small_object_count):
+    bucket = SplittingBucket(endpoint, f"parts{small_object_count}")
+    bucket.put_random_objects(small_object_count)
+    for index in range(40):
+        upload, data = {"Bucket": bucket.name, "Key": f"d0/{index}"}, os.urandom(100 << 10)
+        upload["UploadId"] = bucket.client.create_multipart_upload(**upload)["UploadId"]
+        part = {"PartNumber": 1, "ETag": bucket.client.upload_part(**upload, PartNumber=1, Body=data)["ETag"]}
+        bucket.client.complete_multipart_upload(**upload, MultipartUpload={"Parts": [part]})
+        bucket.objects[upload["Key"]] = data
+    assert max(bucket.list_shard_sizes()) < 2 * SHARD_SIZE
+    bucket.verify_objects(bucket.client)
+    bucket.delete_objects(bucket.objects)
+    wait_until(lambda: sum(bucket.list_shard_sizes()) < SHARD_SIZE / 2, "the space of the deleted objects")
+
+
 def test_one_deletion_of_a_new_connection_spans_many_ranges(endpoint):
     bucket = SplittingBucket(endpoint, "wide")
     run_concurrently(lambda index: bucket.put_object(f"{index * 7919 % 1000:03}", 128 << 10), range(150))

@@ -142,17 +142,20 @@ void ContentWriter::discard_blob() {
 }
 
 Task<S3Result<bucket::BlobReply>> ContentWriter::request_blob(bucket::StageBlob stage) {
-  std::uint64_t shard_size = 0;
-  if (stage.size > bucket::kMaxRootOnlySize && has_range_shards(bucket_.get_volume()->get_configuration().properties)) {
-    const bucket::AssignShard command{stage.may_overfill, stage.avoided_shards};
-    FHV_TRY_VALUE(co_return, assigned, co_await bucket_.execute(command));
-    stage.assigned = assigned.reply.shard_blob;
-    stage.may_overfill = true;
-    shard_size = assigned.reply.shard_size;
+  bool needs_assignment =
+      stage.size > bucket::kMaxRootOnlySize && has_range_shards(bucket_.get_volume()->get_configuration().properties);
+  for (std::uint64_t shard_size = 0;; needs_assignment = true) {
+    if (needs_assignment) {
+      const bucket::AssignShard command{stage.may_overfill, stage.avoided_shards};
+      FHV_TRY_VALUE(co_return, assigned, co_await bucket_.execute(command));
+      stage.assigned = assigned.reply.shard_blob;
+      stage.may_overfill = true;
+      shard_size = assigned.reply.shard_size;
+    }
+    FHV_TRY_VALUE(co_return, staged, co_await bucket_.execute(stage));
+    staged.reply.shard_size = shard_size;
+    if (!staged.reply.needs_assignment) co_return staged.reply;
   }
-  FHV_TRY_VALUE(co_return, staged, co_await bucket_.execute(std::move(stage)));
-  staged.reply.shard_size = shard_size;
-  co_return staged.reply;
 }
 
 // No content has been consumed yet, so a data shard that is full or unavailable is replaced with another.

@@ -30,9 +30,17 @@ void index_blob(Bucket& bucket, BlobId id, BlobRecord& blob, std::string_view ke
   bucket.get_transaction().put_value(make_transient_key(key, id), {});
 }
 
+// No split moves a part, so small ones too need a data shard once the range is full of blobs.
+bool is_excess_small_part(Bucket& bucket, const StageBlob& command) {
+  const VolumeProperties& properties = bucket.get_transaction().get_properties();
+  return command.upload != 0 && command.size != 0 && command.size <= kMaxRootOnlySize && !properties.is_kept_whole &&
+         get_fixed_bytes(bucket) >= get_shard_size(properties);
+}
+
 Handled<std::optional<ShardBlob>> find_shard_blob(Bucket& bucket, const StageBlob& command) {
   if (command.assigned) return command.assigned;
-  if (has_parent(bucket.get_transaction().get_properties()) || !needs_data_shard(bucket, command.size))
+  if (has_parent(bucket.get_transaction().get_properties()) ||
+      (!needs_data_shard(bucket, command.size) && !is_excess_small_part(bucket, command)))
     return std::nullopt;
   return choose_shard(bucket, {command.may_overfill, command.avoided_shards});
 }
@@ -196,6 +204,9 @@ Handled<BlobReply> handle_command(Bucket& bucket, StageBlob& command) {
     if (!replaced) return std::unexpected(replaced.error());
     if (fits_one_put && *replaced) credited_bytes = get_charge(std::min(command.size, (*replaced)->info.size));
   }
+  if (is_split(bucket.get_transaction().get_properties()) && !command.may_overfill &&
+      is_excess_small_part(bucket, command))
+    return BlobReply{.needs_assignment = true};
   const bool is_optional = fits_one_put && !command.is_required;
   if (is_optional && !needs_data_shard(bucket, command.size)) return BlobReply{};
   if (credited_bytes != 0 && bucket.check_quota(get_charge(command.size))) credited_bytes = 0;

@@ -245,6 +245,8 @@ Handled<TenantQuota> handle_command(Bucket& bucket, UpdateTenantQuota& command);
 Handled<AdmitCreation::Reply> handle_command(Bucket& bucket, AdmitCreation& command);
 
 // range_state.cpp
+// What no split takes out of the range, such as the blobs that it holds itself.
+std::uint64_t get_fixed_bytes(Bucket& bucket);
 // The movable bytes at which a range splits.
 std::uint64_t get_split_size(Bucket& bucket);
 RangeStatus describe_range(Bucket& bucket);

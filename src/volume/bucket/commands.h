@@ -33,7 +33,7 @@ inline constexpr std::size_t kMaxObjectKeySize = 1024;
 inline constexpr std::size_t kMaxAttributesSize = 12 * kKiB;  // The names and values of an object's headers.
 inline constexpr std::size_t kMaxInlineSize = kKiB;           // Objects up to this size are stored in the index.
 inline constexpr std::size_t kChunkSize = kMiB;
-inline constexpr std::size_t kMaxRootOnlySize = 128 * kKiB;  // Objects and parts up to this size stay in the root.
+inline constexpr std::size_t kMaxRootOnlySize = 128 * kKiB;  // Objects up to this size stay in their range.
 inline constexpr std::uint64_t kMaxBlobSize = 5 * kGiB;      // One put or one part.
 inline constexpr std::uint32_t kMaxPartCount = 10'000;
 inline constexpr std::uint32_t kMaxPageSize = 1000;
@@ -319,7 +319,8 @@ std::string get_first_listed_key(const ListEntries& command);
 struct BlobReply {
   BlobId blob = 0;
   std::optional<ShardBlob> shard_blob;
-  std::uint64_t shard_size = 0;  // From AssignShard, for OpenShardBlob.
+  std::uint64_t shard_size = 0;   // From AssignShard, for OpenShardBlob.
+  bool needs_assignment = false;  // Nothing was staged. The caller runs AssignShard, and sets may_overfill.
 };
 
 // Reserves `size` bytes of quota for an object, or for a part of `upload`. `condition` is checked early for `key`.

@@ -62,13 +62,15 @@ bool Bucket::serves_key(std::string_view key) {
          (are_bounds_confirmed() && !get_range().is_deleted && get_range().bounds.contains(key));
 }
 
-// What no split moves, such as the large objects of a root, counts for at most half of the shard size.
+std::uint64_t get_fixed_bytes(Bucket& bucket) {
+  const std::uint64_t allocated_bytes = bucket.get_transaction().get_allocated_bytes();
+  return allocated_bytes - std::min(allocated_bytes, bucket.get_state().movable_bytes.value_or(0));
+}
+
+// The fixed bytes count for at most half of the shard size.
 std::uint64_t get_split_size(Bucket& bucket) {
   const std::uint64_t shard_size = get_shard_size(bucket.get_transaction().get_properties());
-  const std::uint64_t allocated_bytes = bucket.get_transaction().get_allocated_bytes();
-  const std::uint64_t fixed_bytes =
-      allocated_bytes - std::min(allocated_bytes, bucket.get_state().movable_bytes.value_or(0));
-  return shard_size - std::min(fixed_bytes, shard_size / 2);
+  return shard_size - std::min(get_fixed_bytes(bucket), shard_size / 2);
 }
 
 RangeStatus describe_range(Bucket& bucket) {
