@@ -7,6 +7,7 @@ import pytest
 
 from harness import REPOSITORY, wait_until
 from harness.block_writer import BlockWriter, connect_nbd
+from harness.splitting_bucket import SLICE_STEPS
 
 ABANDONED_MOVE_SECONDS = 61  # Just over the owner's kAbandonedMoveAge.
 # In protocol order, with the party that performs each step.
@@ -32,7 +33,7 @@ PARTIES = {
 
 def test_every_step_of_the_node_is_listed():
     sources = "".join(path.read_text() for path in (REPOSITORY / "src/node").glob("*.cpp"))
-    assert set(re.findall(r'observe_step\("(\w+)"\)', sources)) == set(STEPS)
+    assert set(re.findall(r'observe_step\("(\w+)"\)', sources)) == {*STEPS, *SLICE_STEPS}
 
 
 def create_disk(cluster):

@@ -6,11 +6,11 @@ import random
 
 import botocore.exceptions
 
-from harness.environment import wait_until
 from harness.s3 import expect_s3_error
 
 SHARD_SIZE = 1 << 20
 OBJECT_SIZE = 32 << 10
+SLICE_STEPS = ("slice_detached", "slice_decided")
 
 
 class SplittingBucket:
@@ -55,10 +55,7 @@ class SplittingBucket:
     def count_ranges(self):
         return len(self.cluster.run_json("volume", "ranges", self.name)["ranges"])
 
-    def wait_for_splits(self):
-        wait_until(lambda: max(self.list_shard_sizes()) < 1.1 * SHARD_SIZE, "the splits to end")
-
-    def verify_objects(self, client):
+    def verify_objects(self, client, verifies_copies=True):
         for page_size in (7, 1000):
             pages = list(client.get_paginator("list_objects_v2").paginate(Bucket=self.name, MaxKeys=page_size))
             assert [entry["Key"] for page in pages for entry in page["Contents"]] == sorted(self.objects)
@@ -68,7 +65,8 @@ class SplittingBucket:
         assert contents == list(self.objects.values())
         headers = client.head_bucket(Bucket=self.name)["ResponseMetadata"]["HTTPHeaders"]
         assert int(headers.get("x-fhv-object-count", len(self.objects))) == len(self.objects)
-        self.cluster.run("verify", self.name)
+        if verifies_copies:
+            self.cluster.run("verify", self.name)
 
 
 def run_concurrently(function, arguments):

@@ -41,7 +41,10 @@ void check_shard_map(const std::map<VolumeId, VolumeHistory>& volumes, const Con
   for (std::uint32_t index = 1; index < count_shards(properties); ++index) {
     const auto shard = volumes.find(get_shard_id(root->first, properties, index));
     if (shard != volumes.end() && shard->second.is_live()) continue;
-    if (shard != volumes.end() && shard->second.is_unobserved && !shard->second.get_latest().is_deleted) continue;
+    // Two members that are retired while they run can have cancelled a claim, which the third then activates (R21).
+    if (shard != volumes.end() && shard->second.is_unobserved &&
+        (!shard->second.get_latest().is_deleted || shard->second.get_latest().generation == 1))
+      continue;
     report.record_violation("adopted shard is not live: {} of {}", index,
                             format_configuration(root->second.get_latest()));
   }

@@ -159,7 +159,7 @@ class Workload:
             elif kind == "bucket":
                 clients.append(BucketClient(*identity, self.get_endpoint(kind, retry_timeout).create_client(key)))
                 clients[-1].has_shards = "shard_size" in spec
-                if spec.get("shard_size", 0) > SPLIT_SHARD_SIZE and not self.has_large_keys:
+                if clients[-1].has_shards and name not in self.split_names and not self.has_large_keys:
                     clients[-1].value_padding = MAX_ROOT_OBJECT_SIZE
             else:
                 self.servers.append(self.cluster.start_mount(name, "--retry-timeout", retry_timeout))
