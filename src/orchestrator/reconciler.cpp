@@ -261,9 +261,16 @@ std::set<std::string> Reconciler::list_draining_names() const {
 }
 
 // A new disk under the name of a drained node can gain moves and roles before its first probe, and a plan would undo
-// them. So the view is followed by a query of the unresponsive draining nodes, if a volume depends on them.
+// them. So the view is followed by a query of the unresponsive draining nodes, if a volume depends on them. So it
+// is once for each move to another unresponsive node, which may have returned for that move.
 Task<> Reconciler::scan_returned_nodes() {
   std::set<std::string> names = list_draining_names();
+  const std::set<MoveId> checked_moves = std::exchange(moves_to_unresponsive_nodes_, {});
+  for (const auto& [id, volume] : view_.volumes) {
+    if (!volume.move || view_.nodes.get_status(volume.move->plan.destination_name)) continue;
+    moves_to_unresponsive_nodes_.insert(volume.move->plan.id);
+    if (!checked_moves.contains(volume.move->plan.id)) names.insert(volume.move->plan.destination_name);
+  }
   std::vector<NodeEntry> entries;
   for (const NodeView& node : view_.nodes) {
     if (!node.status && names.contains(node.entry.name)) entries.push_back(node.entry);

@@ -121,7 +121,8 @@ class Reconciler {
   Instant audit_retry_time_;  // Until then, a node that may lack records causes no read of the archived records.
   Instant name_index_scan_time_ = get_time();  // When the name index was last compared with a scan.
   bool is_updating_name_index_ = false;
-  Instant node_return_time_;  // When answering_boots_ last gained an element.
+  Instant node_return_time_;                      // When answering_boots_ last gained an element.
+  std::set<MoveId> moves_to_unresponsive_nodes_;  // Those whose destination has been queried.
   std::set<BootId> answering_boots_;
   std::set<NodeId> drained_ids_;                        // The draining nodes without a role.
   std::map<std::string, NodeStatus> scanned_statuses_;  // Of the nodes that answered the last full scan.

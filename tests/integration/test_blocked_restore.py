@@ -35,6 +35,10 @@ def blocked_cluster(create_cluster):
             cluster.set_breakpoint("restore", "checked")
             command = cluster.spawn("snapshot", "restore", "disk@first")
             wait_until(lambda: read_process_state(command.pid) == "T", "the restore to pass its checks")
+            for node_name in ("n0", "n1", "n2"):
+                cluster.kill(node_name)  # That ends its reservations.
+            cluster.start_all()
+            cluster.wait_until_healthy("disk")
 
     command.send_signal(signal.SIGCONT)
     assert "bytes free" in command.communicate(timeout=60)[1]

@@ -56,15 +56,16 @@ class Driver(CsiClient):
         self.cluster = cluster
         self.socket_path = cluster.root / "csi.sock"
         self.start()
-        super().__init__(f"unix:{self.socket_path}")
 
     def start(self):
         self.process = subprocess.Popen(
             ["setpriv", "--pdeathsig", "KILL", DRIVER, "--socket", self.socket_path, "--binary", self.cluster.binary],
             env=self.cluster.environment, stdout=subprocess.PIPE)
         assert self.process.stdout.readline().startswith(b"Serving CSI")
+        super().__init__(f"unix:{self.socket_path}")
 
     def kill(self):
+        self.channel.close()  # Its next call could otherwise use the broken connection.
         self.process.kill()
         self.process.communicate()
 
