@@ -69,8 +69,9 @@ std::string format_up_commands(const std::string& device) {
   return fmt::format("link set {0} addrgenmode none\nlink set {0} up\n", device);
 }
 
+// A client that already sends to `address` can have caused an incomplete entry, on which `add` would fail.
 std::string format_neighbour_command(const std::string& address, std::string_view mac, const std::string& device) {
-  return fmt::format("neighbour add {} lladdr {} dev {} nud permanent\n", address, mac, device);
+  return fmt::format("neighbour replace {} lladdr {} dev {} nud permanent\n", address, mac, device);
 }
 
 std::string format_router_port_commands(const std::string& device, const std::string& endpoint_address) {
