@@ -19,4 +19,4 @@ shells that appended to one log through two mounts kept 1,100 of 2,000 records, 
 the call itself: `fuse_dev_do_write` rejects a reply with `ERESTARTSYS`.
 
 **Test:** `tests/integration/test_file_recalls.py`: `test_offset_after_an_append_follows_another_mounts_changes`.
-tests/known_bugs/scripts/append_leaves_wrong_offset.py shows the limit.
+`tests/known_bugs/test_mount_limits.py` shows the limit.

@@ -19,4 +19,4 @@ of their own bucket, and exposes them to a deletion by age.
 
 **Cost:** None.
 
-**Test:** `copy_hides_changed_file.py` in `tests/known_bugs`.
+**Test:** `test_bucket_limits.py` in `tests/known_bugs`.

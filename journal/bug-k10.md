@@ -16,4 +16,4 @@ that the gateway could refuse. `O_DIRECT` and `fhv mount` are not affected.
 
 **Cost:** None.
 
-**Test:** `k10.py` in `tests/known_bugs` shows it in a guest.
+**Test:** `test_nfs_limits.py` in `tests/known_bugs` shows it in a guest.

@@ -18,4 +18,4 @@ be removed, but a handoff of milliseconds would then fail a whole upload. bug-nb
 
 **Cost:** None.
 
-**Test:** `k18.py` in `tests/known_bugs` shows the page fault.
+**Test:** `test_mount_limits.py` in `tests/known_bugs` shows the page fault.

@@ -25,5 +25,5 @@ get's first second still has only the grace period: a lease from the start would
 and keep every version that was read.
 
 **Test:** `GetKeepsAVersionThatIsDeletedDuringAPartition` in `tests/unit/bucket/gateway_fault_test.cpp`, and
-`ReaderLeaseOutlastsAPartitionAndAClockJump` in `tests/unit/bucket/overhead_test.cpp`. For the remainder, `k19.py` in
+`ReaderLeaseOutlastsAPartitionAndAClockJump` in `tests/unit/bucket/overhead_test.cpp`. For the remainder, `test_open_bugs.py` in
 `tests/known_bugs`.

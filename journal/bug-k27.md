@@ -16,4 +16,4 @@ the whole limit that it gets today. That was not built.
 
 **Cost:** While no member answers, each retry of a report takes up to 1 s longer. No request waits for it.
 
-**Test:** `LimitedDisk.ShardsReportThroughAnotherMemberOfTheRoot`. `k27.py` in `tests/known_bugs` shows the rest.
+**Test:** `LimitedDisk.ShardsReportThroughAnotherMemberOfTheRoot`. `test_open_bugs.py` in `tests/known_bugs` shows the rest.

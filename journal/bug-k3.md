@@ -24,5 +24,5 @@ resends after such an outage, and a TCP acknowledgement of the reply proves no r
 **Cost:** The fix of K2 widened this bug for WRITE from 2 minutes to a day. That of
 [late resends](bug-outage_after_reconnect_repeats_nfs_write.md) widened it from 4,096 calls or 5 idle seconds.
 
-**Test:** `k3.py` in `tests/known_bugs` shows it. `test_resent_calls_run_once_across_a_move_and_another_gateway` in
+**Test:** `test_nfs_limits.py` in `tests/known_bugs` shows it. `test_resent_calls_run_once_across_a_move_and_another_gateway` in
 `tests/integration/test_nfs.py` sends the same bytes, and requires the stored replies.

@@ -20,4 +20,4 @@ applied over an inconsistent index, and a checkpoint releases the log record fro
 
 **Cost:** None.
 
-**Test:** `k33.py` in `tests/known_bugs`.
+**Test:** `test_bucket_limits.py` in `tests/known_bugs`.

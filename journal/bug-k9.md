@@ -13,4 +13,4 @@ through `init_special_inode`. The kernel then uses its local lock table, and sen
 
 **Cost:** None.
 
-**Test:** tests/known_bugs/scripts/k9.py, an expected failure.
+**Test:** `tests/known_bugs/test_mount_limits.py`, an expected failure.

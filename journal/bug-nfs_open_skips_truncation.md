@@ -22,4 +22,4 @@ the source of `nfs_atomic_open_v23`, later kernels send that call without a look
 
 **Cost:** None.
 
-**Test:** `nfs_open_skips_truncation.py` in `tests/known_bugs` shows it in a guest.
+**Test:** `test_nfs_limits.py` in `tests/known_bugs` shows it in a guest.

@@ -68,4 +68,4 @@ No fix is left to try:
 - The mount could keep each dropped page in a pipe, and write later changes of it back. Nothing reports the end of a pin, so it would keep and compare
   all of them for ever, and a load after the read would still miss the data. This was not built.
 
-`tests/known_bugs/scripts/read_into_mapping_is_lost.py` shows the limit.
+`tests/known_bugs/test_mount_limits.py` shows the limit.

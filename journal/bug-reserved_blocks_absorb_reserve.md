@@ -19,5 +19,5 @@ on such a host the unit would not start at all. A refusal to format would refuse
 
 **Cost:** None.
 
-**Test:** `reserved_blocks_absorb_reserve.py` in `tests/known_bugs`.
+**Test:** `test_open_bugs.py` in `tests/known_bugs`.
 `test_unprivileged_node_starts_after_root_has_filled_*` tests the installation guide's options.
