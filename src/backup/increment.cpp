@@ -2,6 +2,7 @@
 // commits, the root's owner turns it into that restore (volume/snapshot/import_commands.cpp).
 
 #include "backup/import.h"
+#include "backup/tree_changes.h"
 #include "client/snapshot_client.h"
 #include "fleet/snapshots.h"
 #include "io/partial_effect.h"
@@ -96,7 +97,7 @@ class IncrementImporter {
       : transport_(transport), root_(std::move(root)), header_(header) {}
 
   // Checks what needs neither the stream's data nor the lock.
-  Task<Status> check_disk() {
+  Task<Status> check_volume() {
     FHV_TRY_VALUE(co_return, catalog, co_await wait_until_unlocked(*root_));
     for (const SnapshotInfo& snapshot : catalog.snapshots) {
       if (snapshot.id.value == header_.base->id) base_ = snapshot;
@@ -106,10 +107,9 @@ class IncrementImporter {
     }
     if (!is_complete(base_)) {
       co_return make_error(ErrorCode::wrong_state,
-                           "the stream is based on snapshot '{}' with id {:016x}, which disk '{}' lacks; import the "
+                           "the stream is based on snapshot '{}' with id {:016x}, which {} '{}' lacks; import the "
                            "earlier streams first",
-                           format_snapshot_path({header_.volume_name, header_.base->name}), header_.base->id,
-                           get_name());
+                           format_snapshot_path({header_.volume_name, header_.base->name}), header_.base->id, get_noun(), get_name());
     }
     co_return co_await check_restorable(transport_, *root_, base_);
   }
@@ -134,15 +134,17 @@ class IncrementImporter {
     const Result<Catalog> catalog = co_await wait_until_unlocked(*root_, number_);
     if (catalog) co_return status;
     if (!status) {
-      co_return make_error(ErrorCode::unknown, "{}; the disk refuses I/O until this is resolved: {}",
+      co_return make_error(ErrorCode::unknown, "{}; the volume refuses I/O until this is resolved: {}",
                            status.error().message, catalog.error().message);
     }
-    co_return make_error(ErrorCode::unknown, "the import into disk '{}' ends once this is resolved: {}", get_name(),
+    co_return make_error(ErrorCode::unknown, "the import into volume '{}' ends once this is resolved: {}", get_name(),
                          catalog.error().message);
   }
 
  private:
   const std::string& get_name() const { return root_->get_configuration().properties.name; }
+  bool is_tree() const { return header_.kind == VolumeKind::file; }
+  std::string_view get_noun() const { return is_tree() ? "file tree" : "disk"; }
   std::string format_path(const std::string& name) const { return format_snapshot_path({get_name(), name}); }
 
   // Waits for a restore, and for an import until its importer proves to be alive. With `own_number`, an import with
@@ -155,12 +157,12 @@ class IncrementImporter {
       if (!restore || (own_number != 0 && restore->pending_import && restore->number != own_number)) co_return catalog;
       const std::string& name = root.get_configuration().properties.name;
       if (restore->failure)
-        co_return make_error(ErrorCode::wrong_state, "disk '{}' is being restored: {}", name,
+        co_return make_error(ErrorCode::wrong_state, "volume '{}' is being restored: {}", name,
                              restore->failure->message);
       if (restore->pending_import && own_number == 0) {
         const std::pair renewal(restore->number, restore->pending_import->renewal_count);
         if (first_renewal.value_or(renewal) != renewal && is_open_import(*restore))
-          co_return make_error(ErrorCode::busy, "another import into disk '{}' is running", name);
+          co_return make_error(ErrorCode::busy, "another import into volume '{}' is running", name);
         first_renewal = renewal;
       }
       co_await sleep_for(interval);
@@ -182,9 +184,9 @@ class IncrementImporter {
   Task<Status> lock_shards() {
     FHV_TRY_VALUE(co_return, catalog, co_await fetch_catalog(*root_));
     if (!catalog.state.restore || catalog.state.restore->number != number_)
-      co_return make_error(ErrorCode::fenced, "the import into disk '{}' has timed out", get_name());
+      co_return make_error(ErrorCode::fenced, "the import into volume '{}' has timed out", get_name());
     properties_ = root_->get_configuration().properties;
-    shards_.assign(count_shards(properties_), root_);
+    shards_.assign(count_cut_shards(properties_), root_);
     std::vector<Task<Status>> locks;
     locks.reserve(shards_.size());
     for (std::uint32_t index = 0; index < shards_.size(); ++index) locks.push_back(lock_shard(index, catalog));
@@ -199,14 +201,19 @@ class IncrementImporter {
       shards_[index] = shard;
       FHV_TRY(co_return, co_await execute_command(*shard, command));
     }
-    ShardComparison comparison(*shards_[index], command.source_cut, number_);
-    FHV_TRY(co_return, co_await comparison.compare_shard());
-    if (!comparison.has_difference()) co_return Status();
+    if (is_tree()) {
+      FHV_TRY_VALUE(co_return, is_equal, co_await compare_tree(root_, command.source_cut, number_));
+      if (is_equal) co_return Status();
+    } else {
+      ShardComparison comparison(*shards_[index], command.source_cut, number_);
+      FHV_TRY(co_return, co_await comparison.compare_shard());
+      if (!comparison.has_difference()) co_return Status();
+    }
     co_return make_error(
         ErrorCode::wrong_state,
-        "disk '{}' differs from snapshot '{}', on which the stream is based; `fhv snapshot restore {}` "
+        "{} '{}' differs from snapshot '{}', on which the stream is based; `fhv snapshot restore {}` "
         "returns it to that",
-        get_name(), base_.name, format_path(base_.name));
+get_noun(), get_name(), base_.name, format_path(base_.name));
   }
 
   Task<Status> confirm_locks() {
@@ -222,15 +229,15 @@ class IncrementImporter {
     if (shard.restore && shard.restore->is_import && shard.restore->number == number_) co_return Status();
     co_return make_error(
         ErrorCode::fenced,
-        "shard {} of disk '{}' has lost the import's lock, since a loss was accepted or the import has timed out",
-        index, get_name());
+        "shard {} of {} '{}' has lost the import's lock, since a loss was accepted or the import has timed out",
+        index, get_noun(), get_name());
   }
 
   Task<Status> write_stream(StreamInput& input) {
     FHV_TRY(co_return, co_await advance_stage(ImportStage::writing));
     // Restores, clones and later increments rely on a snapshot having only holes beyond its size.
     std::optional<StreamExtent> hole;
-    if (header_.size_bytes < base_.size_bytes) hole = {header_.size_bytes, base_.size_bytes - header_.size_bytes};
+    if (!is_tree() && header_.size_bytes < base_.size_bytes) hole = {header_.size_bytes, base_.size_bytes - header_.size_bytes};
     const StreamInput::BatchWriter writer = [this](ShardBatch batch) {
       defer_punches(batch);
       return write_batch(std::move(batch));
@@ -253,7 +260,7 @@ class IncrementImporter {
     const auto is_punch = [](const Operation& operation) { return operation.type == Operation::Type::punch_extent; };
     DeferredPunches deferred{batch.shard_index};
     for (const Operation& operation : batch.operations) {
-      if (is_punch(operation)) deferred.ranges.push_back({0, operation.offset, operation.length});
+      if (is_punch(operation)) deferred.ranges.push_back({operation.object, operation.offset, operation.length});
     }
     if (std::erase_if(batch.operations, is_punch) > 0) deferred_punches_.push_back(std::move(deferred));
   }
@@ -262,13 +269,13 @@ class IncrementImporter {
     ShardBatch batch{deferred.shard_index};
     for (const ExtentRange& range : deferred.ranges)
       batch.operations.push_back(
-          {.type = Operation::Type::punch_extent, .offset = range.offset, .length = range.length});
+          {.type = Operation::Type::punch_extent, .object = range.object, .offset = range.offset, .length = range.length});
     co_return co_await write_batch(std::move(batch));
   }
 
   Task<Status> write_batch(ShardBatch batch) {
     if (batch.operations.empty()) co_return Status();
-    IoCall call = make_call(WriteImport{number_, std::move(batch.operations)});
+    IoCall call = make_call(WriteImport{number_, std::move(batch.operations), header_.id_bound});
     call.data = Bytes::concatenate(batch.payload);
     FHV_TRY(co_return, co_await shards_[batch.shard_index]->execute(std::move(call)));
     co_return Status();
@@ -292,22 +299,26 @@ Task<Status> import_increment(Transport& transport, StreamInput& input, const St
   Result<std::shared_ptr<VolumeClient>> root = co_await client->open_volume(name);
   if (!root && root.error().code == ErrorCode::not_found) root.error().message += "; import a full stream first";
   if (!root) co_return std::unexpected(std::move(root.error()));
+  if (const VolumeKind kind = (*root)->get_configuration().properties.kind; kind != header.kind) {
+    co_return make_error(ErrorCode::invalid_argument, "volume '{}' has kind {}, but the stream has kind {}", name,
+                         get_kind_name(kind), get_kind_name(header.kind));
+  }
   IncrementImporter importer(transport, *root, header);
-  FHV_TRY(co_return, co_await importer.check_disk());
+  FHV_TRY(co_return, co_await importer.check_volume());
   const Configuration& configuration = (*root)->get_configuration();
-  const bool grows_disk = header.size_bytes > configuration.properties.size_bytes;
+  const bool grows_disk = header.kind == VolumeKind::block && header.size_bytes > configuration.properties.size_bytes;
   if (!grows_disk) {
     FHV_TRY(co_return, co_await input.verify_ahead(kVerifiedPrefixBytes));
   } else {
     // A disk cannot shrink, so everything that could refuse the stream precedes the growth.
     FHV_TRY(co_return, co_await input.verify_ahead(std::numeric_limits<std::uint64_t>::max()));
-    FHV_TRY(co_return, co_await importer.check_disk());
+    FHV_TRY(co_return, co_await importer.check_volume());
     FHV_TRY(co_return, co_await importer.run_import(nullptr));
     const PropertyChange growth{.size_bytes = header.size_bytes, .expected_id = configuration.volume};
     FHV_TRY(co_return, co_await update_volume(transport, name, growth, std::move(initiator)));
   }
   // A client can have opened the disk while the input was awaited.
-  Status status = co_await importer.check_disk();
+  Status status = co_await importer.check_volume();
   if (status) status = co_await importer.run_import(&input);
   if (status || !grows_disk) co_return status;
   co_return make_partial_failure(status.error(), fmt::format("disk '{}' has grown, but the import failed", name));

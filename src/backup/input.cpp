@@ -50,6 +50,26 @@ ShardBatch take_batch(const VolumeProperties& root, std::span<StreamExtent>& ext
   return batch;
 }
 
+// The same for a file tree, whose root takes all writes.
+ShardBatch take_tree_batch(std::span<StreamExtent>& extents) {
+  using Type = Operation::Type;
+  ShardBatch batch;
+  for (StreamExtent& extent : std::exchange(extents, {})) {
+    const bool is_removal = extent.data.empty();
+    if (extent.key.empty()) {
+      batch.operations.push_back(
+          {is_removal ? Type::punch_extent : Type::write_extent, {}, extent.inode, extent.offset, extent.length});
+      if (!is_removal) batch.payload.push_back(std::move(extent.data));
+    } else {
+      batch.record_bytes += extent.key.size() + extent.data.size();
+      batch.operations.push_back({.type = is_removal ? Type::delete_key : Type::put_key,
+                                  .key = std::move(extent.key),
+                                  .data = std::move(extent.data)});
+    }
+  }
+  return batch;
+}
+
 }  // namespace
 
 StreamInput::StreamInput(int descriptor, StreamObserver observer)
@@ -86,14 +106,17 @@ Task<Status> StreamInput::copy_extents(const VolumeProperties& root, std::size_t
   while (!has_ended_) {
     FHV_TRY_VALUE(co_return, extents, co_await run_on_worker([this] { return read_extents(); }));
     if (has_ended_ && final_extent) extents.push_back(*final_extent);
-    if (!extents.empty()) observer_(extents.back().offset + extents.back().length, root.size_bytes);
+    const bool is_tree = root.kind == VolumeKind::file;
+    if (is_tree) observer_(copied_bytes_, 0);
+    if (!is_tree && !extents.empty()) observer_(extents.back().offset + extents.back().length, root.size_bytes);
     for (std::span<StreamExtent> rest = extents; !rest.empty(); writing_bytes += writes.back().second) {
       for (; writing_bytes >= window_bytes || writes.size() >= kMaxWriteCount; writes.pop_front()) {
         FHV_TRY(co_return, co_await writes.front().first);
         writing_bytes -= writes.front().second;
       }
-      ShardBatch batch = take_batch(root, rest);
-      const std::size_t size = get_total_size(batch.payload);
+      ShardBatch batch = is_tree ? take_tree_batch(rest) : take_batch(root, rest);
+      const std::size_t size = get_total_size(batch.payload) + batch.record_bytes;
+      copied_bytes_ += size;
       writes.emplace_back(start_task(scope, write_batch(std::move(batch))), size);
     }
   }

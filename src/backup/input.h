@@ -12,6 +12,7 @@ struct ShardBatch {
   std::uint32_t shard_index = 0;
   std::vector<Operation> operations;  // Each write_extent has `length` instead of `data`.
   ByteChain payload;                  // Their data, in order.
+  std::size_t record_bytes = 0;  // Of the keys and values in `operations`.
 };
 
 // Reads and verifies a stream on a worker thread. It needs an EventLoop, and its tasks must not be cancelled.
@@ -41,6 +42,7 @@ class StreamInput {
   const StreamObserver observer_;
   StreamDecoder decoder_{[this](std::size_t length) { return read_bytes(length); }};
   bool has_ended_ = false;
+  std::uint64_t copied_bytes_ = 0;
   UniqueDescriptor temporary_file_;
   bool is_recording_ = false;
   std::uint64_t recorded_bytes_ = 0;  // In the temporary file, and not read from there yet.

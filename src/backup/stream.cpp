@@ -8,17 +8,21 @@
 #include "base/try.h"
 #include "ownership/configuration.h"
 #include "store/packed_changes.h"
+#include "volume/file/snapshot_support.h"
 
 namespace fhv::backup {
 namespace {
 
 static_assert(std::endian::native == std::endian::little);
 
-constexpr std::string_view kMagic = "fhv-disk";
+constexpr std::string_view kDiskMagic = "fhv-disk";
+constexpr std::string_view kTreeMagic = "fhv-tree";
+// Leaves room for the ids that an imported tree issues.
+constexpr std::uint64_t kMaxIdBound = 1ULL << 63;
 constexpr std::uint64_t kVersion = 1;
 constexpr std::size_t kMaxHeaderSize = 64 * kKiB;
 
-enum class RecordType : std::uint32_t { header = 1, data, hole, end };
+enum class RecordType : std::uint32_t { header = 1, data, hole, end, tree_record, file };
 
 // Precedes the payload of a record.
 struct RecordPrefix {
@@ -75,7 +79,7 @@ std::optional<SnapshotLabel> parse_label(const nlohmann::json& object) {
   return label;
 }
 
-Result<StreamHeader> parse_header(std::string_view text) {
+Result<StreamHeader> parse_header(std::string_view text, VolumeKind kind) {
   const auto error = make_error(ErrorCode::corrupt, "the stream has the malformed header {:?}", text.substr(0, 400));
   // A parser callback discards what is nested deeper than any header, since copies of a value are recursive.
   const auto is_shallow = [](int depth, nlohmann::json::parse_event_t, const nlohmann::json&) { return depth <= 2; };
@@ -83,8 +87,9 @@ Result<StreamHeader> parse_header(std::string_view text) {
   if (!object.is_object()) return error;
   object.emplace("tenant", "");
   for (const char* key : {"iops_limit", "bandwidth_limit"}) object.emplace(key, 0U);
+  if (kind == VolumeKind::block) object["id_bound"] = 0U;
   if (!object["volume"].is_string() || !object["tenant"].is_string()) return error;
-  for (const char* key : {"size", "shard_size", "created_unix_ms", "iops_limit", "bandwidth_limit"}) {
+  for (const char* key : {"size", "shard_size", "created_unix_ms", "iops_limit", "bandwidth_limit", "id_bound"}) {
     if (!object[key].is_number_unsigned()) return error;
   }
   const std::optional<SnapshotLabel> snapshot = parse_label(object["snapshot"]), base = parse_label(object["base"]);
@@ -97,15 +102,17 @@ Result<StreamHeader> parse_header(std::string_view text) {
                       .created_unix_ms = object["created_unix_ms"].get<std::uint64_t>(),
                       .tenant = object["tenant"].get<std::string>(),
                       .iops_limit = object["iops_limit"].get<std::uint64_t>(),
-                      .bandwidth_limit = object["bandwidth_limit"].get<std::uint64_t>()};
-  if (!validate_properties({.name = header.volume_name, .size_bytes = header.size_bytes})) return error;
+                      .bandwidth_limit = object["bandwidth_limit"].get<std::uint64_t>(),
+ .kind = kind, .id_bound = object["id_bound"].get<std::uint64_t>()};
+  if (header.id_bound > kMaxIdBound) return error;
+  if (!validate_properties({.name = header.volume_name, .kind = kind, .size_bytes = header.size_bytes})) return error;
   return header;
 }
 
 }  // namespace
 
 void StreamEncoder::append_header(ByteChain& output, const StreamHeader& header) {
-  const nlohmann::json object = {{"volume", header.volume_name},
+  nlohmann::json object = {{"volume", header.volume_name},
                                  {"snapshot", format_label(header.snapshot)},
                                  {"base", header.base ? format_label(*header.base) : nlohmann::json()},
                                  {"size", header.size_bytes},
@@ -114,13 +121,22 @@ void StreamEncoder::append_header(ByteChain& output, const StreamHeader& header)
                                  {"tenant", header.tenant},
                                  {"iops_limit", header.iops_limit},
                                  {"bandwidth_limit", header.bandwidth_limit}};
+  const bool is_tree = header.kind == VolumeKind::file;
+  if (is_tree) object["id_bound"] = header.id_bound;
   // Version 0.4 accepted a tenant that is not UTF-8.
   const std::string text = object.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
-  output.insert(output.end(), {Bytes::copy_from(kMagic), copy_object(kVersion)});
+  output.insert(output.end(), {Bytes::copy_from(is_tree ? kTreeMagic : kDiskMagic), copy_object(kVersion)});
   checksum_ = append_record(output, {RecordType::header}, Bytes::copy_from(text), kVersion);
 }
 
 void StreamEncoder::append_extent(ByteChain& output, StreamExtent extent) {
+  if (!extent.key.empty()) {
+    const RecordPrefix prefix{.type = RecordType::tree_record, .offset = extent.key.size()};
+    checksum_ = append_record(output, prefix, Bytes::copy_from(extent.key.append(extent.data.view())), checksum_);
+    return;
+  }
+  if (std::exchange(inode_, extent.inode) != extent.inode)
+    checksum_ = append_record(output, {.type = RecordType::file, .offset = inode_}, {}, checksum_);
   const RecordPrefix prefix{.type = extent.data.empty() ? RecordType::hole : RecordType::data,
                             .offset = extent.offset,
                             .length = extent.length};
@@ -135,8 +151,9 @@ struct StreamDecoder::Record {
 };
 
 Result<StreamHeader> StreamDecoder::read_header() {
-  FHV_TRY_VALUE(return, magic, read_exactly(kMagic.size()));
-  if (magic.view() != kMagic) {
+  FHV_TRY_VALUE(return, magic, read_exactly(kDiskMagic.size()));
+  is_tree_ = magic.view() == kTreeMagic;
+  if (!is_tree_ && magic.view() != kDiskMagic) {
     return make_error(ErrorCode::corrupt, "the input starts with {:?}, so it is not from `fhv snapshot export`",
                       magic.view());
   }
@@ -149,8 +166,11 @@ Result<StreamHeader> StreamDecoder::read_header() {
   FHV_TRY_VALUE(return, record, read_record());
   if (record.prefix.type != RecordType::header || record.payload.size() > kMaxHeaderSize)
     return make_error(ErrorCode::corrupt, "the stream starts with no header of at most {} bytes", kMaxHeaderSize);
-  Result<StreamHeader> header = parse_header(record.payload.view());
-  if (header) size_bytes_ = header->size_bytes;
+  Result<StreamHeader> header = parse_header(record.payload.view(), is_tree_ ? VolumeKind::file : VolumeKind::block);
+  if (!header) return header;
+  // A tree has no range before its first `file` record.
+  size_bytes_ = is_tree_ ? 0 : header->size_bytes;
+  is_increment_ = header->base.has_value();
   return header;
 }
 
@@ -158,6 +178,14 @@ Result<std::optional<StreamExtent>> StreamDecoder::read_extent() {
   const std::uint64_t start = position_;
   FHV_TRY_VALUE(return, record, read_record());
   const RecordPrefix& prefix = record.prefix;
+  if (is_tree_ && prefix.type == RecordType::tree_record) return parse_tree_record(record, start);
+  if (is_tree_ && prefix.type == RecordType::file && prefix.offset > inode_) {
+    inode_ = prefix.offset;
+    extent_end_ = 0;
+    size_bytes_ = kMaxObjectSize;
+    FHV_TRY_VALUE(return, first_range, read_record());
+    record = std::move(first_range);
+  }
   if (prefix.type == RecordType::end) {
     FHV_TRY_VALUE(return, rest, read_input_(1));
     if (rest.empty()) return std::nullopt;
@@ -173,7 +201,19 @@ Result<std::optional<StreamExtent>> StreamDecoder::read_extent() {
                       start, std::to_underlying(prefix.type), prefix.offset, prefix.length, extent_end_, size_bytes_);
   }
   extent_end_ = prefix.offset + prefix.length;
-  return StreamExtent{prefix.offset, prefix.length, std::move(record.payload)};
+  return StreamExtent{prefix.offset, prefix.length, std::move(record.payload), inode_};
+}
+
+Result<StreamExtent> StreamDecoder::parse_tree_record(const Record& record, std::uint64_t start) {
+  const std::string_view key = record.payload.view().substr(0, record.prefix.offset);
+  const std::size_t value_size = record.payload.size() - key.size();
+  if (key.size() != record.prefix.offset || key.size() > kMaxKeySize || !file::is_backup_key(key) || key <= last_key_ ||
+      inode_ != 0 || value_size > kMaxValueSize || (value_size == 0 && !is_increment_)) {
+    return make_error(ErrorCode::corrupt, "the file tree record at byte {} of the stream is malformed or out of order",
+                      start);
+  }
+  last_key_ = key;
+  return StreamExtent{.data = record.payload.slice(key.size()), .key = last_key_};
 }
 
 Result<StreamDecoder::Record> StreamDecoder::read_record() {

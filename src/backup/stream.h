@@ -1,6 +1,6 @@
 #pragma once
 
-// The backup stream of a disk (docs/formats.md): a header, extents in ascending order, and an end record. The checksum
+// The backup stream of a disk or a file tree (docs/formats.md): a header, extents in ascending order, and an end record. The checksum
 // of each record covers all bytes before it, so a stream is valid only whole and in order. This file performs no I/O.
 
 #include <functional>
@@ -8,6 +8,7 @@
 #include <string>
 
 #include "base/error.h"
+#include "ownership/configuration.h"
 
 namespace fhv::backup {
 
@@ -30,14 +31,18 @@ struct StreamHeader {
   std::string tenant;
   std::uint64_t iops_limit = 0;
   std::uint64_t bandwidth_limit = 0;
+  VolumeKind kind = VolumeKind::block;  // For a file tree, `size_bytes` is the quota.
+  std::uint64_t id_bound = 0;           // Of a file tree, as in snapshot::TreeChanges.
   bool operator==(const StreamHeader&) const = default;
 };
 
-// A range that differs from the base.
+// A range, or one of a file tree's records, that differs from the base. Records precede all ranges.
 struct StreamExtent {
   std::uint64_t offset = 0;
   std::uint64_t length = 0;
   Bytes data;  // `length` bytes, at most kMaxExtentDataSize, or none if the range is deallocated.
+  std::uint64_t inode = 0;  // Of a range in a file tree.
+  std::string key;          // Of a record, which has no range. `data` is its value, or empty if it is deleted.
   bool operator==(const StreamExtent&) const = default;
 };
 
@@ -51,6 +56,7 @@ class StreamEncoder {
 
  private:
   std::uint64_t checksum_ = 0;
+  std::uint64_t inode_ = 0;
 };
 
 // Fails with `corrupt` on any stream that StreamEncoder did not produce, and with `unsupported` on a later version.
@@ -69,6 +75,7 @@ class StreamDecoder {
  private:
   struct Record;
   Result<Record> read_record();
+  Result<StreamExtent> parse_tree_record(const Record& record, std::uint64_t start);
   Result<Bytes> read_exactly(std::size_t length);
 
   ReadFunction read_input_;
@@ -76,6 +83,10 @@ class StreamDecoder {
   std::uint64_t checksum_ = 0;
   std::uint64_t size_bytes_ = 0;
   std::uint64_t extent_end_ = 0;
+  bool is_tree_ = false;
+  bool is_increment_ = false;
+  std::string last_key_;
+  std::uint64_t inode_ = 0;
 };
 
 }  // namespace fhv::backup

@@ -18,7 +18,8 @@ constexpr Duration kRetryTimeout = 60s;
 
 backup::StreamObserver make_progress_observer(ProgressLine& progress) {
   return [&progress](std::uint64_t offset, std::uint64_t size_bytes) {
-    if (progress.is_due()) progress.show(fmt::format("At {} of {}", format_size(offset), format_size(size_bytes)));
+    if (!progress.is_due()) return;
+ progress.show("At " + format_size(offset) + (size_bytes != 0 ? " of " + format_size(size_bytes) : ""));
   };
 }
 
@@ -53,9 +54,7 @@ Task<Status> run_import(const Arguments& arguments, Transport& transport) {
                          "standard input is a terminal; redirect it from a file or a pipe");
   ProgressLine progress;
   backup::StreamInput input(STDIN_FILENO, make_progress_observer(progress));
-  FHV_TRY_VALUE(co_return, header, co_await input.read_header());
-  FHV_TRY(co_return, co_await (header.base ? backup::import_increment(transport, input, header, name, get_initiator())
-                                           : backup::import_new_disk(transport, input, header, spec, get_initiator())));
+  FHV_TRY_VALUE(co_return, header, co_await backup::import_stream(transport, input, spec, get_initiator()));
   progress.clear();
   print_result(arguments.is_json,
                {{"name", name},
@@ -68,24 +67,24 @@ Task<Status> run_import(const Arguments& arguments, Transport& transport) {
 
 const CommandRegistration kExport({
     .name = "snapshot export",
-    .summary = "Write a full or incremental backup of a disk to standard output",
-    .parameters = {{.name = "NAME@SNAPSHOT", .help = "The snapshot of a disk", .is_required = true},
+    .summary = "Write a full or incremental backup of a disk or a file tree to standard output",
+    .parameters = {{.name = "NAME@SNAPSHOT", .help = "The snapshot of a disk or a file tree", .is_required = true},
                    {.name = "--since", .help = "An earlier snapshot; only what has changed since is written"}},
     .run = run_with_transport<run_export, Identity::Role::tenant>,
 });
 
 const CommandRegistration kImport({
     .name = "snapshot import",
-    .summary = "Create a disk from a full backup on standard input, or apply an incremental one",
-    .parameters = {{.name = "NAME", .help = "The disk", .is_required = true},
-                   {.name = "--tenant", .help = "For a new disk: its tenant, instead of the exported disk's"},
+    .summary = "Create a volume from a full backup on standard input, or apply an incremental one",
+    .parameters = {{.name = "NAME", .help = "The volume", .is_required = true},
+                   {.name = "--tenant", .help = "For a new volume: its tenant, instead of the exported volume's"},
                    {.name = "--shard-size",
-                    .help = "For a new disk: the size of a shard, instead of the exported disk's; 0 keeps it whole",
+                    .help = "For a new volume: the size of a shard, instead of the exported volume's; 0 keeps it whole",
                     .type = ValueType::size},
                    {.name = "--owner",
-                    .help = "For a new disk: the owner's node; keeps the disk whole",
+                    .help = "For a new volume: the owner's node; keeps the volume whole",
                     .type = ValueType::node},
-                   {.name = "--mirror", .help = "For a new disk: the mirror's node", .type = ValueType::node}},
+                   {.name = "--mirror", .help = "For a new volume: the mirror's node", .type = ValueType::node}},
     .run = run_with_transport<run_import>,
 });
 

@@ -57,8 +57,18 @@ Result<DecodedStream> decode_stream(std::string_view input) {
   for (std::uint64_t previous_end = 0;;) {
     FHV_TRY_VALUE(return, extent, decoder.read_extent());
     if (!extent) break;
+    const bool is_tree = header.kind == VolumeKind::file;
+    const StreamExtent previous = stream.extents.empty() ? StreamExtent{} : stream.extents.back();
+    if (!extent->key.empty()) {
+      FHV_CHECK(is_tree && previous.inode == 0 && previous.key < extent->key && !is_reserved_key(extent->key));
+      FHV_CHECK(extent->key.size() <= kMaxKeySize && extent->data.size() <= kMaxValueSize);
+      stream.extents.push_back(*extent);
+      continue;
+    }
+    FHV_CHECK(is_tree == (extent->inode != 0) && previous.inode <= extent->inode);
+    if (previous.inode != extent->inode) previous_end = 0;
     const std::uint64_t end = extent->offset + extent->length;
-    FHV_CHECK(previous_end <= extent->offset && extent->offset < end && end <= header.size_bytes);
+    FHV_CHECK(previous_end <= extent->offset && extent->offset < end && end <= (is_tree ? kMaxObjectSize : header.size_bytes));
     FHV_CHECK(extent->data.empty() || extent->data.size() == extent->length);
     previous_end = end;
     stream.extents.push_back(*extent);

@@ -227,7 +227,7 @@ def test_export_names_what_is_wrong(shared_cluster, gateway):
                                        ([f"{name}@b", "--since", "z"], 3, 'no snapshot "z"'),
                                        ([f"{name}@b", "--since", "c"], 2, "not earlier"),
                                        ([f"{name}@b", "--since", "b"], 2, "not earlier"),
-                                       ([f"{name}@b", "--since", ""], 2, ""), ([f"{tree}@a"], 2, "kind file")]:
+                                       ([f"{name}@b", "--since", ""], 2, ""), ([f"{tree}@b"], 3, "no snapshot")]:
         result = shared_cluster.run("snapshot", "export", *arguments, expected_status=status)
         assert message in result.stderr and not result.stdout
     with open("/dev/full", "wb") as output:

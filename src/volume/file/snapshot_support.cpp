@@ -1,5 +1,7 @@
 #include "volume/file/snapshot_support.h"
 
+#include "base/try.h"
+#include "volume/file/loss_offset.h"
 #include "volume/file/tree.h"
 
 namespace fhv::file {
@@ -8,7 +10,65 @@ namespace {
 // Further locks and capabilities stay. They have no effect without their sessions.
 constexpr std::size_t kMaxDeletedKeyCount = 4096;
 
+KeyValue make_offset_record(const LossOffset& offset) {
+  Encoder encoder;
+  encoder.write(kFormatVersion);
+  encoder.write(offset);
+  return {make_key(KeyType::loss_offset), Bytes::concatenate(std::move(encoder).finish())};
+}
+
+Result<LossOffset> load_loss_offset(Transaction& transaction) {
+  const Bytes payload;
+  Tree tree(transaction, {}, payload);
+  const std::optional<LossOffset> stored = tree.load_record<LossOffset>(make_key(KeyType::loss_offset));
+  if (tree.format_error) return std::unexpected(std::move(*tree.format_error));
+  return stored.value_or(LossOffset{}).get_current(transaction);
+}
+
 }  // namespace
+
+bool is_backup_key(std::string_view key) {
+  if (key.size() <= sizeof(InodeNumber)) return false;
+  const auto type = static_cast<KeyType>(key.front());
+  return type == KeyType::content || type == KeyType::inode || type == KeyType::name || type == KeyType::orphan ||
+         type == KeyType::position || type == KeyType::xattrs;
+}
+
+bool is_equal_record(std::string_view key, const std::optional<Bytes>& first, const std::optional<Bytes>& second) {
+  if (first == second) return true;
+  if (static_cast<KeyType>(key.front()) != KeyType::inode) return false;
+  const auto decode_inode = [](const std::optional<Bytes>& value) -> std::optional<Inode> {
+    if (!value || value->empty()) return std::nullopt;
+    Result<Inode> inode = decode<Inode>(value->view().substr(1));
+    if (!inode) return std::nullopt;
+    inode->attributes.change_time = 0;
+    return *inode;
+  };
+  const std::optional<Inode> first_inode = decode_inode(first), second_inode = decode_inode(second);
+  if (first_inode && second_inode) return encode(*first_inode) == encode(*second_inode);
+  // An empty root directory needs no key, and a restore stores one.
+  const std::optional<Inode>& inode = first_inode ? first_inode : second_inode;
+  if (parse_key_number(key) != kRootInode || !inode || inode->entry_count != 0 || inode->has_xattrs) return false;
+  return inode->attributes.mode == kInitialRootMode && inode->attributes.uid == 0 && inode->attributes.gid == 0;
+}
+
+Result<std::uint64_t> get_id_bound(Transaction& transaction) {
+  FHV_TRY_VALUE(return, offset, load_loss_offset(transaction));
+  return kRootInode + offset.get_unique_sequence(transaction);
+}
+
+Status raise_ids_above(Transaction& transaction, std::uint64_t id_bound) {
+  FHV_TRY_VALUE(return, offset, load_loss_offset(transaction));
+  if (offset.get_unique_sequence(transaction) > id_bound) return {};
+  offset.inherited = id_bound / kSequenceGapPerGeneration + 1;
+  KeyValue record = make_offset_record(offset);
+  transaction.put_value(std::move(record.key), std::move(record.value));
+  return {};
+}
+
+KeyValue make_initial_id_record(VolumeId volume, std::uint64_t id_bound) {
+  return make_offset_record({volume, id_bound / kSequenceGapPerGeneration + 1});
+}
 
 bool is_restored_key(std::string_view key) {
   if (key.empty()) return false;

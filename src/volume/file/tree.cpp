@@ -4,32 +4,23 @@
 #include <bit>
 
 #include "ownership/shards.h"
+#include "volume/file/loss_offset.h"
 
 namespace fhv::file {
 namespace {
 
 constexpr Timestamp kMaxFileTimeLead = 1s / 1ns;
-// Exceeds the number of lost mutations that no node knows of, whose sequences are issued again.
-constexpr Sequence kSequenceGapPerGeneration = Sequence{1} << 32;
-
-// The multiple of kSequenceGapPerGeneration that `volume` has used. A clone inherits it, unlike the configuration.
-struct LossOffset {
-  VolumeId volume;
-  Generation inherited = 0;
-  Generation own = 0;
-  bool operator==(const LossOffset&) const = default;
-};
 
 void append_number(std::string& key, std::uint64_t number) {
   const std::uint64_t big_endian = std::byteswap(number);
   key.append(reinterpret_cast<const char*>(&big_endian), sizeof big_endian);
 }
 
-// The root of an empty volume. Like /tmp, every user may create files in it.
+// The root of an empty volume.
 Inode make_initial_root(const VolumeProperties& properties) {
   const auto time = static_cast<Timestamp>(properties.created_unix_ms * 1'000'000);
   return {.attributes = {.inode = kRootInode,
-                         .mode = S_IFDIR | S_ISVTX | ACCESSPERMS,
+                         .mode = kInitialRootMode,
                          .link_count = 2,
                          .access_time = time,
                          .modify_time = time,
@@ -113,10 +104,9 @@ void Tree::free_inode(const Inode& inode) {
 Sequence Tree::get_unique_sequence() {
   const std::string key = make_key(KeyType::loss_offset);
   const LossOffset stored = load_record<LossOffset>(key).value_or(LossOffset{});
-  LossOffset offset{transaction.get_volume_id(), stored.inherited, transaction.get_loss_generation()};
-  if (stored.volume != offset.volume) offset.inherited += stored.own;
+  const LossOffset offset = stored.get_current(transaction);
   if (offset.own != 0 && offset != stored) store_record(key, offset);
-  return transaction.get_sequence() + (offset.inherited + offset.own) * kSequenceGapPerGeneration;
+  return offset.get_unique_sequence(transaction);
 }
 
 // NFS clients detect changes by this value, and the next owner's clock may be behind.

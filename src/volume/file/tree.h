@@ -25,6 +25,8 @@ namespace fhv::file {
 inline constexpr std::uint8_t kFormatVersion = 1;
 // The cookies of "." and ".." are 1 and 2.
 inline constexpr std::uint64_t kFirstEntryCookie = 3;
+// Like /tmp, the root of an empty volume lets every user create files.
+inline constexpr std::uint32_t kInitialRootMode = S_IFDIR | S_ISVTX | ACCESSPERMS;
 
 enum class KeyType : char {
   content = 'c',

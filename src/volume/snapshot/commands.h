@@ -350,6 +350,25 @@ struct WriteImport {
   using Reply = EmptyReply;
   CutNumber number = 0;
   std::vector<Operation> operations;
+  std::uint64_t id_bound = 0;  // For a file tree, as in TreeChanges. Its later ids are higher.
+};
+
+struct TreeChanges {
+  // In address order: the content records with their values, and then ranges of files, without data or locations.
+  std::vector<Operation> operations;
+  Address next;
+  std::uint64_t id_bound = 0;  // No inode number or session id that the tree has issued is higher.
+};
+
+// To the root of a file tree. Lists a prefix, from `start` on, of what was written or removed between two cuts.
+struct ListTreeChanges {
+  static constexpr Access kAccess = Access::tenant_read;
+  using Reply = TreeChanges;
+  CutNumber earlier_cut = 0;  // 0 is the empty tree.
+  CutNumber later_cut = 0;    // 0 is the current content.
+  Address start;
+  // Omits the records and the holes that equal those of `earlier_cut`, apart from change times, as after a restore.
+  bool omits_equal_content = false;
 };
 
 // See readers.h.
@@ -376,7 +395,7 @@ using Command =
                  ConfirmSynchronization, ReportRestoreFailure, Synchronize, Cut, CheckCut, DescribeShard, BeginRestore,
                  EndRestore, ReadDifference, WriteDifference, ReportShardFailure, DescribeCut, BeginImport,
                  AdvanceImport, WriteImport, MeasureRestore, RecordReaders, file::DescribeDataShard, file::AppendBlob,
-                 file::ReadBlobRanges, file::ListBlobRanges, file::FreeBlobRanges>;
+                 file::ReadBlobRanges, file::ListBlobRanges, file::FreeBlobRanges, ListTreeChanges>;
 
 // The codec is instantiated once, here.
 Bytes encode_command(const Command& command);

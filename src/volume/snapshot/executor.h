@@ -58,6 +58,9 @@ Result<Difference> run_command(Transaction& transaction, const ReadDifference& c
 Result<EmptyReply> run_command(Transaction& transaction, const WriteDifference& command, const Bytes& data);
 Result<EmptyReply> run_command(Transaction& transaction, const ReportShardFailure& command);
 
+// In tree_changes.cpp.
+Result<TreeChanges> run_command(Transaction& transaction, const ListTreeChanges& command);
+
 // In import_commands.cpp.
 Result<CutNumber> run_command(Transaction& transaction, const BeginImport& command);
 Result<EmptyReply> run_command(Transaction& transaction, const AdvanceImport& command);

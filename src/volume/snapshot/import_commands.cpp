@@ -7,6 +7,7 @@
 //   aborted    Nothing was written, and the root's owner ends the restore.
 
 #include "ownership/shards.h"
+#include "volume/file/snapshot_support.h"
 #include "volume/snapshot/executor.h"
 #include "volume/snapshot/initial_keys.h"
 #include "volume/snapshot/path.h"
@@ -15,7 +16,7 @@ namespace fhv::snapshot {
 
 Result<CutNumber> run_command(Transaction& transaction, const BeginImport& command) {
   const VolumeProperties& properties = transaction.get_properties();
-  if (properties.kind != VolumeKind::block || command.snapshot.size_bytes > properties.size_bytes) {
+  if (properties.kind != VolumeKind::file && command.snapshot.size_bytes > properties.size_bytes) {
     return make_error(ErrorCode::invalid_argument, "volume '{}' is not a disk of at least {} bytes", properties.name,
                       command.snapshot.size_bytes);
   }
@@ -30,7 +31,7 @@ Result<EmptyReply> run_command(Transaction& transaction, const AdvanceImport& co
   FHV_TRY_VALUE(return, catalog, run_command(transaction, List{}));
   std::optional<PendingRestore>& restore = catalog.state.restore;
   if (!restore || restore->number != command.number || !is_open_import(*restore)) {
-    return make_error(ErrorCode::fenced, "the import into disk '{}' has timed out", transaction.get_properties().name);
+    return make_error(ErrorCode::fenced, "the import into volume '{}' has timed out", transaction.get_properties().name);
   }
   PendingImport& pending = *restore->pending_import;
   if (pending.stage == ImportStage::writing && command.stage == ImportStage::aborted) {
@@ -51,10 +52,22 @@ Result<EmptyReply> run_command(Transaction& transaction, const AdvanceImport& co
 Result<EmptyReply> run_command(Transaction& transaction, const WriteImport& command, const Bytes& data) {
   const VolumeProperties& properties = transaction.get_properties();
   FHV_TRY_VALUE(return, is_locked, is_locked_by_import(transaction, command.number));
-  if (!is_locked) return make_error(ErrorCode::fenced, "the import into disk '{}' has timed out", properties.name);
-  const std::uint64_t size = get_local_size(properties);
+  if (!is_locked) return make_error(ErrorCode::fenced, "the import into volume '{}' has timed out", properties.name);
+  const bool is_tree = properties.kind == VolumeKind::file;
+  if (is_tree) FHV_TRY(return, file::raise_ids_above(transaction, command.id_bound));
+  const std::uint64_t size = is_tree ? kMaxObjectSize : get_local_size(properties);
   std::size_t position = 0;
   for (const Operation& operation : command.operations) {
+    const bool is_record = is_tree && file::is_backup_key(operation.key);
+    if (is_record && operation.type == Operation::Type::put_key) {
+      transaction.put_value(operation.key, operation.data);
+      continue;
+    }
+    if (is_record && operation.type == Operation::Type::delete_key) {
+      transaction.delete_key(operation.key);
+      continue;
+    }
+    const std::uint64_t object = is_tree ? operation.object : 0;
     const bool is_write = operation.type == Operation::Type::write_extent && operation.length <= data.size() - position;
     if ((!is_write && operation.type != Operation::Type::punch_extent) || operation.length == 0 ||
         operation.offset > size || operation.length > size - operation.offset) {
@@ -62,10 +75,10 @@ Result<EmptyReply> run_command(Transaction& transaction, const WriteImport& comm
                         operation.offset, get_display_name(properties));
     }
     if (is_write) {
-      transaction.write_extent(0, operation.offset, data.slice(position, operation.length));
+      transaction.write_extent(object, operation.offset, data.slice(position, operation.length));
       position += operation.length;
     } else {
-      transaction.punch_extent({0, operation.offset, operation.length});
+      transaction.punch_extent({object, operation.offset, operation.length});
     }
   }
   return EmptyReply{};
