@@ -82,6 +82,19 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "No orchestrator has scanned the fleet recently. I/O continues, but repairs do not start."
+      - alert: FhvBackupLagging
+        expr: >-
+          (fhv_backup_lag_seconds or label_replace(fhv_backup_listing_age_seconds, "volume", "(listing)", "", ""))
+          > on (job, instance) group_left 3 * fhv_backup_interval_seconds + 900
+        labels: {severity: warning}
+        annotations:
+          summary: "The standby's copy of {{ $labels.volume }} is {{ $value | humanizeDuration }} old."
+      - alert: FhvBackupMissing
+        expr: last_over_time(fhv_backup_interval_seconds[1d]) unless fhv_backup_interval_seconds
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "The backup service at {{ $labels.instance }} has stopped."
       - alert: FhvChecksumMismatch
         # A counter is absent until its first event, which increase() would therefore miss. A restart resets it,
         # so the last term covers the processes that have started within the hour. last_over_time bridges failed scrapes.

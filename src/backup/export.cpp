@@ -183,7 +183,8 @@ class DiskExporter final : public Exporter {
 // Zeros stay allocated, since each inode counts its allocated bytes.
 class TreeExporter final : public Exporter {
  public:
-  TreeExporter(std::shared_ptr<VolumeClient> root, snapshot::CutNumber base_cut, snapshot::CutNumber cut, int descriptor)
+  TreeExporter(std::shared_ptr<VolumeClient> root, snapshot::CutNumber base_cut, snapshot::CutNumber cut,
+               int descriptor)
       : Exporter(descriptor), root_(std::move(root)), base_cut_(base_cut), cut_(cut) {}
 
  private:
@@ -228,7 +229,8 @@ Task<Status> export_snapshot(Client& client, snapshot::SnapshotPath path, std::s
     FHV_TRY_VALUE(co_return, found, co_await snapshot::find_snapshot(*root, path.snapshot_name));
     exported = std::move(found);
   } else {
-    FHV_TRY_VALUE(co_return, opened, co_await block::DiskClient::open_disk(client, format_snapshot_path(path), {}, kAttachTimeout));
+    FHV_TRY_VALUE(co_return, opened,
+                  co_await block::DiskClient::open_disk(client, format_snapshot_path(path), {}, kAttachTimeout));
     disk = std::move(opened);
     exported = *disk->get_snapshot();
   }
@@ -240,7 +242,7 @@ Task<Status> export_snapshot(Client& client, snapshot::SnapshotPath path, std::s
                       .tenant = properties.tenant,
                       .iops_limit = properties.iops_limit,
                       .bandwidth_limit = properties.bandwidth_limit,
- .kind = properties.kind};
+                      .kind = properties.kind};
   if (is_tree) {
     const snapshot::ListTreeChanges command{.later_cut = exported.cut, .start = {.space = Address::Space::end}};
     FHV_TRY_VALUE(co_return, changes, co_await snapshot::execute_command(*root, command));

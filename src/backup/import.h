@@ -11,7 +11,7 @@ namespace fhv::backup {
 // Creates the volume `spec` from a full stream, together with the stream's snapshot. The size and the limits come from
 // `header`, as do the tenant and the shard size unless `spec` has them.
 Task<Status> import_new_volume(Transport& transport, StreamInput& input, const StreamHeader& header, VolumeSpec spec,
-                             std::string initiator);
+                               std::string initiator);
 
 // Applies an incremental stream to volume `name`, and adds the stream's snapshot. Fails with `wrong_state` unless the
 // volume has the base snapshot and the same content as that, and with `busy` if a client has it open.
@@ -19,7 +19,8 @@ Task<Status> import_increment(Transport& transport, StreamInput& input, const St
                               std::string initiator);
 
 // Reads the header from `input`, calls one of the above, and yields the header.
-Task<Result<StreamHeader>> import_stream(Transport& transport, StreamInput& input, VolumeSpec spec, std::string initiator);
+Task<Result<StreamHeader>> import_stream(Transport& transport, StreamInput& input, VolumeSpec spec,
+                                         std::string initiator);
 
 // Without `cut` and `shard_count`.
 inline snapshot::SnapshotInfo make_snapshot_info(const StreamHeader& header) {

@@ -109,7 +109,8 @@ class IncrementImporter {
       co_return make_error(ErrorCode::wrong_state,
                            "the stream is based on snapshot '{}' with id {:016x}, which {} '{}' lacks; import the "
                            "earlier streams first",
-                           format_snapshot_path({header_.volume_name, header_.base->name}), header_.base->id, get_noun(), get_name());
+                           format_snapshot_path({header_.volume_name, header_.base->name}), header_.base->id,
+                           get_noun(), get_name());
     }
     co_return co_await check_restorable(transport_, *root_, base_);
   }
@@ -209,11 +210,10 @@ class IncrementImporter {
       FHV_TRY(co_return, co_await comparison.compare_shard());
       if (!comparison.has_difference()) co_return Status();
     }
-    co_return make_error(
-        ErrorCode::wrong_state,
-        "{} '{}' differs from snapshot '{}', on which the stream is based; `fhv snapshot restore {}` "
-        "returns it to that",
-get_noun(), get_name(), base_.name, format_path(base_.name));
+    co_return make_error(ErrorCode::wrong_state,
+                         "{} '{}' differs from snapshot '{}', on which the stream is based; `fhv snapshot restore {}` "
+                         "returns it to that",
+                         get_noun(), get_name(), base_.name, format_path(base_.name));
   }
 
   Task<Status> confirm_locks() {
@@ -229,15 +229,16 @@ get_noun(), get_name(), base_.name, format_path(base_.name));
     if (shard.restore && shard.restore->is_import && shard.restore->number == number_) co_return Status();
     co_return make_error(
         ErrorCode::fenced,
-        "shard {} of {} '{}' has lost the import's lock, since a loss was accepted or the import has timed out",
-        index, get_noun(), get_name());
+        "shard {} of {} '{}' has lost the import's lock, since a loss was accepted or the import has timed out", index,
+        get_noun(), get_name());
   }
 
   Task<Status> write_stream(StreamInput& input) {
     FHV_TRY(co_return, co_await advance_stage(ImportStage::writing));
     // Restores, clones and later increments rely on a snapshot having only holes beyond its size.
     std::optional<StreamExtent> hole;
-    if (!is_tree() && header_.size_bytes < base_.size_bytes) hole = {header_.size_bytes, base_.size_bytes - header_.size_bytes};
+    if (!is_tree() && header_.size_bytes < base_.size_bytes)
+      hole = {header_.size_bytes, base_.size_bytes - header_.size_bytes};
     const StreamInput::BatchWriter writer = [this](ShardBatch batch) {
       defer_punches(batch);
       return write_batch(std::move(batch));
@@ -268,8 +269,10 @@ get_noun(), get_name(), base_.name, format_path(base_.name));
   Task<Status> write_punches(const DeferredPunches& deferred) {
     ShardBatch batch{deferred.shard_index};
     for (const ExtentRange& range : deferred.ranges)
-      batch.operations.push_back(
-          {.type = Operation::Type::punch_extent, .object = range.object, .offset = range.offset, .length = range.length});
+      batch.operations.push_back({.type = Operation::Type::punch_extent,
+                                  .object = range.object,
+                                  .offset = range.offset,
+                                  .length = range.length});
     co_return co_await write_batch(std::move(batch));
   }
 

@@ -12,7 +12,7 @@ struct ShardBatch {
   std::uint32_t shard_index = 0;
   std::vector<Operation> operations;  // Each write_extent has `length` instead of `data`.
   ByteChain payload;                  // Their data, in order.
-  std::size_t record_bytes = 0;  // Of the keys and values in `operations`.
+  std::size_t record_bytes = 0;       // Of the keys and values in `operations`.
 };
 
 // Reads and verifies a stream on a worker thread. It needs an EventLoop, and its tasks must not be cancelled.

@@ -22,7 +22,7 @@ constexpr CallOptions kWriteCall{Channel::bulk, 120s};
 class StreamContent final : public InitialContent {
  public:
   StreamContent(Transport& transport, StreamInput& input, const StreamHeader& header)
- : transport_(transport), input_(input), snapshot_(make_snapshot_info(header)), id_bound_(header.id_bound) {}
+      : transport_(transport), input_(input), snapshot_(make_snapshot_info(header)), id_bound_(header.id_bound) {}
 
   Task<std::vector<Status>> fill_claims(const std::vector<VolumeClaims>& volumes) override {
     if (std::exchange(has_read_input_, true)) {
@@ -81,7 +81,7 @@ class StreamContent final : public InitialContent {
 }  // namespace
 
 Task<Status> import_new_volume(Transport& transport, StreamInput& input, const StreamHeader& header, VolumeSpec spec,
-                             std::string initiator) {
+                               std::string initiator) {
   FHV_TRY(co_return, snapshot::validate_snapshot_name(header.snapshot.name));
   spec.properties.kind = header.kind;
   spec.properties.size_bytes = header.size_bytes;

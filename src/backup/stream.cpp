@@ -103,7 +103,8 @@ Result<StreamHeader> parse_header(std::string_view text, VolumeKind kind) {
                       .tenant = object["tenant"].get<std::string>(),
                       .iops_limit = object["iops_limit"].get<std::uint64_t>(),
                       .bandwidth_limit = object["bandwidth_limit"].get<std::uint64_t>(),
- .kind = kind, .id_bound = object["id_bound"].get<std::uint64_t>()};
+                      .kind = kind,
+                      .id_bound = object["id_bound"].get<std::uint64_t>()};
   if (header.id_bound > kMaxIdBound) return error;
   if (!validate_properties({.name = header.volume_name, .kind = kind, .size_bytes = header.size_bytes})) return error;
   return header;
@@ -113,14 +114,14 @@ Result<StreamHeader> parse_header(std::string_view text, VolumeKind kind) {
 
 void StreamEncoder::append_header(ByteChain& output, const StreamHeader& header) {
   nlohmann::json object = {{"volume", header.volume_name},
-                                 {"snapshot", format_label(header.snapshot)},
-                                 {"base", header.base ? format_label(*header.base) : nlohmann::json()},
-                                 {"size", header.size_bytes},
-                                 {"shard_size", header.shard_size},
-                                 {"created_unix_ms", header.created_unix_ms},
-                                 {"tenant", header.tenant},
-                                 {"iops_limit", header.iops_limit},
-                                 {"bandwidth_limit", header.bandwidth_limit}};
+                           {"snapshot", format_label(header.snapshot)},
+                           {"base", header.base ? format_label(*header.base) : nlohmann::json()},
+                           {"size", header.size_bytes},
+                           {"shard_size", header.shard_size},
+                           {"created_unix_ms", header.created_unix_ms},
+                           {"tenant", header.tenant},
+                           {"iops_limit", header.iops_limit},
+                           {"bandwidth_limit", header.bandwidth_limit}};
   const bool is_tree = header.kind == VolumeKind::file;
   if (is_tree) object["id_bound"] = header.id_bound;
   // Version 0.4 accepted a tenant that is not UTF-8.

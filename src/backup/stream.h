@@ -1,7 +1,8 @@
 #pragma once
 
-// The backup stream of a disk or a file tree (docs/formats.md): a header, extents in ascending order, and an end record. The checksum
-// of each record covers all bytes before it, so a stream is valid only whole and in order. This file performs no I/O.
+// The backup stream of a disk or a file tree (docs/formats.md): a header, extents in ascending order, and an end
+// record. The checksum of each record covers all bytes before it, so a stream is valid only whole and in order. This
+// file performs no I/O.
 
 #include <functional>
 #include <optional>
@@ -40,7 +41,7 @@ struct StreamHeader {
 struct StreamExtent {
   std::uint64_t offset = 0;
   std::uint64_t length = 0;
-  Bytes data;  // `length` bytes, at most kMaxExtentDataSize, or none if the range is deallocated.
+  Bytes data;               // `length` bytes, at most kMaxExtentDataSize, or none if the range is deallocated.
   std::uint64_t inode = 0;  // Of a range in a file tree.
   std::string key;          // Of a record, which has no range. `data` is its value, or empty if it is deleted.
   bool operator==(const StreamExtent&) const = default;

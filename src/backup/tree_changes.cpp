@@ -46,7 +46,8 @@ Task<Result<bool>> compare_tree(std::shared_ptr<VolumeClient> root, snapshot::Cu
     for (const Operation& operation : changes.operations) {
       // The records come first, so each file that is read has the same size at both cuts.
       if (operation.type != Operation::Type::write_extent) co_return false;
-      comparisons.push_back(compare_range(root, command, {operation.object, operation.offset, operation.length}, is_equal));
+      comparisons.push_back(
+          compare_range(root, command, {operation.object, operation.offset, operation.length}, is_equal));
     }
     FHV_TRY(co_return, co_await await_first_failure(std::move(comparisons), kMaxComparisonCount));
     command.start = std::move(changes.next);

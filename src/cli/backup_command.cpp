@@ -19,7 +19,7 @@ constexpr Duration kRetryTimeout = 60s;
 backup::StreamObserver make_progress_observer(ProgressLine& progress) {
   return [&progress](std::uint64_t offset, std::uint64_t size_bytes) {
     if (!progress.is_due()) return;
- progress.show("At " + format_size(offset) + (size_bytes != 0 ? " of " + format_size(size_bytes) : ""));
+    progress.show("At " + format_size(offset) + (size_bytes != 0 ? " of " + format_size(size_bytes) : ""));
   };
 }
 

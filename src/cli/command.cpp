@@ -104,6 +104,7 @@ std::string get_value_name(const Parameter& parameter) {
 std::string get_group_summary(const std::string& group) {
   static const std::map<std::string, std::string> kSummaries = {
       {"attachment", "Show or change which hypervisor may write a block volume"},
+      {"backup", "Copy volumes to a standby cluster"},
       {"cluster", "Run a cluster on this machine, or edit the inventory of real hosts"},
       {"credential", "Issue, revoke and rotate the credentials that nodes accept"},
       {"device", "List the mapped block devices"},

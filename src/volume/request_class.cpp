@@ -42,8 +42,9 @@ RequestClass classify_command(const bucket::Command& command) {
 
 RequestClass classify_command(const snapshot::Command& command) {
   if (holds_any<snapshot::AdvanceImport>(command)) return RequestClass::renewal;
-  return holds_any<snapshot::ReadAt, snapshot::MapChanges, snapshot::ListTreeChanges, file::ReadBlobRanges>(command) ? RequestClass::data
-                                                                                          : RequestClass::control;
+  return holds_any<snapshot::ReadAt, snapshot::MapChanges, snapshot::ListTreeChanges, file::ReadBlobRanges>(command)
+             ? RequestClass::data
+             : RequestClass::control;
 }
 
 template <typename Command>

@@ -68,7 +68,8 @@ Result<DecodedStream> decode_stream(std::string_view input) {
     FHV_CHECK(is_tree == (extent->inode != 0) && previous.inode <= extent->inode);
     if (previous.inode != extent->inode) previous_end = 0;
     const std::uint64_t end = extent->offset + extent->length;
-    FHV_CHECK(previous_end <= extent->offset && extent->offset < end && end <= (is_tree ? kMaxObjectSize : header.size_bytes));
+    FHV_CHECK(previous_end <= extent->offset && extent->offset < end &&
+              end <= (is_tree ? kMaxObjectSize : header.size_bytes));
     FHV_CHECK(extent->data.empty() || extent->data.size() == extent->length);
     previous_end = end;
     stream.extents.push_back(*extent);

@@ -67,3 +67,17 @@ tests:
         eval_time: 175m
         exp_samples: [{labels: '{}', value: 1}]
       - {expr: 'ALERTS{alertname="FhvChecksumMismatch"}', eval_time: 190m, exp_samples: []}
+  - interval: 1m
+    input_series:
+      - {series: 'fhv_backup_interval_seconds{instance="a"}', values: 300x60}
+      - {series: 'fhv_backup_listing_age_seconds{instance="a"}', values: 0x60}
+      - {series: 'fhv_backup_lag_seconds{instance="a", volume="current"}', values: 300x60}
+      - {series: 'fhv_backup_lag_seconds{instance="a", volume="late"}', values: 0+60x60}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertname=~"FhvBackup.*"}', eval_time: 29m, exp_samples: []}
+      - expr: 'count by (alertname, volume) (ALERTS{alertname=~"FhvBackup.*", alertstate="firing"})'
+        eval_time: 32m
+        exp_samples: [{labels: '{alertname="FhvBackupLagging", volume="late"}', value: 1}]
+      - expr: 'count by (alertname) (ALERTS{alertname=~"FhvBackup.*", alertstate="firing"})'
+        eval_time: 90m
+        exp_samples: [{labels: '{alertname="FhvBackupMissing"}', value: 1}]

@@ -31,7 +31,8 @@ Result<EmptyReply> run_command(Transaction& transaction, const AdvanceImport& co
   FHV_TRY_VALUE(return, catalog, run_command(transaction, List{}));
   std::optional<PendingRestore>& restore = catalog.state.restore;
   if (!restore || restore->number != command.number || !is_open_import(*restore)) {
-    return make_error(ErrorCode::fenced, "the import into volume '{}' has timed out", transaction.get_properties().name);
+    return make_error(ErrorCode::fenced, "the import into volume '{}' has timed out",
+                      transaction.get_properties().name);
   }
   PendingImport& pending = *restore->pending_import;
   if (pending.stage == ImportStage::writing && command.stage == ImportStage::aborted) {

@@ -1,0 +1,40 @@
+# Backups of file trees, and a standby site
+
+Only disks could be exported. An operator with thousands of trees had rsync, which lists every file on every run.
+
+## The stream of a tree
+
+| option | verdict |
+|---|---|
+| Walk the snapshot and write paths, as tar does | An increment needs a walk of the whole tree or of a second index. A renamed directory and hard links need path logic on both sides. Not built |
+| The store's changes as they are | They contain sessions, locks and the addresses of data shards, so a stream would differ after an offload. Not built |
+| The content records, and byte ranges by inode number | Chosen. The store's stamps give the change without a walk, a rename is a few records, and the bytes are read like a tenant's, wherever they are |
+
+The price is that the records' encoding is now part of the stream's format. It already had to stay readable, and each value has a version.
+The importer checks key types, order and sizes, but not that the records form a tree: the checksums protect against accidents only.
+
+Inode numbers come from the mutation sequence, and an imported tree starts at sequence 1. Without `id_bound` (R43), its new files would
+replace imported ones. The offset that already protected clones after an accepted loss carries the bound.
+
+An increment reuses the disk's import: a restore of the base that waits for the importer. The comparison with the base cannot just ask
+whether anything was written, since a rollback rewrites records with new change times. It compares the written records and ranges instead.
+
+Zeros are not turned into holes as for disks, because each inode counts its allocated bytes.
+
+**A surprise.** A test mounted an imported tree read-only in effect, and the next increment was refused. The mount had freed files that were
+unlinked but retained in the snapshot. Tolerating that difference is wrong: a restore at the source can bring such a file back without
+rewriting its data, which the standby would then lack. Dropping those files from the stream needs deletions of keys that the change list
+does not contain. The comparison stays strict, and the manual says to mount the snapshot.
+
+## The scheduled backup
+
+The base of an increment is the standby's latest snapshot whose id the source has too, so there is no state to lose. Deleting every source
+snapshot but the base looked simplest, but a second runner could then delete the snapshot that the first is committing. Only earlier ones are
+deleted (R42). A later one, left by a failed attempt, is sent first, so a volume that keeps failing holds two snapshots and not one per pass.
+
+An unchanged volume costs three reads and no write: two catalogs, and one list of changes since the base for each shard.
+
+## Not built
+
+Bucket snapshots. A snapshot must keep the blobs on data shards that only it refers to, which changes R23, and its cut must exclude slices
+that move between ranges (R31). Both need the model and the simulator first.

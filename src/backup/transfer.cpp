@@ -1,0 +1,60 @@
+#include "backup/transfer.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <future>
+
+#include "backup/import.h"
+#include "base/try.h"
+#include "io/event_loop.h"
+#include "rpc/cluster.h"
+
+namespace fhv::backup {
+namespace {
+
+// Outlasts a move or a failover.
+constexpr Duration kRetryTimeout = 60s;
+constexpr Duration kPollInterval = 5ms;
+
+void ignore_progress(std::uint64_t /*offset*/, std::uint64_t /*size_bytes*/) {}
+
+// Both functions close `descriptor`, which ends the other side.
+
+Status run_export(const std::filesystem::path& directory, const snapshot::SnapshotPath& path,
+                  const std::string& base_name, UniqueDescriptor descriptor) {
+  EventLoop loop;
+  FHV_TRY_VALUE(return, transport, open_transport(directory));
+  const std::unique_ptr<Client> client = create_client(*transport, {kRetryTimeout});
+  return loop.run(export_snapshot(*client, path, base_name, descriptor.get(), ignore_progress));
+}
+
+Status run_import(const std::filesystem::path& directory, const std::string& name, UniqueDescriptor descriptor) {
+  EventLoop loop;
+  FHV_TRY_VALUE(return, transport, open_transport(directory));
+  StreamInput input(descriptor.get(), ignore_progress);
+  FHV_TRY(return, loop.run(import_stream(*transport, input, {{.name = name}}, "backup run")));
+  return {};
+}
+
+}  // namespace
+
+Task<Status> transfer_snapshot(std::filesystem::path source_directory, std::filesystem::path standby_directory,
+                               snapshot::SnapshotPath path, std::string base_name) {
+  int descriptors[2];
+  if (::pipe2(descriptors, O_CLOEXEC) != 0) co_return make_system_error(errno, "create a pipe");
+  std::future<Status> importer =
+      std::async(std::launch::async, run_import, standby_directory, path.volume_name, UniqueDescriptor(descriptors[0]));
+  std::future<Status> exporter =
+      std::async(std::launch::async, run_export, source_directory, path, base_name, UniqueDescriptor(descriptors[1]));
+  while (importer.wait_for(0s) != std::future_status::ready || exporter.wait_for(0s) != std::future_status::ready)
+    co_await sleep_for(kPollInterval);
+  const Status imported = importer.get(), exported = exporter.get();
+  if (imported) co_return imported;
+  // A failed export truncates the stream, and a failed import breaks the pipe.
+  if (!exported && imported.error().code == ErrorCode::corrupt)
+    co_return make_error(exported.error().code, "export from the source: {}", exported.error().message);
+  co_return make_error(imported.error().code, "import into the standby: {}", imported.error().message);
+}
+
+}  // namespace fhv::backup

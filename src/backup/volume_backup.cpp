@@ -1,0 +1,173 @@
+#include "backup/volume_backup.h"
+
+#include <fmt/chrono.h>
+
+#include <ranges>
+
+#include "base/log.h"
+#include "client/snapshot_client.h"
+#include "fleet/snapshots.h"
+#include "fleet/volumes.h"
+#include "ownership/shards.h"
+
+namespace fhv::backup {
+namespace {
+
+using namespace snapshot;
+
+// Outlasts the rollback of an import whose importer was killed.
+constexpr Duration kUnlockTimeout = 30s;
+constexpr Duration kUnlockPollInterval = 100ms;
+constexpr std::string_view kInitiator = "backup run";
+
+std::string format_snapshot_name(const std::string& prefix, std::uint64_t unix_ms) {
+  return fmt::format("{}{:%Y%m%dT%H%M%S}.{:03}Z", prefix, fmt::gmtime(static_cast<std::time_t>(unix_ms / 1000)),
+                     unix_ms % 1000);
+}
+
+Task<Result<bool>> find_tree_change(VolumeClient& root, CutNumber cut) {
+  for (ListTreeChanges command{cut}; command.start.space != Address::Space::end;) {
+    FHV_TRY_VALUE(co_return, changes, co_await execute_command(root, command));
+    if (!changes.operations.empty()) co_return true;
+    command.start = std::move(changes.next);
+  }
+  co_return false;
+}
+
+Task<Result<bool>> find_shard_change(VolumeClient& shard, CutNumber cut) {
+  const std::uint64_t size = get_local_size(shard.get_configuration().properties);
+  for (std::uint64_t offset = 0; offset < size;) {
+    FHV_TRY_VALUE(co_return, extents, co_await execute_command(shard, MapChanges{cut, 0, {offset, size - offset}}));
+    for (const ChangedExtent& extent : extents) {
+      if (extent.is_changed) co_return true;
+      offset += extent.length;
+    }
+  }
+  co_return false;
+}
+
+}  // namespace
+
+bool VolumeBackup::is_own_snapshot(const SnapshotInfo& snapshot) const {
+  return is_complete(snapshot) && snapshot.name.starts_with(policy_.snapshot_prefix);
+}
+
+Task<Result<bool>> VolumeBackup::check_standby() {
+  const std::uint64_t start_unix_ms = get_unix_milliseconds();
+  FHV_TRY(co_return, co_await load_catalogs());
+  if (!base_) co_return false;
+  FHV_TRY(co_return, co_await copy_properties());
+  FHV_TRY_VALUE(co_return, has_change, co_await find_change());
+  if (has_change) co_return false;
+  recovery_unix_ms_ = std::max(recovery_unix_ms_, start_unix_ms);
+  co_await delete_old_snapshots();
+  co_return true;
+}
+
+Task<Status> VolumeBackup::send_changes() {
+  // Sending the snapshot of a failed attempt first keeps further failures from adding snapshots.
+  for (const SnapshotInfo& snapshot : source_catalog_.snapshots | std::views::reverse) {
+    if (!is_own_snapshot(snapshot) || (base_ && snapshot.cut <= base_->cut)) continue;
+    FHV_TRY(co_return, co_await send_snapshot(snapshot));
+    break;
+  }
+  const SnapshotPath path{get_name(), format_snapshot_name(policy_.snapshot_prefix, get_unix_milliseconds()),
+                          volume_.volume};
+  FHV_TRY_VALUE(co_return, snapshot, co_await create_snapshot(source_.transport, path));
+  co_return co_await send_snapshot(std::move(snapshot));
+}
+
+Task<Status> VolumeBackup::load_catalogs() {
+  base_.reset();
+  standby_catalog_ = {};
+  Result<std::shared_ptr<VolumeClient>> standby_root = co_await standby_.client.open_volume(get_name());
+  for (const Instant deadline = get_time() + kUnlockTimeout; standby_root; co_await sleep_for(kUnlockPollInterval)) {
+    Result<Catalog> catalog = co_await fetch_catalog(**standby_root);
+    if (!catalog) {
+      standby_root = std::unexpected(std::move(catalog.error()));
+      break;
+    }
+    standby_catalog_ = std::move(*catalog);
+    if (!standby_catalog_.state.restore) break;
+    if (get_time() >= deadline) co_return make_error(ErrorCode::busy, "the standby is running an import or a restore");
+  }
+  if (!standby_root && standby_root.error().code != ErrorCode::not_found)
+    co_return make_error(standby_root.error().code, "on the standby: {}", standby_root.error().message);
+  standby_root_ = standby_root.value_or(nullptr);
+  FHV_TRY_VALUE(co_return, source_root, co_await source_.client.open_volume_by_id(volume_.volume));
+  source_root_ = std::move(source_root);
+  FHV_TRY_VALUE(co_return, source_catalog, co_await fetch_catalog(*source_root_));
+  source_catalog_ = std::move(source_catalog);
+  if (!standby_root_) co_return Status();
+  for (const SnapshotInfo& snapshot : standby_catalog_.snapshots | std::views::reverse) {
+    const auto found = std::ranges::find(source_catalog_.snapshots, snapshot.id, &SnapshotInfo::id);
+    if (found == source_catalog_.snapshots.end() || !is_complete(*found)) continue;
+    base_ = *found;
+    recovery_unix_ms_ = std::max(recovery_unix_ms_, found->created_unix_ms);
+    co_return Status();
+  }
+  co_return make_error(ErrorCode::wrong_state,
+                       "the standby's volume '{}' shares no snapshot with the source's, so it may be the last backup "
+                       "of a deleted volume; delete it on the standby to start a new backup",
+                       get_name());
+}
+
+Task<Result<bool>> VolumeBackup::find_change() {
+  const VolumeProperties& properties = volume_.properties;
+  if (properties.kind == VolumeKind::file) co_return co_await find_tree_change(*source_root_, base_->cut);
+  if (properties.size_bytes != base_->size_bytes || count_shards(properties) != base_->shard_count) co_return true;
+  for (std::uint32_t index = 0; index < base_->shard_count; ++index) {
+    Result<std::shared_ptr<VolumeClient>> shard = source_root_;
+    if (index > 0) shard = co_await source_root_->open_shard(get_shard_id(volume_.volume, properties, index));
+    FHV_TRY(co_return, shard);
+    FHV_TRY_VALUE(co_return, has_change, co_await find_shard_change(**shard, base_->cut));
+    if (has_change) co_return true;
+  }
+  co_return false;
+}
+
+Task<Status> VolumeBackup::send_snapshot(SnapshotInfo snapshot) {
+  const SnapshotPath path{get_name(), snapshot.name, volume_.volume};
+  const std::string base_name = base_ ? base_->name : std::string();
+  FHV_TRY(co_return, co_await policy_.transfer_snapshot(path, base_name));
+  FHV_TRY(co_return, co_await load_catalogs());
+  if (base_) co_await delete_old_snapshots();
+  co_return Status();
+}
+
+// An increment changes none of these.
+Task<Status> VolumeBackup::copy_properties() {
+  const Configuration& standby = standby_root_->get_configuration();
+  const VolumeProperties &expected = volume_.properties, &actual = standby.properties;
+  PropertyChange change{.expected_id = standby.volume};
+  if (expected.kind == VolumeKind::file && expected.size_bytes != actual.size_bytes)
+    change.size_bytes = expected.size_bytes;
+  if (expected.iops_limit != actual.iops_limit) change.iops_limit = expected.iops_limit;
+  if (expected.bandwidth_limit != actual.bandwidth_limit) change.bandwidth_limit = expected.bandwidth_limit;
+  if (expected.tenant != actual.tenant) change.tenant = expected.tenant;
+  if (!change.size_bytes && !change.iops_limit && !change.bandwidth_limit && !change.tenant) co_return Status();
+  FHV_TRY(co_return, co_await update_volume(standby_.transport, get_name(), change, std::string(kInitiator)));
+  co_return Status();
+}
+
+// A snapshot that is open stays until a later pass.
+Task<> VolumeBackup::delete_old_snapshots() {
+  std::vector<std::pair<Transport*, SnapshotPath>> deletions;
+  for (const SnapshotInfo& snapshot : source_catalog_.snapshots) {
+    if (is_own_snapshot(snapshot) && snapshot.cut < base_->cut)
+      deletions.emplace_back(&source_.transport, SnapshotPath{get_name(), snapshot.name, volume_.volume});
+  }
+  std::size_t count = 0;
+  for (const SnapshotInfo& snapshot : standby_catalog_.snapshots | std::views::reverse) {
+    if (!is_own_snapshot(snapshot) || ++count <= policy_.keep_count || snapshot.id == base_->id) continue;
+    deletions.emplace_back(&standby_.transport,
+                           SnapshotPath{get_name(), snapshot.name, standby_root_->get_configuration().volume});
+  }
+  for (const auto& [transport, path] : deletions) {
+    const Status status = co_await delete_snapshot(*transport, path);
+    if (!status)
+      log_message(LogLevel::warning, "cannot delete '{}': {}", format_snapshot_path(path), status.error().message);
+  }
+}
+
+}  // namespace fhv::backup

@@ -1,0 +1,60 @@
+#pragma once
+
+// Brings the standby cluster's copy of one volume up to date. All state is in the two catalogs, and a source snapshot
+// is deleted only once the standby has a later one, so a backup can end at any step, or run twice at once (R42).
+
+#include <functional>
+
+#include "client/client.h"
+#include "volume/snapshot/commands.h"
+#include "volume/snapshot/path.h"
+
+namespace fhv::backup {
+
+struct BackupSite {
+  Transport& transport;
+  Client& client;
+};
+
+struct BackupPolicy {
+  std::string snapshot_prefix;  // Only snapshots whose names start with it are ever deleted.
+  std::size_t keep_count = 1;   // On the standby. At least 1.
+  // Exports the snapshot from the source, in full if `base_name` is empty, and imports it into the standby.
+  std::function<Task<Status>(snapshot::SnapshotPath path, std::string base_name)> transfer_snapshot;
+};
+
+// The arguments must outlive it.
+class VolumeBackup {
+ public:
+  // `recovery_unix_ms` is raised to each time for which the standby is found to have the source's content.
+  VolumeBackup(BackupSite source, BackupSite standby, const BackupPolicy& policy, const Configuration& volume,
+               std::uint64_t& recovery_unix_ms)
+      : source_(source), standby_(standby), policy_(policy), volume_(volume), recovery_unix_ms_(recovery_unix_ms) {}
+
+  // Yields true if the standby has the source's content. It then has also finished the work of an earlier backup.
+  Task<Result<bool>> check_standby();
+  // Call it after check_standby has yielded false. Success means that the standby has a snapshot from after the call.
+  Task<Status> send_changes();
+
+ private:
+  const std::string& get_name() const { return volume_.properties.name; }
+  bool is_own_snapshot(const snapshot::SnapshotInfo& snapshot) const;
+  Task<Status> load_catalogs();
+  Task<Result<bool>> find_change();
+  Task<Status> send_snapshot(snapshot::SnapshotInfo snapshot);
+  Task<Status> copy_properties();
+  Task<> delete_old_snapshots();
+
+  const BackupSite source_;
+  const BackupSite standby_;
+  const BackupPolicy& policy_;
+  const Configuration& volume_;
+  std::uint64_t& recovery_unix_ms_;
+  std::shared_ptr<VolumeClient> source_root_;
+  std::shared_ptr<VolumeClient> standby_root_;  // Null before the first backup.
+  snapshot::Catalog source_catalog_;
+  snapshot::Catalog standby_catalog_;
+  std::optional<snapshot::SnapshotInfo> base_;  // The source's record of the standby's latest snapshot that both have.
+};
+
+}  // namespace fhv::backup
