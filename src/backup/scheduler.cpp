@@ -42,10 +42,8 @@ Task<Status> BackupScheduler::start_pass() {
   summary_.skipped_bucket_count = 0;
   for (Configuration& configuration : configurations) {
     const VolumeProperties& properties = configuration.properties;
-    if (properties.kind == VolumeKind::bucket) {
-      if (!properties.name.starts_with(kKeyVolumePrefix)) ++summary_.skipped_bucket_count;
-      continue;
-    }
+    if (properties.kind == VolumeKind::bucket && !properties.name.starts_with(kKeyVolumePrefix))
+      ++summary_.skipped_bucket_count;
     VolumeState& state = volumes_[properties.name];
     state.is_listed = true;
     if (std::exchange(state.is_pending, true)) continue;
@@ -77,6 +75,12 @@ Task<> BackupScheduler::run_worker() {
 }
 
 Task<Status> BackupScheduler::back_up_volume(VolumeState& state) {
+  if (state.configuration.properties.kind == VolumeKind::bucket) {
+    const std::uint64_t start_unix_ms = get_unix_milliseconds();
+    FHV_TRY(co_return, co_await policy_.copy_access_keys(state.configuration));
+    state.recovery_unix_ms = start_unix_ms;
+    co_return Status();
+  }
   VolumeBackup backup(source_, standby_, policy_, state.configuration, state.recovery_unix_ms);
   FHV_TRY_VALUE(co_return, is_current, co_await backup.check_standby());
   if (is_current) {
@@ -105,6 +109,8 @@ Task<> BackupScheduler::run_metric_updates() {
     listing_age = (get_time() - listing_time_) / 1s;
     const std::uint64_t unix_ms = get_unix_milliseconds();
     for (auto& [name, state] : volumes_) {
+      // A lag would suggest that the standby has the bucket's objects.
+      if (state.configuration.properties.kind == VolumeKind::bucket && !name.starts_with(kKeyVolumePrefix)) continue;
       if (state.lag == nullptr) {
         state.lag = &get_metric(MetricType::gauge, "fhv_backup_lag_seconds",
                                 "The age of the standby's content of a volume", format_metric_label("volume", name));

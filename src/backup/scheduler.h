@@ -18,7 +18,7 @@ struct BackupSummary {
 // Backs up many volumes, and publishes their lags. A long transfer does not delay the next pass over the others.
 class BackupScheduler {
  public:
-  // Without `names`, each pass takes all disks and file trees.
+  // Without `names`, each pass takes all disks and file trees, and all access keys.
   BackupScheduler(BackupSite source, BackupSite standby, BackupPolicy policy, std::vector<std::string> names);
 
   // Lists the source's volumes, and queues those that are not queued or in progress.

@@ -21,6 +21,8 @@ struct BackupPolicy {
   std::size_t keep_count = 1;   // On the standby. At least 1.
   // Exports the snapshot from the source, in full if `base_name` is empty, and imports it into the standby.
   std::function<Task<Status>(snapshot::SnapshotPath path, std::string base_name)> transfer_snapshot;
+  // Copies the access keys of a bucket or a key volume.
+  std::function<Task<Status>(Configuration volume)> copy_access_keys;
 };
 
 // The arguments must outlive it.

@@ -8,6 +8,7 @@
 #include "cli/fleet_output.h"
 #include "cli/metrics_server.h"
 #include "cli/service_manager.h"
+#include "gateway/s3/key_replication.h"
 #include "store/packed_changes.h"
 #include "volume/snapshot/commands.h"
 
@@ -74,6 +75,8 @@ Task<Status> run_backups(const Arguments& arguments, Transport& source) {
   backup::BackupPolicy policy{
       make_snapshot_prefix(standby_directory), keep_count,
       std::bind_front(backup::transfer_snapshot, arguments.cluster_directory, standby_directory)};
+  policy.copy_access_keys =
+      std::bind_front(s3::copy_access_keys, std::ref(*source_client), std::ref(**standby), std::ref(*standby_client));
   backup::BackupScheduler scheduler({source, *source_client}, {**standby, *standby_client}, std::move(policy),
                                     arguments.get_list("NAME"));
   if (arguments.has_value("--once")) co_return co_await run_single_pass(arguments, scheduler);
@@ -90,7 +93,7 @@ Task<Status> run_backups(const Arguments& arguments, Transport& source) {
 
 const CommandRegistration kRun({
     .name = "backup run",
-    .summary = "Keep copies of disks and file trees in a standby cluster up to date",
+    .summary = "Keep copies of disks, file trees and access keys in a standby cluster up to date",
     .parameters = {{.name = "NAME", .help = "The volumes; all by default", .is_repeated = true},
                    {.name = "--to-cluster",
                     .help = "The directory of the standby cluster",

@@ -3,16 +3,19 @@
 import itertools
 import os
 import re
+import shutil
 import subprocess
 import threading
 import urllib.request
 
 import pytest
+from botocore.exceptions import ClientError
 
 from harness import BINARY, REPOSITORY, wait_until
 from harness.environment import reserve_port
 from harness.files import RETRY_OPTIONS, describe_tree
 from harness.model_disk import MIB, ModelDisk, assert_content, list_snapshot_names, read_export
+from harness.s3 import S3Endpoint
 
 
 def run_backup(source, standby, *arguments, **options):
@@ -78,6 +81,31 @@ def test_lag_grows_while_the_standby_has_been_written_to(create_cluster):
     standby.run("snapshot", "restore", f"disk@{list_snapshot_names(standby, 'disk')[0]}")
     run_backup(source, standby)
     assert_content(disk.gateway, "disk", source_content)
+
+
+def test_access_keys_and_revocations_reach_the_standby(create_cluster):
+    source, standby = create_cluster(3), create_cluster(3)
+    shutil.copy(source.directory / "cluster.secret", standby.directory)
+    endpoint = S3Endpoint(standby)
+    for cluster in source, standby:
+        cluster.create_volume("shared", kind="bucket")
+    source.create_volume("only-source", kind="bucket")
+    source.run("key", "create", "--volume", "only-source")
+    kept_key, tenant_key, bucket_key = (source.run_json("key", "create", *scope) for scope in (
+        ["--tenant", "acme"], ["--tenant", "acme"], ["--volume", "shared"]))
+    run_backup(source, standby)
+    endpoint.create_client(kept_key).create_bucket(Bucket="photos")
+    for key, bucket in (tenant_key, "photos"), (bucket_key, "shared"):
+        client = endpoint.create_client(key)
+        client.put_object(Bucket=bucket, Key="object", Body=b"content")
+        source.run("key", "revoke", key["access_key"])
+        run_backup(source, standby)
+        with pytest.raises(ClientError, match="InvalidAccessKeyId"):
+            client.get_object(Bucket=bucket, Key="object")
+    assert endpoint.create_client(kept_key).get_object(Bucket="photos", Key="object")["Body"].read() == b"content"
+    standby.run("key", "revoke", kept_key["access_key"])
+    run_backup(source, standby)
+    assert standby.run_json("key", "list")["keys"] == []
 
 
 def describe_volumes(cluster, gateway, suffixes=("", "")):

@@ -256,6 +256,10 @@ Task<Result<std::vector<KeyEntry>>> list_access_keys(Transport& transport, Clien
   co_return keys;
 }
 
+Task<Result<std::vector<KeyEntry>>> list_stored_keys(Client& client, std::string name, VolumeId id) {
+  return read_keys(client, {std::move(name), id});
+}
+
 Task<Status> revoke_access_key(Transport& transport, Client& client, AccessKey key) {
   const BucketAddress home{get_home_volume(key)};
   const bool is_tenant_key = key.scope == AccessKey::Scope::tenant;

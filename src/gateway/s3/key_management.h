@@ -15,6 +15,9 @@ Task<Result<AccessKey>> create_access_key(Transport& transport, Client& client, 
 // have recorded is `suspended`, and one whose revocation only buckets have recorded is `revoking`.
 Task<Result<std::vector<bucket::KeyEntry>>> list_access_keys(Transport& transport, Client& client, AccessKey scope);
 
+// Yields the entries of one bucket or key volume, the revoked ones too. Unless `id` is 0, it selects the volume.
+Task<Result<std::vector<bucket::KeyEntry>>> list_stored_keys(Client& client, std::string name, VolumeId id = {});
+
 // After success, no request with `key` succeeds on any gateway. After a failure, call it again.
 Task<Status> revoke_access_key(Transport& transport, Client& client, AccessKey key);
 // Ends the suspension of a key after an accepted loss. It never undoes a recorded revocation, so a tenant key needs
