@@ -4,6 +4,8 @@
 #include <rocksdb/env.h>
 #include <rocksdb/file_system.h>
 
+#include <atomic>
+
 #include "base/metrics.h"
 #include "base/try.h"
 #include "store/parity_file.h"
@@ -176,18 +178,24 @@ class MetadataFile final : public rocksdb::FSWritableFile {
   std::optional<IOStatus> write_status_;
 };
 
+bool is_current_file(std::string_view path) { return path.ends_with("/CURRENT"); }
+
 class IndexDirectory final : public rocksdb::FSDirectoryWrapper {
  public:
-  IndexDirectory(std::unique_ptr<FSDirectory> directory, SpaceWaiter& waiter)
-      : FSDirectoryWrapper(std::move(directory)), waiter_(waiter) {}
+  IndexDirectory(std::unique_ptr<FSDirectory> directory, SpaceWaiter& waiter, std::atomic<bool>& is_manifest_unknown)
+      : FSDirectoryWrapper(std::move(directory)), waiter_(waiter), is_manifest_unknown_(is_manifest_unknown) {}
 
   IOStatus FsyncWithDirOptions(const IOOptions& options, IODebugContext* context,
                                const rocksdb::DirFsyncOptions& reason) override {
-    return retry_while_full(waiter_, [&] { return FSDirectoryWrapper::FsyncWithDirOptions(options, context, reason); });
+    IOStatus status =
+        retry_while_full(waiter_, [&] { return FSDirectoryWrapper::FsyncWithDirOptions(options, context, reason); });
+    if (is_current_file(reason.renamed_new_name)) is_manifest_unknown_ = !status.ok();
+    return status;
   }
 
  private:
   SpaceWaiter& waiter_;
+  std::atomic<bool>& is_manifest_unknown_;
 };
 
 class ParityFileSystem final : public rocksdb::FileSystemWrapper {
@@ -215,12 +223,21 @@ class ParityFileSystem final : public rocksdb::FileSystemWrapper {
   IOStatus NewDirectory(const std::string& path, const IOOptions& options,
                         std::unique_ptr<rocksdb::FSDirectory>* result, IODebugContext* context) override {
     IOStatus status = target()->NewDirectory(path, options, result, context);
-    if (status.ok()) *result = std::make_unique<IndexDirectory>(std::move(*result), waiter_);
+    if (status.ok()) *result = std::make_unique<IndexDirectory>(std::move(*result), waiter_, is_manifest_unknown_);
     return status;
   }
   IOStatus RenameFile(const std::string& source, const std::string& destination, const IOOptions& options,
                       IODebugContext* context) override {
-    return retry_while_full(waiter_, [&] { return target()->RenameFile(source, destination, options, context); });
+    IOStatus status =
+        retry_while_full(waiter_, [&] { return target()->RenameFile(source, destination, options, context); });
+    if (!status.ok() && is_current_file(destination)) is_manifest_unknown_ = true;
+    return status;
+  }
+  // RocksDB 7.8 deletes the tables of a failed ingestion, although the next start may read the manifest that lists
+  // them. That start, or DB::Resume, deletes those that are obsolete.
+  IOStatus DeleteFile(const std::string& path, const IOOptions& options, IODebugContext* context) override {
+    if (is_manifest_unknown_ && path.ends_with(".sst")) return IOStatus::IOError("a manifest may still list", path);
+    return target()->DeleteFile(path, options, context);
   }
   // RocksDB links only a table that it ingests, and deletes the first name afterwards. A crash in between would leave a
   // name through which the next commit truncates that table.
@@ -247,6 +264,8 @@ class ParityFileSystem final : public rocksdb::FileSystemWrapper {
   }
 
   SpaceWaiter& waiter_;
+  // The last replacement of CURRENT has failed, so that file may name the old or the new manifest.
+  std::atomic<bool> is_manifest_unknown_ = false;
 };
 
 }  // namespace

@@ -70,6 +70,25 @@ TEST_F(CrashTest, IngestionIsAtomicAtEachSyncAndRename) {
   EXPECT_EQ(run_worker("IngestsTables", accept_request), EXIT_SUCCESS) << read_worker_log();
 }
 
+class IngestionError : public CrashTest, public testing::WithParamInterface<int> {};
+
+// CURRENT then names the new manifest, although RocksDB takes the ingestion for failed.
+TEST_P(IngestionError, TablesRemainIfTheSyncAfterTheManifestChangeFails) {
+  bool has_table = false, has_manifest = false, has_failed = false;
+  run_worker("IngestsTables", [&](const Request& request) -> Response {
+    if (request.kind == Request::Kind::rename) {
+      has_table |= request.name.ends_with(".sst");
+      has_manifest |= has_table && request.name == "CURRENT";
+    }
+    const bool should_fail = has_manifest && request.kind == Request::Kind::sync && !std::exchange(has_failed, true);
+    return {should_fail ? GetParam() : 0};
+  });
+  ASSERT_TRUE(has_failed);
+  EXPECT_EQ(run_worker("IngestsTables", [](const Request&) { return Response(); }), EXIT_SUCCESS) << read_worker_log();
+}
+
+INSTANTIATE_TEST_SUITE_P(Errors, IngestionError, testing::Values(EIO, ENOSPC));
+
 TEST_F(CrashTest, CommitFlushesIfItsTableMeetsAFullDisk) {
   int failure_count = 0;
   const auto fail_table = [&](const Request& request) -> Response {
