@@ -32,4 +32,6 @@ both families in one change of the manifest. That is as atomic as the flush, so 
 - The first version refused deleted ranges, and so almost never ran: every freed segment deletes a range of summaries.
 - A commit with many deletions still flushes, since only a flushed table is marked for compaction by its deletions. So does one that meets a full disk.
 - RocksDB ingests by a hard link. After a crash, the leftover name would let the next commit truncate a live table, so the link is a rename.
+- RocksDB deletes the tables of a failed ingestion. If only the directory's sync after the new `CURRENT` had failed, the index then lacked them and no longer opened. The file system now keeps every table while that outcome is unknown.
+- An ingestion reads the tables that it may overlap, so a damaged one failed the checkpoint and stopped the node. Such a commit now flushes.
 - The faults of ingestion in RocksDB 7.8 (pull requests 5958 and 10922) need unflushed writes, and the memtable is empty between commits.

@@ -425,10 +425,10 @@ std::uint64_t Database::get_file_bytes() const {
 }
 
 Status Database::commit(const WriteBuffers& buffers) {
-  // Only the flush below recovers from a full file system.
+  // Only the flush below recovers from a full file system. It also reads no other table, which may be damaged.
   if (!needs_resume_ && should_ingest(buffers)) {
-    const rocksdb::Status status = ingest_buffers(*database_, handles_, buffers, path_);
-    if (!status.IsNoSpace()) return convert_status(status, path_);
+    Status status = convert_status(ingest_buffers(*database_, handles_, buffers, path_), path_);
+    if (status || status.error().code == ErrorCode::io_error) return status;
   }
   rocksdb::WriteBatch batch(/*reserved_bytes=*/buffers[0]->get_byte_count() + buffers[1]->get_byte_count());
   for (std::size_t family = 0; family < kFamilyCount; ++family) {

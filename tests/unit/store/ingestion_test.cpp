@@ -53,6 +53,26 @@ TEST_F(Ingestion, DeletedRangeCoversTheEntriesOfEarlierCommitsAndOfItsOwn) {
   EXPECT_EQ(kept_keys, "af");
 }
 
+// An ingestion reads the tables that it may overlap, and a flush does not.
+TEST_F(Ingestion, CommitSucceedsOverADamagedTable) {
+  const fs::path path = root_ / "index";
+  const auto commit_value = [&](char filler) {
+    const auto database = store::Database::open(path, /*should_create=*/true).value();
+    store::Table extents(*database, store::Family::extents), keys(*database, store::Family::keys);
+    keys.put_value("large", std::string(kMiB, filler));
+    const Status status = database->commit({extents.freeze(), keys.freeze()});
+    ASSERT_TRUE(status) << status.error().message;
+    std::string value;
+    EXPECT_TRUE(database->read_value(store::Family::keys, "large", value).value() && value.front() == filler);
+  };
+  commit_value('a');
+  for (const fs::path& file : fs::directory_iterator(path)) {
+    if (file.extension() == ".sst") std::fstream(file) << std::string(kMiB / 2, 'x');
+  }
+  commit_value('b');
+  EXPECT_TRUE(store::Database::is_marked_damaged(path));
+}
+
 TEST_F(CrashTest, IngestionIsAtomicAtEachSyncAndRename) {
   const auto accept_request = [](const Request&) { return Response(); };
   ASSERT_EQ(run_worker("IngestsTables", accept_request), EXIT_SUCCESS) << read_worker_log();
