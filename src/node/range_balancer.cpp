@@ -18,6 +18,7 @@ constexpr std::uint64_t kSplitFill = 100;
 constexpr std::uint64_t kMinSliceRecordCount = 64;
 constexpr std::uint64_t kSliceRecordsPerMutation = 4;
 constexpr std::uint64_t kOversizedFill = 200;
+constexpr std::uint64_t kOversizedSliceRecordCount = 512;
 
 // A shard that has just received keys is probably about to fill.
 constexpr std::uint64_t kMergeDelayMs = 3000;
@@ -191,9 +192,9 @@ Task<Result<Progress>> RangeBalancer::give_slices(DetachSlice command) {
     if (!result.is_accepted) break;
     command.version = result.donor.state.version;
     const std::uint64_t mutation_count = result.donor.position.sequence - detached.position.sequence;
-    command.record_count = result.donor.fill_percent >= kOversizedFill
-                               ? UINT64_MAX
-                               : std::max(kMinSliceRecordCount, kSliceRecordsPerMutation * mutation_count);
+    command.record_count =
+        std::max(kSliceRecordsPerMutation * mutation_count,
+                 result.donor.fill_percent >= kOversizedFill ? kOversizedSliceRecordCount : kMinSliceRecordCount);
     is_finished = command.is_split
                       ? result.recipient_fill_percent >= std::min(result.donor.fill_percent, kMaxRecipientFill)
                       : command.start || result.donor.state.bounds.is_empty();

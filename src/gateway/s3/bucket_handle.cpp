@@ -16,6 +16,7 @@ constexpr Duration kLocateDelay = 100ms;
 constexpr Duration kMinRangeTimeout = 5s;
 constexpr Duration kMaxPacingDuration = 5s;
 constexpr Duration kPacingDelay = 20ms;
+constexpr Duration kMaxPacingDelay = 200ms;
 constexpr int kMaxExtensionCount = 16;
 constexpr Duration kFirstRenewalDelay = std::chrono::milliseconds(bucket::kRetirementGraceMs / 4);
 constexpr Duration kRenewalInterval = 3s;
@@ -125,7 +126,9 @@ Task<S3Status> BucketHandle::wait_for_split(Attempts& attempts) {
   if (get_time() >= *attempts.pacing_deadline)
     gateway_.routers.record_pacing_timeout(volume_->get_configuration().volume);
   attempts.range_deadline.reset();
-  co_await sleep_for(draw_jitter(kPacingDelay));
+  // Refusals take the owner's time from the split, so the delay doubles.
+  const Duration elapsed = get_time() - (*attempts.pacing_deadline - kMaxPacingDuration);
+  co_await sleep_for(draw_jitter(std::clamp(elapsed, kPacingDelay, kMaxPacingDelay)));
   co_return S3Status();
 }
 

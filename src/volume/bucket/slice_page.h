@@ -7,7 +7,7 @@
 namespace fhv::bucket {
 
 // These bound the time for which a slice is refused. A page exceeds them by the records of at most one blob.
-inline constexpr std::size_t kMaxPageRecordCount = 512;
+inline constexpr std::size_t kMaxPageRecordCount = 2048;
 inline constexpr std::uint64_t kMaxPageBytes = kMiB;
 inline constexpr std::size_t kScanBatchSize = 129;
 
