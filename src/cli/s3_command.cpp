@@ -46,7 +46,7 @@ Task<Status> serve_s3(GatewayPlan& plan, std::size_t thread_index) {
   const std::unique_ptr<Client> client = create_gateway_client(*transport, {arguments.get_duration("--retry-timeout")});
   s3::Gateway gateway(*transport, *client, plan.gateway);
   TaskScope scope;
-  if (thread_index == 0) scope.spawn(s3::run_expiry_scans(*transport, *client, gateway.reclaimer));
+  if (thread_index == 0) scope.spawn(s3::run_expiry_scans(gateway));
   FHV_TRY_VALUE(co_return, server,
                 start_http_server(plan.http, [&](HttpExchange& exchange) { return serve_request(gateway, exchange); }));
   if (thread_index + 1 == plan.thread_count) {
@@ -67,6 +67,7 @@ Status run_s3_gateway(const Arguments& arguments) {
   plan.http.max_connection_count = kMaxConnectionCount / plan.thread_count;
   plan.http.max_kept_connection_count = plan.http.max_connection_count / 2;
 
+  FHV_TRY_VALUE(return, proxies, parse_networks(arguments, "--trusted-proxy"));
   Result<ClusterSecretFile> secret = ClusterSecretFile::load(arguments.cluster_directory);
   if (!secret) return make_failure(secret.error());
   plan.gateway = {std::move(*secret),
@@ -74,7 +75,12 @@ Status run_s3_gateway(const Arguments& arguments) {
                   arguments.get_number("--default-quota"),
                   std::make_shared<s3::ObjectCache>(arguments.get_number("--cache-size")),
                   {create_step_observer("s3")},
-                  arguments.get_number("--max-buckets")};
+                  arguments.get_number("--max-buckets"),
+                  arguments.has_value("--website"),
+                  std::move(proxies)};
+  // Tests of lifecycle rules shorten the day of the rules that are put through this gateway.
+  if (const char* day_ms = std::getenv("FHV_TEST_LIFECYCLE_DAY_MS"))
+    plan.gateway.lifecycle_day_ms = s3::parse_unsigned(day_ms).value_or(bucket::kDayMs);
   for (const std::string& domain : arguments.get_list("--domain")) {
     plan.gateway.domains.push_back(s3::convert_to_lower_case(domain));
   }
@@ -95,6 +101,13 @@ const CommandRegistration kGatewayS3({
           .help = "A host name of this gateway; the Host BUCKET.DOMAIN names a bucket",
           .is_repeated = true,
           .default_value = "localhost"},
+         {.name = "--website",
+          .help = "Serve the buckets' websites instead of the S3 protocol; the Host is BUCKET.DOMAIN or BUCKET",
+          .type = ValueType::flag},
+         {.name = "--trusted-proxy",
+          .help = "An address or network whose X-Forwarded-For and X-Forwarded-Proto bucket policies use",
+          .type = ValueType::address,
+          .is_repeated = true},
          {.name = "--default-quota",
           .help = "The quota of buckets that tenants create (default: none)",
           .type = ValueType::size},

@@ -113,7 +113,7 @@ Task<Status> RangeCoordinator::finish_changes(const RangeStatus& status) {
   if (status.is_closing_abandoned)
     FHV_TRY(co_return, co_await run_operation(root_, CancelClosing{*status.closing_attempt}));
   if (status.has_unpublished_settings) {
-    FHV_TRY_VALUE(co_return, settings, co_await run_operation(root_, GetSettings{}));
+    FHV_TRY_VALUE(co_return, settings, co_await run_operation(root_, ReadSettings{}));
     FHV_TRY(co_return, co_await publish_settings(root_));
     FHV_TRY(co_return, co_await run_operation(root_, RecordProgress{.published_settings_epoch = settings.epoch}));
   }

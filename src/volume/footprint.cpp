@@ -17,7 +17,7 @@ bool is_content_key(VolumeKind kind, std::string_view key) {
   if (kind == VolumeKind::block || key.empty()) return false;
   if (kind == VolumeKind::bucket) {
     const auto table = static_cast<bucket::Table>(key.front());
-    return table == bucket::Table::objects || table == bucket::Table::parts;
+    return bucket::is_object_table(table) || table == bucket::Table::parts || table == bucket::Table::settings;
   }
   const auto type = static_cast<file::KeyType>(key.front());
   return type == file::KeyType::name || type == file::KeyType::content || type == file::KeyType::xattrs;

@@ -25,12 +25,14 @@ TenantRequest inspect_bucket_command(const bucket::Command& command, std::uint64
   if (holds_any<CheckVersions>(operation)) return {true, ReplyType::version_check};
   if (holds_any<GetObject>(operation)) return {true, ReplyType::object, {.request_count = 1}};
   if (holds_any<ListEntries, ListParts>(operation)) return {true, ReplyType::data_and_result, {.request_count = 1}};
-  if (holds_any<PutObject, DeleteObjects, CreateUpload, PutPart, CompleteUpload, AbortUpload>(operation))
+  if (holds_any<PutObject, DeleteObjects, CreateUpload, PutPart, CompleteUpload, AbortUpload, UpdateObject>(operation))
     return {true, ReplyType::data, {.request_count = 1, .received_bytes = data_bytes}};
   if (holds_any<WriteChunk, ReadChunk, WriteShardChunk, ReadShardChunk>(operation))
     return {true, ReplyType::data, {.received_bytes = data_bytes}};
   const bool releases_space = holds_any<DiscardBlob, RenewBlob, ReclaimSpace>(operation);
-  return {(command.key && !releases_space) || holds_any<StageBlob, AdmitCreation>(operation)};
+  // A gateway states an epoch for every request, also for an anonymous one.
+  return {((command.key || command.settings_epoch) && !releases_space) ||
+          holds_any<StageBlob, AdmitCreation>(operation)};
 }
 
 bool is_tree_maintenance(const IoRequest& request) {
@@ -46,7 +48,8 @@ bool is_billed_outcome(const IoReply& reply) {
     bucket::Outcome outcome = bucket::Outcome::ok;
   };
   const Result<ResultPrefix> result = decode<ResultPrefix>(reply.result);
-  return result && (result->outcome == bucket::Outcome::ok || result->outcome == bucket::Outcome::no_such_object);
+  return result && (result->outcome == bucket::Outcome::ok || result->outcome == bucket::Outcome::no_such_object ||
+                    result->outcome == bucket::Outcome::no_such_version);
 }
 
 template <typename Reply>

@@ -77,7 +77,7 @@ class S3Endpoint:
             connection.request(method, target, body, dict(headers or {}))
             response = connection.getresponse()
             response.body = response.read()
-        has_error = response.status >= 400 and response.body
+        has_error = response.status >= 400 and response.body.startswith(b"<?xml")
         response.error_code = xml.etree.ElementTree.fromstring(response.body).findtext("Code") if has_error else None
         return response
 

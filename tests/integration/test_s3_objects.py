@@ -159,7 +159,7 @@ def test_full_pages_and_batch_delete(client, bucket):
         client.delete_objects(Bucket=bucket, Delete={"Objects": [{"Key": name} for name in names]})
     objects = [{"Key": names[0], "VersionId": "1"}] + [{"Key": name} for name in names[1:1000]]
     result = client.delete_objects(Bucket=bucket, Delete={"Objects": objects, "Quiet": True})
-    assert [error["Code"] for error in result["Errors"]] == ["NotImplemented"] and "Deleted" not in result
+    assert [error["Code"] for error in result["Errors"]] == ["InvalidArgument"] and "Deleted" not in result
     assert [entry["Key"] for entry in client.list_object_versions(Bucket=bucket)["Versions"]] == [names[0], names[1000]]
 
 
@@ -306,14 +306,11 @@ def test_virtual_host_addressing(endpoint, key, client, bucket):
 def test_unsupported_features_are_refused(client, bucket):
     client.put_object(Bucket=bucket, Key="a", Body=b"original")
     for call in [lambda: client.put_object(Bucket=bucket, Key="a", ServerSideEncryption="AES256"),
-                 lambda: client.put_object(Bucket=bucket, Key="a", ACL="public-read"),
-                 lambda: client.put_object(Bucket=bucket, Key="a", Tagging="a=b"),
+                 lambda: client.put_object(Bucket=bucket, Key="a", GrantRead="id=other"),
                  lambda: client.put_object(Bucket=bucket, Key="a", StorageClass="GLACIER"),
-                 lambda: client.put_object_tagging(Bucket=bucket, Key="a", Tagging={"TagSet": []}),
-                 lambda: client.delete_object_tagging(Bucket=bucket, Key="a"),
-                 lambda: client.delete_object(Bucket=bucket, Key="a", VersionId="1"),
-                 lambda: client.put_bucket_versioning(Bucket=bucket, VersioningConfiguration={"Status": "Enabled"}),
-                 lambda: client.delete_bucket_policy(Bucket=bucket)]:
+                 lambda: client.restore_object(Bucket=bucket, Key="a"),
+                 lambda: client.put_bucket_logging(Bucket=bucket, BucketLoggingStatus={}),
+                 lambda: client.delete_bucket_metrics_configuration(Bucket=bucket, Id="1")]:
         with pytest.raises(botocore.exceptions.ClientError, match="NotImplemented"):
             call()
     assert read_object(client, bucket, "a") == b"original"

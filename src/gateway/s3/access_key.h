@@ -15,6 +15,9 @@ struct AccessKey {
   bucket::KeyId id;
   std::string name;           // Of the bucket or the tenant.
   bool is_read_only = false;  // The secret is derived from this too, and gateways enforce it.
+
+  // The default value stands for a request without a signature.
+  bool is_anonymous() const { return name.empty(); }
 };
 
 // "FHV", the scope's letter (in lower case if read-only), 16 hexadecimal digits of the id, "-" and the name.

@@ -144,14 +144,14 @@ S3Status BodyReader::finish_body() {
   return {};
 }
 
-S3Status BodyReader::verify_digests(const ContentDigests& digests) const {
+S3Status BodyFormat::verify_digests(const ContentDigests& digests) const {
   const auto compare = [](std::string_view name, const std::string& actual, const std::string& stated) -> S3Status {
     if (stated.empty() || stated == actual) return {};
     return make_s3_error(kBadDigest, "The body's {} is {}, but the request states {}.", name, encode_base64(actual),
                          encode_base64(stated));
   };
-  FHV_TRY(return, compare("MD5", digests.md5, format_.md5));
-  return compare("checksum", digests.checksum.digest, format_.checksum.digest);
+  FHV_TRY(return, compare("MD5", digests.md5, md5));
+  return compare("checksum", digests.checksum.digest, checksum.digest);
 }
 
 }  // namespace fhv::s3

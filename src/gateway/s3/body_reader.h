@@ -14,6 +14,8 @@ struct BodyFormat {
   std::string md5;
   Checksum checksum;
   bool has_checksum_trailer = false;
+
+  S3Status verify_digests(const ContentDigests& digests) const;
 };
 
 // With `has_object_checksum`, a checksum header is not about the body.
@@ -26,9 +28,7 @@ class BodyReader final : public ContentSource {
   BodyReader(HttpExchange& exchange, BodyFormat format, const Signer& signer);
 
   Task<S3Result<Bytes>> read_chunk(std::size_t max_length) override;
-  // Compares the digests of the whole body with those that the request stated. Precondition: read_chunk reached the
-  // end.
-  S3Status verify_digests(const ContentDigests& digests) const;
+  S3Status verify_digests(const ContentDigests& digests) const override { return format_.verify_digests(digests); }
 
  private:
   Task<S3Result<Bytes>> read_raw(std::size_t max_length);

@@ -2,7 +2,9 @@
 
 #include "client/bucket_settings.h"
 #include "gateway/s3/bucket_lookup.h"
+#include "gateway/s3/fleet_features.h"
 #include "gateway/s3/tenant_quota.h"
+#include "gateway/s3/text.h"
 
 namespace fhv::s3 {
 namespace {
@@ -32,32 +34,95 @@ Task<S3Status> check_tenant_key(Gateway& gateway, const AccessKey& key) {
   if (!result.error().has_kind(kNoSuchBucket) && !result.error().has_kind(kAccessDenied)) {
     co_return std::unexpected(std::move(result.error()));
   }
-  co_return make_s3_error(kInvalidAccessKeyId, "The tenant '{}' has no such access key.", key.name);
+  co_return make_s3_error(kInvalidAccessKeyId, "The {} '{}' has no such access key.",
+                          key.scope == AccessKey::Scope::tenant ? "tenant" : "bucket", key.name);
 }
 
 Task<S3Status> BucketHandle::open_volume() {
-  if (key_.scope == AccessKey::Scope::bucket ? key_.name != name_ : name_.starts_with(kKeyVolumePrefix)) {
-    co_return translate_outcome(Outcome::key_unknown, name_);
-  }
+  if (!volume_) FHV_TRY(co_return, co_await locate_volume());
+  if (!is_authorized()) FHV_TRY(co_return, co_await confirm_refusal(Step::boundary));
+  co_return S3Status();
+}
+
+Task<S3Status> BucketHandle::locate_volume() {
+  const bool is_named_by_key = key_.scope == AccessKey::Scope::bucket && key_.name == name_;
+  if (!is_named_by_key && name_.starts_with(kKeyVolumePrefix)) co_return translate_outcome(Outcome::key_unknown, name_);
   if (const Status valid = validate_properties({.name = name_, .kind = VolumeKind::bucket}); !valid) {
     co_return make_s3_error(kInvalidBucketName, "{}", valid.error().message);
   }
+  // A bucket's key for another bucket can have been revoked, so it counts as anonymous.
+  const bool is_limited = key_.scope == AccessKey::Scope::bucket && !is_named_by_key;
+  if (is_limited && !gateway_.anonymous_lookups.admit_lookup(name_))
+    co_return make_s3_error(kSlowDown, "Too many requests name buckets that do not exist.");
   auto volume = co_await open_bucket_volume(gateway_.client, name_, gateway_.displaced_names, deleted_ids_);
+  if (is_limited && (volume || volume.error().code == ErrorCode::not_found))
+    gateway_.anonymous_lookups.record_result(name_, volume && is_bucket(**volume));
   if (volume && is_bucket(**volume)) {
     volume_ = std::move(*volume);
     last_range_ = nullptr;
+    access_.set_settings(gateway_.settings.find_settings(volume_->get_configuration().volume));
     co_return S3Status();
   }
   if (key_.scope == AccessKey::Scope::tenant) {
     FHV_TRY(co_return, co_await check_tenant_key(gateway_, key_));
   }
-  co_return volume ? translate_outcome(Outcome::key_unknown, name_) : translate_error(volume.error(), name_, false);
+  const bool is_hidden = volume || (is_limited && !key_.is_anonymous() && volume.error().code == ErrorCode::not_found);
+  co_return is_hidden ? translate_outcome(Outcome::key_unknown, name_) : translate_error(volume.error(), name_, false);
 }
 
-Task<S3Result<bool>> BucketHandle::check_version(const std::string& object_key, bucket::ContentVersion version) {
-  if (!volume_) {
-    FHV_TRY(co_return, co_await open_volume());
+Task<S3Status> BucketHandle::refresh_settings(Step step) {
+  for (Attempts attempts{.step = step};;) {
+    if (!volume_) FHV_TRY(co_return, co_await locate_volume());
+    attempts.range = volume_.get();
+    Result<SettingsCache::Settings> settings = co_await gateway_.settings.fetch_settings(volume_);
+    if (settings) {
+      access_.set_settings(std::move(*settings));
+      co_return S3Status();
+    }
+    FHV_TRY(co_return, co_await recover_from_error(settings.error(), attempts));
   }
+}
+
+Task<S3Status> BucketHandle::confirm_refusal(Step step) {
+  FHV_TRY(co_return, co_await refresh_settings(step));
+  S3Status status = access_.authorize(volume_->get_configuration().properties);
+  if (!status && key_.scope == AccessKey::Scope::tenant) FHV_TRY(co_return, co_await check_tenant_key(gateway_, key_));
+  co_return status;
+}
+
+Task<S3Status> BucketHandle::enable_features() {
+  if (gateway_.is_fleet_upgraded) co_return S3Status();
+  FHV_TRY(co_return, co_await execute(bucket::GetBucket{}));
+  if (access_.get_epoch() != bucket::SettingsEpoch()) co_return S3Status();
+  co_return co_await enable_fleet_features(gateway_);
+}
+
+S3Status BucketHandle::admit_object(const bucket::GetObject& command,
+                                    const bucket::CommandResult<bucket::ObjectReply>& result) {
+  using enum Outcome;
+  const bucket::ObjectInfo& info = result.reply.info;
+  const Outcome outcome = result.outcome;
+  if (outcome != ok && outcome != no_such_object && outcome != no_such_version && outcome != no_such_part) return {};
+  const bool is_other_version = command.version && !info.get_version_id().matches(*command.version);
+  const bool is_found = outcome == ok && !info.is_delete_marker && !is_other_version;
+  if (outcome != no_such_part || access_.needs_object())
+    FHV_TRY(return, access_.authorize_object(is_found ? &info : nullptr));
+  if (outcome != ok || is_found) return {};
+  if (is_other_version) return translate_outcome(no_such_version, name_);
+  auto error = command.version ? make_s3_error(kMethodNotAllowed, "The version is a delete marker.")
+                               : translate_outcome(no_such_object, name_);
+  std::vector<HttpHeader>& headers = error.error().headers;
+  headers = {{"x-amz-delete-marker", "true"}, {"x-amz-version-id", format_version_id(info.get_version_id())}};
+  if (command.version)
+    headers.insert(headers.end(), {{"Allow", "DELETE"}, {"Last-Modified", format_http_date(info.modified_unix_ms)}});
+  return error;
+}
+
+Task<S3Result<bool>> BucketHandle::check_version(const std::string& object_key, const ObjectCache::Entry& cached) {
+  if (!volume_) FHV_TRY(co_return, co_await locate_volume());
+  if (!is_authorized() || is_foreign_key()) co_return false;
+  const VersionChecker::Requester requester = get_requester();
+  const bucket::ContentVersion version = bucket::get_content_version(cached.volume, cached.info);
   const Configuration& configuration = volume_->get_configuration();
   if (configuration.volume != version.volume || !bucket::allows_version_checks(configuration.properties))
     co_return false;
@@ -65,9 +130,10 @@ Task<S3Result<bool>> BucketHandle::check_version(const std::string& object_key, 
   if (has_range_shards(configuration.properties)) FHV_TRY(co_return, co_await route_key(object_key, attempts));
   const std::shared_ptr<VolumeClient> range(volume_, attempts.range);
   const Result<bool> is_current =
-      co_await gateway_.version_checker.check_version(range, key_.id, {object_key, version});
+      co_await gateway_.version_checker.check_version(range, requester, {object_key, version});
   if (!is_current && is_retryable(is_current.error())) co_return translate_error(is_current.error(), name_, false);
   if (!is_current.value_or(false)) co_return false;
+  FHV_TRY(co_return, access_.authorize_object(&cached.info));
   volume_->record_stateless_use();
   co_return true;
 }
@@ -152,7 +218,23 @@ Task<S3Status> BucketHandle::update_shard_settings(Attempts& attempts) {
   co_return copied ? S3Status() : translate_error(copied.error(), name_, false);
 }
 
+// The receiver's settings differ from those of the attempt, so the gateway or a range shard lacks the root's.
+Task<S3Status> BucketHandle::reconcile_settings(Attempts& attempts) {
+  if (get_time() >= get_range_deadline(attempts)) co_return translate_outcome(Outcome::settings_differ, name_);
+  const VolumeClient* const root = volume_.get();
+  FHV_TRY(co_return, co_await refresh_settings(attempts.step));
+  if (volume_.get() != root || access_.get_epoch() != attempts.requester.settings_epoch) co_return S3Status();
+  if (attempts.range != root) {
+    const auto copied = co_await bucket::copy_settings(*volume_, *attempts.range);
+    if (!copied) co_return co_await recover_from_shard_error(attempts.range, copied.error(), attempts);
+  }
+  // A mutation sees a change that a read does not see yet.
+  co_await sleep_for(draw_jitter(kRetryDelay));
+  co_return S3Status();
+}
+
 Task<S3Status> BucketHandle::recover_from_outcome(Outcome outcome, Attempts& attempts) {
+  if (outcome == Outcome::settings_differ) co_return co_await reconcile_settings(attempts);
   if (outcome == Outcome::range_full) co_return co_await wait_for_split(attempts);
   if (outcome == Outcome::bucket_closing) co_return co_await wait_for_closing(attempts);
   if (outcome == Outcome::key_unknown && attempts.range != volume_.get())

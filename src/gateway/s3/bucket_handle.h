@@ -1,5 +1,6 @@
 #pragma once
 
+#include "gateway/s3/bucket_access.h"
 #include "gateway/s3/gateway.h"
 
 namespace fhv::s3 {
@@ -14,15 +15,29 @@ template <typename Operation>
 constexpr bool kIsStaging =
     bucket::kIsOneOf<Operation, bucket::AssignShard, bucket::StageBlob, bucket::WriteChunk, bucket::RenewBlob>;
 
-// One request's access to one bucket, with the rights of `key`. The references and `connection`, which a request
-// that modifies the bucket needs, must outlive it.
+// Succeeds if the key volume of `key`'s tenant, or the bucket of a bucket's key, lists it as active.
+Task<S3Status> check_tenant_key(Gateway& gateway, const AccessKey& key);
+
+// One request's access to one bucket, with the rights of `key` and the permissions of edit_access. The references and
+// `connection`, which a request that modifies the bucket needs, must outlive it.
 class BucketHandle {
  public:
   BucketHandle(Gateway& gateway, const AccessKey& key, std::string name, CallerConnection* connection = nullptr)
-      : gateway_(gateway), key_(key), name_(std::move(name)), connection_(connection) {}
+      : gateway_(gateway), key_(key), name_(std::move(name)), connection_(connection), access_(key) {}
 
-  // Checks the key's scope and locates the volume. execute does that itself when needed.
+  // Locates the volume and authorizes the request, as far as the cached settings show. execute does that itself when
+  // needed.
   Task<S3Status> open_volume();
+  // These two authorize nothing. After the second, get_settings is current.
+  Task<S3Status> locate_volume();
+  Task<S3Status> refresh_settings(Step step = Step::boundary);
+  // Precedes a command that an owner of release 0.4 would misread, or whose effect such a gateway would ignore.
+  Task<S3Status> enable_features();
+
+  AccessRequest& edit_access() { return access_.edit_request(); }
+  const BucketAccess& get_access() const { return access_; }
+  // After a command has succeeded, these are the settings that the bucket had when it ran.
+  const BucketSettings& get_settings() const { return access_.get_settings(); }
 
   // An outcome other than `ok` becomes an error. After the first success, all commands go to the same volume, even if
   // the bucket is deleted and created again.
@@ -31,8 +46,13 @@ class BucketHandle {
                                                                           Step step = Step::boundary) {
     for (Attempts attempts{.step = step, .is_mutation = Operation::kIsMutation};;) {
       if (!volume_) {
-        FHV_TRY(co_return, co_await open_volume());
+        FHV_TRY(co_return, co_await locate_volume());
       }
+      if (!is_authorized()) FHV_TRY(co_return, co_await confirm_refusal(step));
+      if (Operation::kIsMutation && !bucket::kIsOneOf<Operation, bucket::RecordCopy> && access_.needs_object())
+        co_return make_s3_error(kAccessDenied, "Access denied.");
+      attempts.requester = get_requester();
+      if (is_foreign_key()) FHV_TRY(co_return, co_await check_tenant_key(gateway_, key_));
       attempts.range = volume_.get();
       if (has_range_shards(volume_->get_configuration().properties)) {
         if (const std::optional<std::string> key = bucket::find_routing_key(operation)) {
@@ -42,15 +62,21 @@ class BucketHandle {
       if constexpr (std::is_same_v<Operation, bucket::PutObject>)
         operation.may_wait = gateway_.routers.may_pace(volume_->get_configuration().volume);
       CallerConnection* const connection = kIsStaging<Operation> ? nullptr : connection_;
-      const std::optional<bucket::KeyId> key_id = attempts.omits_key ? std::nullopt : std::optional(key_.id);
-      auto result = co_await bucket::execute_operation(*attempts.range, operation, data, key_id, connection);
+      const std::optional<bucket::KeyId> key_id = attempts.omits_key ? std::nullopt : attempts.requester.key;
+      auto result = co_await bucket::execute_operation(*attempts.range, operation, data, key_id, connection,
+                                                       attempts.requester.settings_epoch);
       if (result && result->outcome == bucket::Outcome::wrong_range) {
         FHV_TRY(co_return, co_await locate_key(bucket::find_routing_key(operation).value_or(""), attempts));
         continue;
       }
       // Only an admitted client may hold up a deletion.
-      if (result && result->outcome != bucket::Outcome::key_unknown && result->outcome != bucket::Outcome::key_revoked)
+      if (result && result->outcome != bucket::Outcome::key_unknown &&
+          result->outcome != bucket::Outcome::key_revoked && result->outcome != bucket::Outcome::settings_differ &&
+          !access_.needs_object())
         volume_->record_stateless_use();
+      if constexpr (std::is_same_v<Operation, bucket::GetObject>) {
+        if (result) FHV_TRY(co_return, admit_object(operation, *result));
+      }
       if constexpr (bucket::kIsOneOf<Operation, bucket::StageBlob, bucket::AssignShard>) {
         if (result && result->outcome == bucket::Outcome::shards_full && !operation.may_overfill) {
           operation.may_overfill = !co_await gateway_.grower.wait_for_growth(volume_);
@@ -110,9 +136,9 @@ class BucketHandle {
   // Closes the bucket, unless it has an object.
   Task<S3Status> close_bucket();
 
-  // Yields true if the owner confirms that the key may read `object_key`, and that `version` is its current version.
+  // Yields true if the owner confirms that the key may read `object_key`, and that `cached` is its current version.
   // False calls for a GetObject, which finds the cause.
-  Task<S3Result<bool>> check_version(const std::string& object_key, bucket::ContentVersion version);
+  Task<S3Result<bool>> check_version(const std::string& object_key, const ObjectCache::Entry& cached);
 
   Gateway& get_gateway() const { return gateway_; }
   CallerConnection* get_connection() const { return connection_; }
@@ -127,7 +153,8 @@ class BucketHandle {
   struct Attempts {
     Step step = Step::boundary;
     bool is_mutation = false;
-    VolumeClient* range = nullptr;  // The receiver of the latest attempt.
+    VolumeClient* range = nullptr;        // The receiver of the latest attempt.
+    VersionChecker::Requester requester;  // Of the latest attempt.
     bool has_added_key = false;
     bool has_copied_settings = false;
     bool omits_key = false;  // The key volume has admitted this read, and the bucket has no space to learn the key.
@@ -139,6 +166,16 @@ class BucketHandle {
     std::optional<bucket::ShardBlob> missing_blob;
   };
 
+  bool is_authorized() { return access_.is_authorized() || access_.authorize(volume_->get_configuration().properties); }
+  // The bucket knows only its owner's keys. Any other is checked at its own volume, and left out of the command.
+  bool is_foreign_key() const { return !access_.is_owner() && !key_.is_anonymous(); }
+  VersionChecker::Requester get_requester() const {
+    return {access_.is_owner() ? std::optional(key_.id) : std::nullopt, access_.get_epoch()};
+  }
+  // Succeeds if the current settings authorize what the cached ones do not.
+  Task<S3Status> confirm_refusal(Step step);
+  // Completes the authorization of a read. Also fails for a delete marker.
+  S3Status admit_object(const bucket::GetObject& command, const bucket::CommandResult<bucket::ObjectReply>& result);
   // Sets attempts.range to the range that probably has `object_key`.
   Task<S3Status> route_key(const std::string& object_key, Attempts& attempts);
   // The end of a command's wait for a slice in transit, or for the result of a closing attempt.
@@ -151,6 +188,7 @@ class BucketHandle {
   Task<S3Status> wait_for_split(Attempts& attempts);
   Task<S3Status> wait_for_closing(Attempts& attempts);
   Task<S3Status> update_shard_settings(Attempts& attempts);
+  Task<S3Status> reconcile_settings(Attempts& attempts);
   Task<S3Status> recover_from_outcome(bucket::Outcome outcome, Attempts& attempts);
   Task<S3Status> recover_quota(bucket::Outcome outcome, std::uint64_t missing_bytes, bool has_expired_data,
                                Attempts& attempts);
@@ -169,6 +207,7 @@ class BucketHandle {
   const AccessKey& key_;
   std::string name_;
   CallerConnection* connection_;
+  BucketAccess access_;
   std::shared_ptr<VolumeClient> volume_;
   // The roots of deleted buckets with this name, which own the ranges of the attempts in progress.
   std::vector<std::shared_ptr<VolumeClient>> deleted_volumes_;
@@ -178,8 +217,5 @@ class BucketHandle {
   bool needs_closing_attempt_ = false;  // The root has refused a CloseBucket only because it has range shards.
   std::set<VolumeId> deleted_ids_;
 };
-
-// Succeeds if the key volume of `key`'s tenant lists it as active.
-Task<S3Status> check_tenant_key(Gateway& gateway, const AccessKey& key);
 
 }  // namespace fhv::s3

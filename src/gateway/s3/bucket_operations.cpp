@@ -1,9 +1,15 @@
 #include "fleet/initial_content.h"
 #include "fleet/names.h"
 #include "fleet/volumes.h"
+#include "gateway/s3/acl.h"
 #include "gateway/s3/bucket_admission.h"
+#include "gateway/s3/fleet_features.h"
 #include "gateway/s3/operations.h"
+#include "gateway/s3/settings.h"
 #include "gateway/s3/text.h"
+#include "protocol/claim_messages.h"
+#include "store/packed_changes.h"
+#include "volume/bucket/initial_settings.h"
 
 namespace fhv::s3 {
 namespace {
@@ -43,19 +49,48 @@ Task<S3Status> check_bucket_configuration(Context& context) {
   co_return S3Status();
 }
 
-// Leaves a new bucket empty, and cancels it if its client has closed the connection (R11). The claim already holds the
-// name, so a creation that begins after a later close either finds this bucket or cancels its claim.
-class ConnectionCheck final : public InitialContent {
+S3Result<std::vector<bucket::Setting>> parse_initial_settings(const S3Request& request) {
+  std::vector<bucket::Setting> settings;
+  FHV_TRY_VALUE(return, acl, parse_canned_acl(request.find_value("x-amz-acl").value_or("private")));
+  if (acl != CannedAcl::owner_only) settings.push_back({std::string(kAclSetting), Bytes::copy_from(get_acl_name(acl))});
+  if (const auto ownership = request.find_value("x-amz-object-ownership")) {
+    Bytes document = format_ownership_controls(*ownership);
+    FHV_TRY_VALUE(return, disables_acls, parse_ownership_controls(document.view()));
+    if (disables_acls && acl != CannedAcl::owner_only)
+      return make_s3_error(kInvalidBucketAcl, "BucketOwnerEnforced rules out the ACL '{}'.", get_acl_name(acl));
+    settings.push_back({std::string(kOwnershipSetting), std::move(document)});
+  }
+  if (convert_to_lower_case(request.find_header("x-amz-bucket-object-lock-enabled").value_or("")) == "true") {
+    const bucket::VersioningRules rules{bucket::VersioningStatus::enabled, bucket::LockRules{}};
+    settings.push_back({std::string(bucket::kVersioningSetting), encode(rules)});
+  }
+  return settings;
+}
+
+// Gives a new bucket its settings, so that it never exists without them, and cancels it if its client has closed the
+// connection (R11). The claim already holds the name, so a creation that begins after a later close either finds this
+// bucket or cancels its claim.
+class NewBucket final : public InitialContent {
  public:
-  explicit ConnectionCheck(const Context& context) : context_(context) {}
+  NewBucket(const Context& context, std::vector<bucket::Setting> settings)
+      : context_(context), settings_(std::move(settings)) {}
 
   Task<std::vector<Status>> fill_claims(const std::vector<VolumeClaims>& volumes) override {
-    const Status status = co_await context_.confirm_connection();
+    Status status = co_await context_.confirm_connection();
+    if (status && !settings_.empty()) status = co_await write_settings(volumes.front().front());
     co_return std::vector(volumes.size(), status);
   }
 
  private:
+  Task<Status> write_settings(const Configuration& claim) {
+    const WriteClaimRequest request{get_owner_target(claim), bucket::kInitialSequence,
+                                    pack_changes(bucket::make_initial_records(settings_)), /*is_last=*/true};
+    const Result<EmptyReply> reply = co_await context_.gateway.transport.call(claim.owner.name, request);
+    co_return reply ? Status() : make_error(ErrorCode::busy, "cannot store the settings: {}", reply.error().message);
+  }
+
   const Context& context_;
+  std::vector<bucket::Setting> settings_;
 };
 
 // Erases the volume of a bucket if it is empty or already closed.
@@ -101,22 +136,6 @@ Task<S3Result<std::vector<NameEntry>>> find_own_buckets(Context& context) {
   co_return std::move(*buckets);
 }
 
-// Checks that the bucket, and the object if the request names one, exist and are accessible.
-Task<S3Status> check_resource(Context& context) {
-  if (context.request.key.empty()) {
-    FHV_TRY(co_return, co_await context.bucket.execute(bucket::GetBucket{}));
-  } else {
-    FHV_TRY(co_return, co_await context.bucket.execute(bucket::GetObject{context.request.key, false}));
-  }
-  co_return S3Status();
-}
-
-// The answer for a setting that is at its default, and that no supported request can change.
-Task<S3Status> send_default_setting(Context& context, XmlWriter writer) {
-  FHV_TRY(co_return, co_await check_resource(context));
-  co_return co_await context.send_xml(writer);
-}
-
 }  // namespace
 
 Task<S3Status> list_buckets(Context& context) {
@@ -143,16 +162,25 @@ Task<S3Status> list_buckets(Context& context) {
 Task<S3Status> create_bucket(Context& context) {
   const std::string& name = context.request.bucket;
   FHV_TRY(co_return, co_await check_bucket_configuration(context));
+  FHV_TRY_VALUE(co_return, settings, parse_initial_settings(context.request));
   FHV_TRY_VALUE(co_return, lock, co_await lock_bucket_name(context.authentication.key, name));
   FHV_TRY(co_return, co_await check_name_free(context));
   FHV_TRY(co_return, validate_bucket_name(name));
   FHV_TRY(co_return, co_await check_tenant_key(context.gateway, context.authentication.key));
+  if (!settings.empty()) {
+    S3Status enabled = co_await enable_fleet_features(context.gateway);
+    // Release 0.4 has accepted BucketOwnerEnforced, which describes every bucket until the upgrade is complete.
+    const bool is_default =
+        settings.size() == 1 && context.request.find_header("x-amz-object-ownership") == "BucketOwnerEnforced";
+    if (!enabled && !(is_default && enabled.error().has_kind(kNotImplemented))) co_return enabled;
+    if (!enabled) settings.clear();
+  }
   FHV_TRY(co_return, co_await admit_creation(context.gateway, context.authentication.key));
   const VolumeSpec spec{
       {name, VolumeKind::bucket, context.gateway.options.default_quota, context.authentication.key.name}};
-  ConnectionCheck check(context);
+  NewBucket content(context, std::move(settings));
   const Status created =
-      (co_await create_filled_volumes(context.gateway.transport, std::vector(1, spec), check, get_initiator(context)))
+      (co_await create_filled_volumes(context.gateway.transport, std::vector(1, spec), content, get_initiator(context)))
           .front();
   if (!created && created.error().code == ErrorCode::exists) {
     co_return make_s3_error(kSlowDown, "Another request is creating the bucket '{}'.", name);
@@ -167,6 +195,7 @@ Task<S3Status> head_bucket(Context& context) {
   FHV_TRY_VALUE(co_return, result, co_await context.bucket.execute(bucket::GetBucket{}));
   HttpResponse response = context.create_response();
   response.headers.push_back({"x-amz-bucket-region", std::string(context.authentication.signer.get_region())});
+  if (!context.bucket.get_access().is_owner()) co_return co_await context.send_response(std::move(response));
   const std::optional<Result<bucket::BucketInfo>> totals =
       co_await await_with_timeout(bucket::add_range_totals(*context.bucket.get_volume(), result.reply), kTotalsTimeout);
   if (totals && *totals && !(*totals)->may_include_lost_writes) {
@@ -182,28 +211,6 @@ Task<S3Status> delete_bucket(Context& context) {
     co_return translate_error(open.error(), context.request.bucket, false);
   FHV_TRY(co_return, co_await close_and_erase(context));
   co_return co_await context.send_response(context.create_response(204));
-}
-
-Task<S3Status> get_bucket_location(Context& context) {
-  return send_default_setting(context, XmlWriter("LocationConstraint"));
-}
-
-Task<S3Status> get_bucket_versioning(Context& context) {
-  return send_default_setting(context, XmlWriter("VersioningConfiguration"));
-}
-
-Task<S3Status> get_object_tagging(Context& context) {
-  return send_default_setting(context, XmlWriter("Tagging").open_element("TagSet"));
-}
-
-Task<S3Status> get_acl(Context& context) {
-  XmlWriter writer("AccessControlPolicy");
-  context.add_owner(writer, "Owner");
-  writer.open_element("AccessControlList").open_element("Grant");
-  context.add_owner(writer, "Grantee",
-                    R"( xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance" xsi:type="CanonicalUser")");
-  writer.add_text("Permission", "FULL_CONTROL");
-  return send_default_setting(context, std::move(writer));
 }
 
 }  // namespace fhv::s3

@@ -1,5 +1,8 @@
 #include "base/metrics.h"
+#include "client/bucket_settings.h"
 #include "gateway/s3/operations.h"
+#include "gateway/s3/settings.h"
+#include "gateway/s3/text.h"
 
 namespace fhv::s3 {
 
@@ -26,10 +29,76 @@ Task<Status> Context::confirm_connection() const {
   co_return is_open ? Status() : make_error(ErrorCode::conflict, "the client has closed the connection");
 }
 
+void Context::require_permission(Permission permission) {
+  AccessRequest& access = bucket.edit_access();
+  access.request = &request;
+  access.permissions.push_back(permission);
+}
+
+Task<S3Status> Context::admit_attributes(const bucket::Attributes& attributes) {
+  const bool has_acl = attributes.acl != bucket::CannedAcl::owner_only;
+  const auto require_if = [&](bool is_needed, std::string_view action) {
+    if (is_needed) require_permission({.action = action, .object_key = request.key, .accompanies_put = true});
+  };
+  require_if(!attributes.tags.empty(), "PutObjectTagging");
+  require_if(has_acl, "PutObjectAcl");
+  require_if(attributes.lock && attributes.lock->retention != bucket::Retention(), "PutObjectRetention");
+  require_if(attributes.lock && attributes.lock->has_legal_hold, "PutObjectLegalHold");
+  bucket.edit_access().written = {.tags = attributes.tags, .acl = attributes.acl, .lock = attributes.lock};
+  if (has_acl) co_return co_await enable_object_acls();
+  if (!attributes.tags.empty() || attributes.lock) co_return co_await bucket.enable_features();
+  co_return S3Status();
+}
+
+// The setting is never removed, so a cached one is current.
+Task<S3Status> Context::enable_object_acls() {
+  FHV_TRY(co_return, co_await bucket.open_volume());
+  if (bucket.get_settings().has_object_acls) co_return S3Status();
+  FHV_TRY(co_return, co_await bucket.execute(bucket::GetBucket{}));
+  const BucketSettings& settings = bucket.get_settings();
+  if (settings.has_object_acls) co_return S3Status();
+  const bool is_first_grant = !settings.policy && settings.acl == bucket::CannedAcl::owner_only;
+  // Concurrent puts all set it, so it must not count as a write of this connection (R11).
+  FHV_TRY(co_return, co_await bucket.enable_features());
+  const bucket::PutSetting command{{std::string(kObjectAclsSetting), Bytes::copy_from("1")}, is_first_grant};
+  if (const auto stored = co_await bucket::run_operation(*bucket.get_volume(), command); !stored)
+    co_return translate_error(stored.error(), request.bucket, false);
+  co_return S3Status();
+}
+
+Task<S3Status> Context::store_setting(bucket::PutSetting command) {
+  if (command.setting.value.empty()) {
+    FHV_TRY(co_return, co_await bucket.execute(bucket::GetBucket{}));
+    if (bucket.get_settings().epoch == bucket::SettingsEpoch()) co_return S3Status();
+  }
+  FHV_TRY(co_return, co_await bucket.enable_features());
+  FHV_TRY(co_return, co_await bucket.execute(std::move(command)));
+  co_return co_await publish_settings();
+}
+
+Task<S3Status> Context::publish_settings() {
+  const Status published = co_await bucket::publish_settings(*bucket.get_volume());
+  co_return published ? S3Status() : translate_error(published.error(), request.bucket, true);
+}
+
+void Context::add_version_headers(HttpResponse& response, const bucket::ObjectInfo& info, bool is_current) const {
+  const BucketSettings& settings = bucket.get_settings();
+  const bool is_read = request.http->method == "GET" || request.http->method == "HEAD" || !is_current;
+  const bool has_versions = settings.versioning.status != bucket::VersioningStatus::never_enabled;
+  if (!info.get_version_id().is_null() || (has_versions && is_read))
+    response.headers.push_back({"x-amz-version-id", format_version_id(info.get_version_id())});
+  if (const auto expiration = is_current ? settings.lifecycle.find_expiration(request.key, info) : std::nullopt) {
+    response.headers.push_back(
+        {"x-amz-expiration", fmt::format(R"(expiry-date="{}", rule-id="{}")", format_http_date(expiration->unix_ms),
+                                         encode_percent(expiration->rule->id, true))});
+  }
+}
+
 HttpResponse Context::create_response(int status) const {
   HttpResponse response{.status = status};
   response.headers.reserve(8);
   response.headers.push_back({"x-amz-request-id", std::string(request_id)});
+  add_cors_headers(bucket.get_settings().cors_rules, exchange.get_request(), response.headers);
   return response;
 }
 
@@ -99,9 +168,14 @@ Task<S3Result<std::string>> Context::read_document(bool has_object_checksum) {
   co_return make_s3_error(kMaxMessageLengthExceeded, "The XML body exceeds {} bytes.", kMaxDocumentSize);
 }
 
-void Context::add_owner(XmlWriter& writer, std::string_view name, std::string_view attributes) const {
-  const std::string& owner = authentication.key.name;
-  writer.open_element(name, attributes).add_text("ID", owner).add_text("DisplayName", owner).close_element();
+std::string Context::get_owner_name() const {
+  if (!bucket.get_volume()) return authentication.key.name;
+  return bucket.get_access().get_owner_name(bucket.get_volume()->get_configuration().properties);
+}
+
+void Context::add_owner(XmlWriter& writer, std::string_view name) const {
+  const std::string owner = get_owner_name();
+  writer.open_element(name).add_text("ID", owner).add_text("DisplayName", owner).close_element();
 }
 
 }  // namespace fhv::s3

@@ -68,8 +68,8 @@ std::string Hasher::finish() {
 std::string compute_sha256(std::string_view data) { return Hasher(ChecksumAlgorithm::sha256).update(data).finish(); }
 
 // RFC 2104.
-Hmac::Hmac(std::string_view key) {
-  std::string block = key.size() > SHA256_CBLOCK ? compute_sha256(key) : std::string(key);
+Hmac::Hmac(std::string_view key, ChecksumAlgorithm algorithm) : inner_(algorithm), outer_(algorithm) {
+  std::string block = key.size() > SHA256_CBLOCK ? Hasher(algorithm).update(key).finish() : std::string(key);
   block.resize(SHA256_CBLOCK);
   for (char& byte : block) byte ^= 0x36;
   inner_.update(block);

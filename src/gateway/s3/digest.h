@@ -61,15 +61,16 @@ class Hasher {
 
 std::string compute_sha256(std::string_view data);
 
-// HMAC-SHA256 with the padded key already hashed, which halves the cost of a short message.
+// HMAC with the padded key already hashed, which halves the cost of a short message.
 class Hmac {
  public:
-  explicit Hmac(std::string_view key);
+  // `algorithm` is sha256 or sha1.
+  explicit Hmac(std::string_view key, ChecksumAlgorithm algorithm = ChecksumAlgorithm::sha256);
   std::string sign(std::string_view message) const;
 
  private:
-  Hasher inner_{ChecksumAlgorithm::sha256};
-  Hasher outer_{ChecksumAlgorithm::sha256};
+  Hasher inner_;
+  Hasher outer_;
 };
 
 // Takes a time that depends only on the lengths.

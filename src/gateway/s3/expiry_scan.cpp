@@ -13,21 +13,23 @@ constexpr Duration kScanInterval = 1h;
 constexpr std::size_t kConcurrentBucketCount = 8;
 
 struct Scan {
-  Transport& transport;
-  Client& client;
-  bucket::Reclaimer& reclaimer;
-  RoutingContext routing{transport};
+  Gateway& gateway;
+  RoutingContext routing{gateway.transport};
 };
 
-// `client` would search the fleet for each bucket and keep its handle, so it opens only those that have work.
+// The gateway's client would search the fleet for each bucket and keep its handle, so it opens only those that have
+// work.
 Task<Status> check_bucket(Scan& scan, const Configuration& configuration) {
   RoutedVolume probe(scan.routing, {}, configuration);
   const bucket::RangeVisitor check_range = [&](std::uint32_t index, VolumeClient& probed_range) -> Task<Status> {
     FHV_TRY_VALUE(co_return, state, co_await bucket::execute_operation(probed_range, bucket::GetBucket{}));
-    if (!state.reclaim_delay_ms && !state.has_releases) co_return Status();
-    FHV_TRY_VALUE(co_return, root, co_await scan.client.open_volume_by_id(configuration.volume));
+    const std::optional<std::uint64_t> lifecycle_delay_ms = state.reply.lifecycle_delay_ms;
+    if (!state.reclaim_delay_ms && !state.has_releases && lifecycle_delay_ms.value_or(UINT64_MAX) > kScanInterval / 1ms)
+      co_return Status();
+    FHV_TRY_VALUE(co_return, root, co_await scan.gateway.client.open_volume_by_id(configuration.volume));
     FHV_TRY_VALUE(co_return, range, co_await bucket::open_bucket_shard(*root, index));
-    scan.reclaimer.observe_result({root, range.get()}, state);
+    scan.gateway.reclaimer.observe_result({root, range.get()}, state);
+    if (lifecycle_delay_ms) scan.gateway.lifecycle.schedule_pass({root, range.get()}, *lifecycle_delay_ms);
     co_return Status();
   };
   co_return co_await bucket::visit_ranges(probe, check_range);
@@ -36,11 +38,11 @@ Task<Status> check_bucket(Scan& scan, const Configuration& configuration) {
 }  // namespace
 
 // An unavailable bucket is left to the next scan.
-Task<> run_expiry_scans(Transport& transport, Client& client, bucket::Reclaimer& reclaimer) {
-  Scan scan{transport, client, reclaimer};
+Task<> run_expiry_scans(Gateway& gateway) {
+  Scan scan{gateway};
   for (Duration delay = kFirstScanDelay;; delay = kScanInterval) {
     co_await sleep_for(delay);
-    const Result<std::vector<Configuration>> volumes = co_await list_volumes(transport);
+    const Result<std::vector<Configuration>> volumes = co_await list_volumes(gateway.transport);
     if (!volumes) continue;
     std::vector<Task<Status>> checks;
     for (const Configuration& volume : *volumes) {

@@ -1,12 +1,11 @@
 #pragma once
 
-#include "client/bucket_reclaimer.h"
-#include "rpc/transport.h"
+#include "gateway/s3/gateway.h"
 
 namespace fhv::s3 {
 
-// Finds the buckets in which a stopped gateway has left data to free, and passes them to `reclaimer`. It scans a minute
-// after its start and then hourly, until it is cancelled.
-Task<> run_expiry_scans(Transport& transport, Client& client, bucket::Reclaimer& reclaimer);
+// Finds the buckets in which a stopped gateway has left data to free, or whose lifecycle rules are due, and starts that
+// work. It scans a minute after its start and then hourly, until it is cancelled.
+Task<> run_expiry_scans(Gateway& gateway);
 
 }  // namespace fhv::s3

@@ -3,12 +3,17 @@
 #include <set>
 
 #include "client/bucket_reclaimer.h"
+#include "gateway/s3/anonymous_lookups.h"
+#include "gateway/s3/health_check.h"
+#include "gateway/s3/lifecycle_runner.h"
 #include "gateway/s3/object_cache.h"
 #include "gateway/s3/range_routers.h"
+#include "gateway/s3/settings_cache.h"
 #include "gateway/s3/shard_grower.h"
 #include "gateway/s3/signature.h"
 #include "gateway/s3/unavailable_shards.h"
 #include "gateway/s3/version_checker.h"
+#include "volume/file/export_rules.h"
 
 namespace fhv::s3 {
 
@@ -19,6 +24,9 @@ struct GatewayOptions {
   std::shared_ptr<ObjectCache> cache;  // Shared by the threads. Never null.
   bucket::StepObserver step_observer;
   std::uint64_t max_bucket_count = UINT64_MAX;  // Per tenant, for CreateBucket.
+  bool is_website = false;                      // Serves the buckets' websites instead of the S3 protocol.
+  std::vector<file::ExportRule> trusted_proxies;
+  std::uint64_t lifecycle_day_ms = bucket::kDayMs;  // Only tests shorten it.
 };
 
 // One thread's S3 gateway. It has no durable state. `transport` and `client` must outlive it, and it must outlive the
@@ -36,6 +44,11 @@ struct Gateway {
   ShardGrower grower{transport, options.step_observer};
   UnavailableShards unavailable_shards;
   VersionChecker version_checker;
+  SettingsCache settings;
+  LifecycleRunner lifecycle{reclaimer};
+  AnonymousLookups anonymous_lookups;
+  HealthCheck health{transport};
+  bool is_fleet_upgraded = false;         // For enable_fleet_features.
   std::set<std::string> displaced_names;  // For open_bucket_volume.
 };
 

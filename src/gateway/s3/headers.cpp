@@ -2,6 +2,9 @@
 
 #include <algorithm>
 
+#include "gateway/s3/acl.h"
+#include "gateway/s3/lock_formats.h"
+#include "gateway/s3/tags.h"
 #include "gateway/s3/text.h"
 
 namespace fhv::s3 {
@@ -19,15 +22,18 @@ constexpr std::string_view kContentHeaders[] = {"cache-control",    "content-dis
 constexpr std::pair<std::string_view, std::string_view> kSupportedHeaders[] = {
     {"date", ""},
     {"content-sha256", ""},
-    {"acl", "private"},
-    {"acl", "bucket-owner-full-control"},
+    {"acl", ""},
     {"api-version", "2006-03-01"},
     {"bucket-namespace", "global"},
     {"bucket-object-lock-enabled", "false"},
+    {"bucket-object-lock-enabled", "true"},
+    {"bypass-governance-retention", "false"},
+    {"bypass-governance-retention", "true"},
     {"checksum-algorithm", ""},
     {"checksum-mode", "enabled"},
     {"checksum-type", "composite"},
     {"checksum-type", "full_object"},
+    {"confirm-remove-self-bucket-access", "false"},
     {"copy-source", ""},
     {"copy-source-if-match", ""},
     {"copy-source-if-modified-since", ""},
@@ -35,18 +41,29 @@ constexpr std::pair<std::string_view, std::string_view> kSupportedHeaders[] = {
     {"copy-source-if-unmodified-since", ""},
     {"copy-source-range", ""},
     {"decoded-content-length", ""},
+    {"expected-bucket-owner", ""},
+    {"max-parts", ""},
     {"metadata-directive", ""},
     {"mp-object-size", ""},
     {"object-annotation-directive", "copy"},
     {"object-annotation-directive", "exclude"},
-    {"object-ownership", "bucketownerenforced"},
+    {"object-attributes", ""},
+    {"object-lock-legal-hold", ""},
+    {"object-lock-mode", ""},
+    {"object-lock-retain-until-date", ""},
+    {"object-ownership", ""},
+    {"part-number-marker", ""},
     {"sdk-checksum-algorithm", ""},
+    {"source-expected-bucket-owner", ""},
     {"storage-class", "standard"},
+    {"tagging", ""},
     {"tagging-directive", "copy"},
     {"tagging-directive", "replace"},
     {"te", "append-md5"},  // An offer, which a server may decline.
     {"trailer", ""},
+    {"transition-default-minimum-object-size", ""},  // There are no transitions.
     {"user-agent", ""},
+    {"website-redirect-location", ""},
 };
 
 bool is_header_supported(const HttpHeader& header) {
@@ -88,24 +105,11 @@ void set_header(HttpResponse& response, std::string_view name, std::string_view 
   response.headers.push_back({std::string(name), std::string(value)});
 }
 
-}  // namespace
-
-S3Status check_supported_headers(const S3Request& request) {
-  S3Status status;
-  request.visit_headers([&](const HttpHeader& header) {
-    if (is_header_supported(header)) return;
-    const bool is_secret = header.name.ends_with("-key") || header.name.ends_with("-token");
-    status = make_s3_error(kNotImplemented, "The header '{}: {}' is not supported.", header.name,
-                           is_secret ? "..." : header.value);
-  });
-  return status;
-}
-
 S3Result<std::vector<bucket::Header>> parse_object_headers(const S3Request& request) {
   std::vector<bucket::Header> headers;
   request.visit_headers([&](const HttpHeader& header) {
     const bool is_metadata = header.name.starts_with(kMetadataPrefix);
-    if (!is_metadata && std::ranges::count(kContentHeaders, header.name) == 0) return;
+    if (!is_metadata && header.name != kRedirectHeader && std::ranges::count(kContentHeaders, header.name) == 0) return;
     std::string value = header.name == "content-encoding" ? remove_chunked_coding(header.value) : header.value;
     if (!is_metadata && value.empty()) return;
     const auto previous = std::ranges::find(headers, header.name, &bucket::Header::name);
@@ -131,6 +135,35 @@ S3Result<std::vector<bucket::Header>> parse_object_headers(const S3Request& requ
                          total_size, kMaxStoredHeaderSize);
   }
   return headers;
+}
+
+}  // namespace
+
+S3Status check_supported_headers(const S3Request& request) {
+  S3Status status;
+  request.visit_headers([&](const HttpHeader& header) {
+    if (is_header_supported(header)) return;
+    const bool is_secret = header.name.ends_with("-key") || header.name.ends_with("-token");
+    status = make_s3_error(kNotImplemented, "The header '{}: {}' is not supported.", header.name,
+                           is_secret ? "..." : header.value);
+  });
+  return status;
+}
+
+S3Result<bucket::Attributes> parse_object_attributes(const S3Request& request) {
+  FHV_TRY_VALUE(return, headers, parse_object_headers(request));
+  FHV_TRY_VALUE(return, tags, parse_tag_header(request.find_header("x-amz-tagging").value_or("")));
+  FHV_TRY_VALUE(return, acl, parse_canned_acl(request.find_value("x-amz-acl").value_or("private")));
+  FHV_TRY_VALUE(return, lock, parse_lock_headers(request));
+  const std::string_view location = request.find_value(kRedirectHeader).value_or("/");
+  if (!location.starts_with('/') && !location.starts_with("http://") && !location.starts_with("https://"))
+    return make_s3_error(kInvalidArgument, "{} must start with /, http:// or https://, but is '{}'.", kRedirectHeader,
+                         location);
+  return bucket::Attributes{.headers = std::move(headers), .tags = std::move(tags), .acl = acl, .lock = lock};
+}
+
+bool bypasses_governance(const S3Request& request) {
+  return convert_to_lower_case(request.find_header("x-amz-bypass-governance-retention").value_or("")) == "true";
 }
 
 S3Result<bucket::Condition> parse_write_condition(const S3Request& request) {

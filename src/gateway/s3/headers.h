@@ -10,8 +10,11 @@ namespace fhv::s3 {
 // Fails with NotImplemented for an x-amz-* header, or a value of one, that would otherwise be ignored.
 S3Status check_supported_headers(const S3Request& request);
 
-// Returns the content headers and user metadata to store with an object.
-S3Result<std::vector<bucket::Header>> parse_object_headers(const S3Request& request);
+inline constexpr std::string_view kRedirectHeader = "x-amz-website-redirect-location";
+
+// Returns the content headers, user metadata, tags, ACL and lock of a new object.
+S3Result<bucket::Attributes> parse_object_attributes(const S3Request& request);
+bool bypasses_governance(const S3Request& request);
 // Returns the If-Match and If-None-Match of a write.
 S3Result<bucket::Condition> parse_write_condition(const S3Request& request);
 

@@ -8,7 +8,7 @@ namespace {
 
 // Upper bounds on memory: of a fetched entry, of its XML without the key and the owner, and of the rest of a document.
 constexpr std::size_t kMaxEntrySize = bucket::kMaxObjectKeySize + 256;
-constexpr std::size_t kMaxEntryMarkupSize = 384;
+constexpr std::size_t kMaxEntryMarkupSize = 448;
 constexpr std::size_t kMaxPageMarkupSize = 32 * kKiB;
 
 // One page of any of the four listings.
@@ -43,7 +43,7 @@ void fit_into_memory(Context& context, Page& page) {
   std::vector<bucket::ListEntry>& entries = page.reply.entries;
   while (true) {
     std::size_t size =
-        kMaxPageMarkupSize + entries.size() * (kMaxEntryMarkupSize + 4 * context.authentication.key.name.size());
+        kMaxPageMarkupSize + entries.size() * (kMaxEntryMarkupSize + 4 * context.get_owner_name().size());
     for (const bucket::ListEntry& entry : entries)
       size += page.is_url_encoded ? 3 * entry.name.size() : get_max_escaped_size(entry.name);
     if (context.memory.try_resize(size)) return;
@@ -87,18 +87,22 @@ Task<S3Status> send_entries(Context& context, XmlWriter& writer, Page& page, std
                             bool includes_owner = true) {
   for (const bucket::ListEntry& entry : page.reply.entries) {
     if (entry.is_prefix) continue;
-    page.add_key(writer.open_element(entry_name), "Key", entry.name);
+    page.add_key(writer.open_element(entry.is_delete_marker ? "DeleteMarker" : entry_name), "Key", entry.name);
     if (page.arguments.lists_uploads) {
       writer.add_text("UploadId", format_upload_id(context.bucket, entry.upload));
       writer.add_text("Initiated", format_iso_date(entry.modified_unix_ms));
       context.add_owner(writer, "Initiator");
     } else {
       writer.add_text("LastModified", format_iso_date(entry.modified_unix_ms));
-      writer.add_text("ETag", format_etag(entry.etag)).add_number("Size", entry.size);
+      if (!entry.is_delete_marker) writer.add_text("ETag", format_etag(entry.etag)).add_number("Size", entry.size);
     }
-    if (entry_name == "Version") writer.add_text("VersionId", "null").add_boolean("IsLatest", true);
+    if (page.arguments.lists_versions) {
+      writer.add_text("VersionId", format_version_id(entry.version.value_or(bucket::VersionId())));
+      writer.add_boolean("IsLatest", !entry.is_noncurrent);
+    }
     if (includes_owner) context.add_owner(writer, "Owner");
-    writer.add_text("StorageClass", "STANDARD").close_element();
+    if (!entry.is_delete_marker) writer.add_text("StorageClass", "STANDARD");
+    writer.close_element();
   }
   for (const bucket::ListEntry& entry : page.reply.entries) {
     if (!entry.is_prefix) continue;
@@ -138,13 +142,22 @@ Task<S3Status> list_objects_v2(Context& context) {
 }
 
 Task<S3Status> list_object_versions(Context& context) {
-  FHV_TRY_VALUE(co_return, page,
-                co_await fetch_page(context, "max-keys", {.after = get_parameter(context, "key-marker")}));
+  const std::string version_marker = get_parameter(context, "version-id-marker");
+  bucket::ListEntries arguments{.after = get_parameter(context, "key-marker"), .lists_versions = true};
+  if (!version_marker.empty()) {
+    if (arguments.after.empty()) co_return make_s3_error(kInvalidArgument, "version-id-marker needs a key-marker.");
+    FHV_TRY_VALUE(co_return, version, parse_version_id(version_marker, /*is_marker=*/true));
+    arguments.after_version = version;
+  }
+  FHV_TRY_VALUE(co_return, page, co_await fetch_page(context, "max-keys", arguments));
   XmlWriter writer = start_document(context, page, "ListVersionsResult");
   page.add_key(writer, "KeyMarker", page.arguments.after);
+  writer.add_text("VersionIdMarker", version_marker);
   if (page.reply.is_truncated) {
-    page.add_key(writer, "NextKeyMarker", page.reply.entries.back().name);
-    writer.add_text("NextVersionIdMarker", "null");
+    const bucket::ListEntry& last = page.reply.entries.back();
+    page.add_key(writer, "NextKeyMarker", last.name);
+    writer.add_text("NextVersionIdMarker",
+                    format_version_id(last.version.value_or(bucket::VersionId()), /*is_marker=*/true));
   }
   co_return co_await send_entries(context, writer, page, "Version");
 }

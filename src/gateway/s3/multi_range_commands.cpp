@@ -50,6 +50,7 @@ Task<S3Result<bucket::ListReply>> list_entries(BucketHandle& bucket, bucket::Lis
     if (page.entries.empty()) continue;
     command.after = page.entries.back().name;
     command.after_upload = page.entries.back().upload;
+    command.after_version = page.entries.back().version;
   }
 }
 
@@ -71,19 +72,36 @@ Task<S3Result<bool>> offer_range_bases(BucketHandle& bucket, CallerConnection& c
   co_return range_count > 1;
 }
 
-Task<S3Status> delete_keys(BucketHandle& bucket, bucket::DeleteObjects command, bool& has_deleted) {
+Task<S3Result<std::vector<bucket::DeleteObjects::Result>>> delete_keys(BucketHandle& bucket,
+                                                                       bucket::DeleteObjects command,
+                                                                       bool& has_deleted) {
+  std::vector<bucket::DeleteObjects::Result> results(command.keys.size());
   const PartFunction delete_part = [&](std::vector<std::string> keys) -> Task<S3Status> {
-    bucket::DeleteObjects part = command;
-    auto first = keys.begin();
+    std::vector<std::size_t> indexes;
+    for (const std::string& key : keys) {
+      const bool is_repeated = !indexes.empty() && command.keys[indexes.back()] == key;
+      indexes.push_back(is_repeated ? indexes.back() + 1
+                                    : std::ranges::lower_bound(command.keys, key) - command.keys.begin());
+    }
+    std::span<const std::size_t> rest = indexes;
     do {
-      part.keys.assign(first, first + std::min<std::ptrdiff_t>(keys.end() - first, bucket::kMaxDeleteCount));
+      bucket::DeleteObjects part{.condition = command.condition, .authority = command.authority};
+      for (const std::size_t index : rest.first(std::min(rest.size(), bucket::kMaxDeleteCount))) {
+        part.keys.push_back(command.keys[index]);
+        part.versions.push_back(command.versions[index]);
+      }
       FHV_TRY_VALUE(co_return, result, co_await bucket.execute(part));
       has_deleted = true;
-      first += std::ssize(part.keys) - result.reply.skipped_count;
-    } while (first != keys.end());
+      const std::size_t count = part.keys.size() - result.reply.skipped_count;
+      result.reply.results.resize(count);
+      for (std::size_t position = 0; position < count; ++position)
+        results[rest[position]] = result.reply.results[position];
+      rest = rest.subspan(count);
+    } while (!rest.empty());
     co_return S3Status();
   };
-  co_return co_await run_per_range(bucket, std::exchange(command.keys, {}), delete_part);
+  FHV_TRY(co_return, co_await run_per_range(bucket, command.keys, delete_part));
+  co_return results;
 }
 
 }  // namespace fhv::s3

@@ -17,6 +17,9 @@ Task<S3Result<bool>> offer_range_bases(BucketHandle& bucket, CallerConnection& c
 
 // Sets `has_deleted` once a part of `command` has taken effect. It can have any number of keys, and the ranges run
 // their parts concurrently.
-Task<S3Status> delete_keys(BucketHandle& bucket, bucket::DeleteObjects command, bool& has_deleted);
+// Precondition: the keys are sorted, and each has an element in command.versions.
+Task<S3Result<std::vector<bucket::DeleteObjects::Result>>> delete_keys(BucketHandle& bucket,
+                                                                       bucket::DeleteObjects command,
+                                                                       bool& has_deleted);
 
 }  // namespace fhv::s3

@@ -1,7 +1,7 @@
 #include "base/log.h"
 #include "base/metrics.h"
 #include "gateway/s3/headers.h"
-#include "gateway/s3/multi_range_commands.h"
+#include "gateway/s3/lock_formats.h"
 #include "gateway/s3/operations.h"
 #include "gateway/s3/text.h"
 #include "gateway/s3/transfer.h"
@@ -11,10 +11,10 @@ namespace {
 
 using ObjectResult = bucket::ClientResult<bucket::ObjectReply>;
 
-constexpr std::size_t kMaxBatchDeleteCount = 1000;
-
 S3Result<bucket::GetObject> parse_get_command(const S3Request& request) {
   bucket::GetObject command{.key = request.key, .includes_data = request.http->method == "GET"};
+  FHV_TRY_VALUE(return, version, parse_version_id(request.find_parameter("versionId")));
+  command.version = version;
   if (const auto range = request.find_header("range")) command.range = parse_range(*range);
   if (!request.find_parameter("partNumber")) return command;
   if (command.range) return make_s3_error(kInvalidRequest, "A request cannot have both Range and partNumber.");
@@ -32,13 +32,14 @@ ObjectResult make_cached_result(const ObjectCache::Entry& entry, bucket::ObjectR
 
 // Runs `command`, and takes the data from the cache if the owner confirms that the cached version is current.
 Task<S3Result<ObjectResult>> fetch_object(Context& context, bucket::GetObject command) {
+  if (command.version) co_return co_await open_object(context.bucket, std::move(command));
   ObjectCache& cache = *context.gateway.options.cache;
   const std::string name = context.request.bucket + '/' + context.request.key;
   const std::shared_ptr<const ObjectCache::Entry> cached = cache.find_entry(name);
   if (cached) command.cached_version = bucket::get_content_version(cached->volume, cached->info);
   const bool selects_all_data = command.includes_data && !command.range && command.part_number == 0;
   if (cached && selects_all_data) {
-    FHV_TRY_VALUE(co_return, is_current, co_await context.bucket.check_version(command.key, command.cached_version));
+    FHV_TRY_VALUE(co_return, is_current, co_await context.bucket.check_version(command.key, *cached));
     if (is_current) co_return make_cached_result(*cached, {.info = cached->info, .selection = {0, cached->info.size}});
   }
   S3Result<ObjectResult> object = co_await open_object(context.bucket, std::move(command));
@@ -57,13 +58,33 @@ bool is_range_outdated(const S3Request& request, const bucket::ObjectInfo& info)
   return validator && strip_quotes(*validator) != info.attributes.etag;
 }
 
+// A requester who lacks the permission for one of these gets the object without it.
+void add_attribute_headers(HttpResponse& response, const Context& context, const bucket::Attributes& attributes) {
+  const auto is_permitted = [&](std::string_view action) {
+    return context.bucket.get_access().is_permitted(
+        {action, context.request.key, context.request.find_parameter("versionId")});
+  };
+  if (!attributes.tags.empty() && is_permitted("GetObjectTagging"))
+    response.headers.push_back({"x-amz-tagging-count", std::to_string(attributes.tags.size())});
+  if (!attributes.lock) return;
+  const auto& [retention, has_legal_hold] = *attributes.lock;
+  if (retention.mode != bucket::RetentionMode::none && is_permitted("GetObjectRetention")) {
+    response.headers.push_back({"x-amz-object-lock-mode", std::string(get_mode_name(retention.mode))});
+    response.headers.push_back({"x-amz-object-lock-retain-until-date", format_exact_iso_date(retention.until_unix_ms)});
+  }
+  if (has_legal_hold && is_permitted("GetObjectLegalHold"))
+    response.headers.push_back({"x-amz-object-lock-legal-hold", std::string(get_legal_hold_name(*has_legal_hold))});
+}
+
 HttpResponse describe_object(const Context& context, const bucket::GetObject& command,
-                             const bucket::ObjectReply& object) {
+                             const bucket::ObjectReply& object, int status) {
   const bucket::ObjectInfo& info = object.info;
   const auto [offset, length] = object.selection;
   const bool is_partial = (command.range || command.part_number != 0) && length != 0;
-  HttpResponse response = context.create_response(is_partial ? 206 : 200);
+  HttpResponse response = context.create_response(is_partial ? 206 : status);
   add_object_headers(response, context.request, info);
+  add_attribute_headers(response, context, info.attributes);
+  context.add_version_headers(response, info, !command.version);
   response.headers.push_back({"Accept-Ranges", "bytes"});
   if (is_partial) {
     response.headers.push_back(
@@ -99,89 +120,13 @@ Task<> stream_object(Context& context, ObjectResult& object) {
   }
 }
 
-struct Deletion {
-  std::string key;
-  bucket::Condition condition;
-  S3Status status;
-};
-
-Deletion parse_deletion(const pugi::xml_node& object) {
-  Deletion deletion{.key = get_element_text(object.child("Key"))};
-  deletion.status = validate_object_key(deletion.key);
-  if (const pugi::xml_node etag = object.child("ETag"))
-    deletion.condition.if_match = strip_quotes(get_element_text(etag));
-  if (const pugi::xml_node version = object.child("VersionId"); version && deletion.status) {
-    deletion.status = check_version_id(get_element_text(version));
-  }
-  if (object.child("LastModifiedTime") || object.child("Size")) {
-    deletion.status = make_s3_error(kNotImplemented, "Conditions on LastModifiedTime and Size are not supported.");
-  }
-  return deletion;
-}
-
-struct DeletionBatch {
-  std::vector<Deletion> deletions;
-  bool is_quiet = false;
-};
-
-// The result takes over the body's memory. That of the response is added before anything is deleted.
-Task<S3Result<DeletionBatch>> read_deletions(Context& context) {
-  FHV_TRY_VALUE(co_return, text, co_await context.read_document());
-  FHV_TRY_VALUE(co_return, document, parse_xml(text, "Delete"));
-  const auto objects = document.first_child().children("Object");
-  const std::size_t object_count = std::distance(objects.begin(), objects.end());
-  if (object_count == 0 || object_count > kMaxBatchDeleteCount) {
-    co_return make_s3_error(kMalformedXml, "Delete has {} objects; it must have 1 to {}.", object_count,
-                            kMaxBatchDeleteCount);
-  }
-  DeletionBatch batch{.is_quiet = document.first_child().child("Quiet").text().as_bool()};
-  std::size_t size = 0;
-  for (const pugi::xml_node& object : objects) {
-    const Deletion& deletion = batch.deletions.emplace_back(parse_deletion(object));
-    size += sizeof deletion + get_max_escaped_size(deletion.key);
-    if (!deletion.status) size += get_max_escaped_size(deletion.status.error().message);
-  }
-  FHV_TRY(co_return, context.memory.add_bytes(size));
-  co_return batch;
-}
-
-// Each conditional deletion is a command of its own. Adjacent others form one group.
-std::vector<std::vector<Deletion*>> group_deletions(std::span<Deletion> deletions) {
-  std::vector<std::vector<Deletion*>> groups(1);  // An empty group still checks the access key.
-  for (Deletion& deletion : deletions) {
-    if (!deletion.status) continue;
-    const std::vector<Deletion*>& last = groups.back();
-    const bool is_shareable = last.empty() || (!last.front()->condition.if_match && !deletion.condition.if_match);
-    if (!is_shareable) groups.emplace_back();
-    groups.back().push_back(&deletion);
-  }
-  return groups;
-}
-
-// Sets the status of each deletion. A failure that concerns the whole bucket fails the request, so that clients retry.
-Task<S3Status> execute_deletions(BucketHandle& bucket, std::span<Deletion> deletions) {
-  bool has_deleted = false;
-  for (const std::vector<Deletion*>& group : group_deletions(deletions)) {
-    bucket::DeleteObjects command;
-    for (const Deletion* deletion : group) command.keys.push_back(deletion->key);
-    if (!group.empty()) command.condition = group.front()->condition;
-    S3Status result = co_await delete_keys(bucket, std::move(command), has_deleted);
-    if (result) continue;
-    if (result.error().has_kind(kPreconditionFailed) || result.error().has_kind(kNoSuchKey)) {
-      group.front()->status = std::unexpected(std::move(result.error()));
-    } else {
-      // SlowDown would say that nothing was deleted.
-      if (has_deleted && result.error().has_kind(kSlowDown)) result.error().kind = kInternalError;
-      co_return std::unexpected(std::move(result.error()));
-    }
-  }
-  co_return S3Status();
-}
-
-}  // namespace
-
-Task<S3Status> get_object(Context& context) {
+// `page_status` is present for a website.
+Task<S3Status> send_object(Context& context, std::optional<int> page_status) {
   FHV_TRY_VALUE(co_return, command, parse_get_command(context.request));
+  const auto is_override = [](const QueryParameter& parameter) { return parameter.name.starts_with("response-"); };
+  // Otherwise a link could present anyone's public file as a page.
+  if (context.authentication.key.is_anonymous() && std::ranges::any_of(context.request.query, is_override))
+    co_return make_s3_error(kInvalidRequest, "The response-* parameters need a signature.");
   auto object = co_await fetch_object(context, command);
   if (object && command.range && is_range_outdated(context.request, object->reply.info)) {
     command.range.reset();
@@ -190,6 +135,14 @@ Task<S3Status> get_object(Context& context) {
   if (!object) co_return std::unexpected(std::move(object.error()));
 
   const bucket::ObjectInfo& info = object->reply.info;
+  if (page_status == 200) {
+    const auto redirect = std::ranges::find(info.attributes.headers, kRedirectHeader, &bucket::Header::name);
+    if (redirect != info.attributes.headers.end()) {
+      HttpResponse response = context.create_response(301);
+      response.headers.push_back({"Location", redirect->value});
+      co_return co_await context.send_response(std::move(response));
+    }
+  }
   const ReadCondition condition = evaluate_read_condition(context.request, "", info);
   if (condition == ReadCondition::failed) co_return translate_outcome(bucket::Outcome::precondition_failed, "");
   if (condition == ReadCondition::not_modified) {
@@ -203,7 +156,8 @@ Task<S3Status> get_object(Context& context) {
     error.error().headers.push_back({"Content-Range", fmt::format("bytes */{}", info.size)});
     co_return error;
   }
-  context.exchange.start_response(describe_object(context, command, object->reply), object->reply.selection.length);
+  context.exchange.start_response(describe_object(context, command, object->reply, page_status.value_or(200)),
+                                  object->reply.selection.length);
   if (!object->reply.remainder.empty() || object->data.size() > kSmallChunkSize) {
     co_await stream_object(context, *object);
   } else if (!object->data.empty()) {
@@ -212,36 +166,10 @@ Task<S3Status> get_object(Context& context) {
   co_return S3Status();
 }
 
-Task<S3Status> delete_object(Context& context) {
-  FHV_TRY_VALUE(co_return, condition, parse_write_condition(context.request));
-  FHV_TRY(co_return,
-          co_await context.bucket.execute(bucket::DeleteObjects{{context.request.key}, std::move(condition)}));
-  co_return co_await context.send_response(context.create_response(204));
-}
+}  // namespace
 
-Task<S3Status> delete_objects(Context& context) {
-  FHV_TRY(co_return, co_await context.bucket.open_volume());
-  FHV_TRY_VALUE(co_return, batch, co_await read_deletions(context));
-  std::vector<std::string> keys;
-  for (const Deletion& deletion : batch.deletions) {
-    if (deletion.status) keys.push_back(deletion.key);
-  }
-  FHV_TRY_VALUE(co_return, needs_proof,
-                co_await offer_range_bases(context.bucket, context.connection, std::move(keys)));
-  if (needs_proof) {
-    if (const Status confirmed = co_await context.confirm_connection(); !confirmed)
-      co_return translate_error(confirmed.error(), context.request.bucket, false);
-  }
-  FHV_TRY(co_return, co_await execute_deletions(context.bucket, batch.deletions));
+Task<S3Status> get_object(Context& context) { return send_object(context, std::nullopt); }
 
-  XmlWriter writer("DeleteResult");
-  for (const auto& [key, condition, status] : batch.deletions) {
-    if (status && batch.is_quiet) continue;
-    writer.open_element(status ? "Deleted" : "Error").add_text("Key", key);
-    if (!status) writer.add_text("Code", status.error().kind.code).add_text("Message", status.error().message);
-    writer.close_element();
-  }
-  co_return co_await context.send_xml(writer);
-}
+Task<S3Status> get_page(Context& context, int status) { return send_object(context, status); }
 
 }  // namespace fhv::s3

@@ -13,7 +13,7 @@ namespace fhv::s3 {
 // The state of R11 for the connection of `exchange`. Its responses give the next request a base.
 CallerConnection& get_caller_connection(HttpExchange& exchange);
 
-// An authenticated request.
+// A request that is authenticated or anonymous.
 struct Context {
   Gateway& gateway;
   HttpExchange& exchange;
@@ -26,6 +26,19 @@ struct Context {
   DocumentMemory memory{authentication.key};
   bool has_started_document = false;  // The status 200 is sent, so an error must follow as the document.
 
+  // Every later command of `bucket` needs it.
+  void require_permission(Permission permission);
+  // Requires the permissions to give a new object the tags, the ACL and the lock of `attributes`, and prepares the
+  // bucket for them.
+  Task<S3Status> admit_attributes(const bucket::Attributes& attributes);
+  // Precedes the first object of the bucket with an ACL other than `private`.
+  Task<S3Status> enable_object_acls();
+  // Changes a setting at the root, and succeeds once it holds for every range.
+  Task<S3Status> store_setting(bucket::PutSetting command);
+  Task<S3Status> publish_settings();
+
+  // Adds x-amz-version-id, if the bucket has versions, and x-amz-expiration, if a rule applies and `is_current`.
+  void add_version_headers(HttpResponse& response, const bucket::ObjectInfo& info, bool is_current) const;
   // Returns a response with the headers that every response has.
   HttpResponse create_response(int status = 200) const;
   // A client that has disconnected is not an error.
@@ -46,8 +59,9 @@ struct Context {
   // Reads and verifies a body of at most 8 MiB, and takes it from `memory`.
   // With `has_object_checksum`, x-amz-checksum-* is not about the body.
   Task<S3Result<std::string>> read_document(bool has_object_checksum = false);
-  // Adds an element with the ID and DisplayName of the access key's tenant or bucket.
-  void add_owner(XmlWriter& writer, std::string_view name, std::string_view attributes = {}) const;
+  std::string get_owner_name() const;
+  // Adds an element with that ID and DisplayName.
+  void add_owner(XmlWriter& writer, std::string_view name) const;
 };
 
 using Handler = Task<S3Status> (*)(Context&);
@@ -57,10 +71,33 @@ Task<S3Status> list_buckets(Context& context);
 Task<S3Status> create_bucket(Context& context);
 Task<S3Status> head_bucket(Context& context);
 Task<S3Status> delete_bucket(Context& context);
-Task<S3Status> get_bucket_location(Context& context);
-Task<S3Status> get_bucket_versioning(Context& context);
-Task<S3Status> get_acl(Context& context);
+
+// setting_operations.cpp. The first four serve the setting that the query names.
+Task<S3Status> get_setting(Context& context);
+Task<S3Status> put_setting(Context& context);
+Task<S3Status> delete_setting(Context& context);
+Task<S3Status> get_fixed_setting(Context& context);
+Task<S3Status> get_bucket_acl(Context& context);
+Task<S3Status> put_bucket_acl(Context& context);
+Task<S3Status> get_policy_status(Context& context);
+Task<S3Status> get_versioning(Context& context);
+Task<S3Status> put_versioning(Context& context);
+Task<S3Status> get_lock_configuration(Context& context);
+Task<S3Status> put_lock_configuration(Context& context);
+// Returns the ACL in x-amz-acl or in the body.
+Task<S3Result<bucket::CannedAcl>> read_acl(Context& context);
+
+// attribute_operations.cpp
+Task<S3Status> get_object_acl(Context& context);
+Task<S3Status> put_object_acl(Context& context);
 Task<S3Status> get_object_tagging(Context& context);
+Task<S3Status> put_object_tagging(Context& context);
+Task<S3Status> delete_object_tagging(Context& context);
+Task<S3Status> get_object_retention(Context& context);
+Task<S3Status> put_object_retention(Context& context);
+Task<S3Status> get_legal_hold(Context& context);
+Task<S3Status> put_legal_hold(Context& context);
+Task<S3Status> get_object_attributes(Context& context);
 
 // list_operations.cpp
 Task<S3Status> list_objects(Context& context);
@@ -70,10 +107,24 @@ Task<S3Status> list_uploads(Context& context);
 
 // object_operations.cpp
 Task<S3Status> get_object(Context& context);
+// The same for a website, which follows x-amz-website-redirect-location. `status` replaces 200.
+Task<S3Status> get_page(Context& context, int status);
+
+// delete_operations.cpp
 Task<S3Status> delete_object(Context& context);
 Task<S3Status> delete_objects(Context& context);
 
 // put_operations.cpp
+struct Content {
+  ContentSource& source;
+  std::uint64_t size = 0;  // For a form, an upper bound.
+  ChecksumAlgorithm algorithm = ChecksumAlgorithm::none;
+};
+// Returns the new object. With `expected_object`, the content replaces only that one.
+Task<S3Result<bucket::ObjectInfo>> store_object(Context& context, Content content, bucket::Attributes attributes,
+                                                const bucket::ObjectInfo* expected_object = nullptr);
+// Returns the response to the put of `info`.
+HttpResponse describe_stored_object(const Context& context, const bucket::ObjectInfo& info, int status = 200);
 Task<S3Status> put_object(Context& context);
 Task<S3Status> copy_object(Context& context);
 Task<S3Status> upload_part(Context& context);

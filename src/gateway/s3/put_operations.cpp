@@ -13,54 +13,26 @@ using ObjectResult = bucket::ClientResult<bucket::ObjectReply>;
 
 constexpr int kMaxCopyAttempts = 3;
 
-struct Content {
-  ContentSource& source;
-  std::uint64_t size = 0;
-  ChecksumAlgorithm algorithm = ChecksumAlgorithm::none;
-  const BodyReader* body = nullptr;  // Set if `source` is the request body.
-};
-
-struct Stored {
-  std::string etag;
-  Checksum checksum;
-  std::uint64_t modified_unix_ms = 0;
-};
-
-Task<S3Result<Stored>> write_and_verify(ContentWriter& writer, const Content& content, bucket::StageBlob stage) {
+// Returns what is known of the object or part before its publication.
+Task<S3Result<bucket::ObjectInfo>> write_and_verify(ContentWriter& writer, const Content& content,
+                                                    bucket::StageBlob stage) {
   FHV_TRY_VALUE(co_return, digests, co_await writer.write_content(content.source, std::move(stage), content.algorithm));
-  if (content.body != nullptr) {
-    FHV_TRY(co_return, content.body->verify_digests(digests));
-  }
-  co_return Stored{encode_hex(digests.md5), std::move(digests.checksum)};
+  FHV_TRY(co_return, content.source.verify_digests(digests));
+  co_return bucket::ObjectInfo{{encode_hex(digests.md5), {}, std::move(digests.checksum)}, digests.size};
 }
 
 template <typename Operation>
-Task<S3Result<Stored>> publish_content(Context& context, ContentWriter& writer, Operation operation, Stored stored) {
+Task<S3Result<bucket::ObjectInfo>> publish_content(Context& context, ContentWriter& writer, Operation operation,
+                                                   bucket::ObjectInfo stored) {
   FHV_TRY_VALUE(co_return, result, co_await context.bucket.execute(std::move(operation), writer.get_unstaged_data()));
   writer.mark_published();
   stored.modified_unix_ms = result.reply.modified_unix_ms;
+  stored.published_unix_ms = get_unix_milliseconds();
+  stored.version = result.reply.version;
   co_return stored;
 }
 
-// With `expected_object`, the content replaces only that object.
-Task<S3Result<Stored>> store_object(Context& context, Content content, std::vector<bucket::Header> headers,
-                                    const bucket::ObjectInfo* expected_object = nullptr) {
-  const std::string& key = context.request.key;
-  FHV_TRY_VALUE(co_return, condition, parse_write_condition(context.request));
-  if (expected_object != nullptr) {
-    condition.if_unchanged = *expected_object;
-    if (condition.if_match.value_or("*") == "*") condition.if_match = expected_object->attributes.etag;
-  }
-  FHV_TRY(co_return, co_await context.bucket.open_volume());  // Before "100 Continue".
-  ContentWriter writer(context.bucket);
-  FHV_TRY_VALUE(co_return, stored, co_await write_and_verify(writer, content, {key, content.size, 0, condition}));
-  bucket::PutObject command{key, {stored.etag, std::move(headers), stored.checksum}, condition, writer.get_blob()};
-  command.elapsed_ms = (get_time() - context.start_time) / 1ms;
-  command.start_unix_ms = get_unix_milliseconds() - command.elapsed_ms;
-  co_return co_await publish_content(context, writer, std::move(command), std::move(stored));
-}
-
-Task<S3Result<Stored>> store_part(Context& context, Content content) {
+Task<S3Result<bucket::ObjectInfo>> store_part(Context& context, Content content) {
   const std::string& key = context.request.key;
   FHV_TRY_VALUE(co_return, number, parse_part_number(context.request));
   FHV_TRY_VALUE(co_return, upload, co_await fetch_parts(context, 0, 0));
@@ -74,26 +46,44 @@ Task<S3Result<Stored>> store_part(Context& context, Content content) {
   const bucket::BlobId upload_id = get_request_upload(context);
   ContentWriter writer(context.bucket);
   FHV_TRY_VALUE(co_return, stored, co_await write_and_verify(writer, content, {key, content.size, upload_id}));
-  bucket::PutPart command{key, upload_id, writer.get_blob(), number, stored.etag, stored.checksum};
+  bucket::PutPart command{
+      key, upload_id, writer.get_blob(), number, stored.attributes.etag, stored.attributes.checksum};
   co_return co_await publish_content(context, writer, std::move(command), std::move(stored));
 }
 
-// Stores the body as a part, or with `object_headers` as an object.
-Task<S3Status> receive_body(Context& context, std::optional<std::vector<bucket::Header>> object_headers) {
+HttpResponse describe_content(const Context& context, const bucket::ObjectInfo& info, int status) {
+  HttpResponse response = context.create_response(status);
+  response.headers.push_back({"ETag", format_etag(info.attributes.etag)});
+  add_checksum_header(response, info.attributes.checksum);
+  return response;
+}
+
+// Stores the body as a part, or with `attributes` as an object.
+Task<S3Status> receive_body(Context& context, std::optional<bucket::Attributes> attributes) {
   FHV_TRY_VALUE(co_return, format, parse_body_format(context.request, context.authentication.payload_hash));
   if (!format.size) co_return make_s3_error(kMissingContentLength, "The header Content-Length is required.");
   if (context.request.find_header("content-range")) {
     co_return make_s3_error(kNotImplemented, "A put with Content-Range is not supported.");
   }
   BodyReader body(context.exchange, format, context.authentication.signer);
-  const Content content{body, *format.size, format.checksum.algorithm, &body};
-  FHV_TRY_VALUE(co_return, stored,
-                co_await (object_headers ? store_object(context, content, std::move(*object_headers))
-                                         : store_part(context, content)));
-  HttpResponse response = context.create_response();
-  response.headers.push_back({"ETag", format_etag(stored.etag)});
-  add_checksum_header(response, stored.checksum);
-  co_return co_await context.send_response(std::move(response));
+  const Content content{body, *format.size, format.checksum.algorithm};
+  const bool is_part = !attributes;
+  FHV_TRY_VALUE(
+      co_return, stored,
+      co_await (is_part ? store_part(context, content) : store_object(context, content, std::move(*attributes))));
+  co_return co_await context.send_response(is_part ? describe_content(context, stored, 200)
+                                                   : describe_stored_object(context, stored));
+}
+
+// Returns the command that reads the source. `address` must outlive `source_bucket`.
+S3Result<bucket::GetObject> prepare_source(const Context& context, const ObjectAddress& address,
+                                           BucketHandle& source_bucket) {
+  FHV_TRY_VALUE(return, version, parse_version_id(address.version_id));
+  source_bucket.edit_access() = {
+      .request = &context.request,
+      .permissions = {{version ? "GetObjectVersion" : "GetObject", address.key, address.version_id}},
+      .owner_header = "x-amz-source-expected-bucket-owner"};
+  return bucket::GetObject{.key = address.key, .version = version};
 }
 
 // `source_bucket` has the request's own key, so a copy reads nothing that a get could not.
@@ -103,7 +93,13 @@ Task<S3Result<ObjectResult>> open_copy_source(Context& context, BucketHandle& so
   const bucket::RecordCopy record{command.key};
   if (auto recorded = co_await source_bucket.execute(record); !recorded && recorded.error().has_kind(kSlowDown))
     co_return std::unexpected(std::move(recorded.error()));
-  FHV_TRY_VALUE(co_return, source, co_await open_object(source_bucket, std::move(command)));
+  S3Result<ObjectResult> opened = co_await open_object(source_bucket, std::move(command));
+  if (!opened) {
+    // The headers of a delete marker would describe the target.
+    const ErrorKind kind = opened.error().has_kind(kMethodNotAllowed) ? kInvalidRequest : opened.error().kind;
+    co_return make_s3_error(kind, "{}", opened.error().message);
+  }
+  ObjectResult& source = *opened;
   if (evaluate_read_condition(context.request, "x-amz-copy-source-", source.reply.info) != ReadCondition::met) {
     co_return translate_outcome(bucket::Outcome::precondition_failed, "");
   }
@@ -114,18 +110,59 @@ Task<S3Result<ObjectResult>> open_copy_source(Context& context, BucketHandle& so
   co_return std::move(source);
 }
 
-Task<S3Status> send_copy_result(Context& context, std::string_view root_name, const Stored& stored) {
-  XmlWriter writer(root_name);
-  writer.add_text("LastModified", format_iso_date(stored.modified_unix_ms)).add_text("ETag", format_etag(stored.etag));
-  add_checksum_element(writer, stored.checksum);
-  return context.send_xml(writer);
+// A redirect belongs to its key, so only the request can give the copy one.
+std::vector<bucket::Header> copy_headers(const S3Request& request, std::vector<bucket::Header> headers) {
+  std::erase_if(headers, [](const bucket::Header& header) { return header.name == kRedirectHeader; });
+  if (const auto location = request.find_value(kRedirectHeader))
+    headers.push_back({std::string(kRedirectHeader), std::string(*location)});
+  return headers;
+}
+
+Task<S3Status> send_copy_result(Context& context, bool is_part, const bucket::ObjectInfo& stored,
+                                const bucket::ObjectInfo& source) {
+  XmlWriter writer(is_part ? "CopyPartResult" : "CopyObjectResult");
+  writer.add_text("LastModified", format_iso_date(stored.modified_unix_ms));
+  add_checksum_element(writer.add_text("ETag", format_etag(stored.attributes.etag)), stored.attributes.checksum);
+  HttpResponse response = context.create_response();
+  if (!is_part) context.add_version_headers(response, stored, true);
+  if (source.version) response.headers.push_back({"x-amz-copy-source-version-id", format_version_id(*source.version)});
+  return context.send_xml(writer, std::move(response));
 }
 
 }  // namespace
 
+Task<S3Result<bucket::ObjectInfo>> store_object(Context& context, Content content, bucket::Attributes attributes,
+                                                const bucket::ObjectInfo* expected_object) {
+  const std::string& key = context.request.key;
+  FHV_TRY_VALUE(co_return, condition, parse_write_condition(context.request));
+  if (expected_object != nullptr) {
+    condition.if_unchanged = *expected_object;
+    if (condition.if_match.value_or("*") == "*") condition.if_match = expected_object->attributes.etag;
+  }
+  if (!attributes.tags.empty() || attributes.acl != bucket::CannedAcl::owner_only || attributes.lock)
+    FHV_TRY(co_return, co_await context.admit_attributes(attributes));
+  FHV_TRY(co_return, co_await context.bucket.open_volume());  // Before "100 Continue".
+  ContentWriter writer(context.bucket);
+  FHV_TRY_VALUE(co_return, stored, co_await write_and_verify(writer, content, {key, content.size, 0, condition}));
+  attributes.etag = stored.attributes.etag;
+  attributes.checksum = stored.attributes.checksum;
+  stored.attributes.tags = attributes.tags;
+  bucket::PutObject command{key, std::move(attributes), condition, writer.get_blob()};
+  command.elapsed_ms = (get_time() - context.start_time) / 1ms;
+  command.start_unix_ms = get_unix_milliseconds() - command.elapsed_ms;
+  if (stored.size != content.size) command.size = stored.size;
+  co_return co_await publish_content(context, writer, std::move(command), std::move(stored));
+}
+
+HttpResponse describe_stored_object(const Context& context, const bucket::ObjectInfo& info, int status) {
+  HttpResponse response = describe_content(context, info, status);
+  context.add_version_headers(response, info, true);
+  return response;
+}
+
 Task<S3Status> put_object(Context& context) {
-  FHV_TRY_VALUE(co_return, headers, parse_object_headers(context.request));
-  co_return co_await receive_body(context, std::move(headers));
+  FHV_TRY_VALUE(co_return, attributes, parse_object_attributes(context.request));
+  co_return co_await receive_body(context, std::move(attributes));
 }
 
 Task<S3Status> upload_part(Context& context) { return receive_body(context, std::nullopt); }
@@ -133,7 +170,7 @@ Task<S3Status> upload_part(Context& context) { return receive_body(context, std:
 Task<S3Status> copy_object(Context& context) {
   const S3Request& request = context.request;
   FHV_TRY_VALUE(co_return, address, parse_copy_source(*request.find_header("x-amz-copy-source")));
-  FHV_TRY_VALUE(co_return, headers, parse_object_headers(request));
+  FHV_TRY_VALUE(co_return, attributes, parse_object_attributes(request));
   FHV_TRY_VALUE(co_return, algorithm, parse_checksum_algorithm(request, "x-amz-checksum-algorithm"));
   const std::string_view directive = request.find_header("x-amz-metadata-directive").value_or("COPY");
   if (directive != "COPY" && directive != "REPLACE") {
@@ -144,29 +181,38 @@ Task<S3Status> copy_object(Context& context) {
     co_return make_s3_error(kInvalidRequest, "x-amz-copy-source-range applies only to the copy of a part.");
   }
   // A displaced bucket opens under both of its names, and no other bucket has either (R25).
-  const bool is_in_place =
-      get_original_name(address.bucket) == get_original_name(request.bucket) && address.key == request.key;
-  if (is_in_place && directive == "COPY" && algorithm == ChecksumAlgorithm::none) {
+  const bool is_in_place = get_original_name(address.bucket) == get_original_name(request.bucket) &&
+                           address.key == request.key && !address.version_id;
+  const bool copies_tags =
+      convert_to_lower_case(request.find_header("x-amz-tagging-directive").value_or("")) != "replace";
+  if (is_in_place && directive == "COPY" && algorithm == ChecksumAlgorithm::none &&
+      !request.find_value(kRedirectHeader)) {
     co_return make_s3_error(kInvalidRequest, "A copy of an object to itself must replace its metadata or checksum.");
   }
   BucketHandle source_bucket(context.gateway, context.authentication.key, address.bucket);
+  FHV_TRY_VALUE(co_return, source_command, prepare_source(context, address, source_bucket));
   // A copy in place would erase a write that lands between its read and its publication, so it starts again after one.
   std::optional<bucket::ObjectInfo> previous_source;
   TaskScope keepalive_scope;
   for (int attempt = 0; attempt < kMaxCopyAttempts; ++attempt) {
-    FHV_TRY_VALUE(co_return, source, co_await open_copy_source(context, source_bucket, {address.key}));
+    FHV_TRY_VALUE(co_return, source, co_await open_copy_source(context, source_bucket, source_command));
     const bucket::ObjectInfo& info = source.reply.info;
     // With an unchanged source, it was the request's own condition that failed.
     if (previous_source == info) co_return translate_outcome(bucket::Outcome::precondition_failed, "");
+    const Permission tag_permission{address.version_id ? "GetObjectVersionTagging" : "GetObjectTagging", address.key,
+                                    address.version_id};
+    if (copies_tags && !info.attributes.tags.empty() && !source_bucket.get_access().is_permitted(tag_permission))
+      co_return make_s3_error(kAccessDenied, "A copy of the source's tags needs s3:{}.", tag_permission.action);
+    if (copies_tags) attributes.tags = info.attributes.tags;
+    if (directive == "COPY") attributes.headers = copy_headers(request, info.attributes.headers);
     if (info.size > bucket::kChunkSize && keepalive_scope.is_empty()) keepalive_scope.spawn(context.send_keepalives());
     ObjectReader reader(source_bucket, address.key, source);
     const Content content{reader, info.size,
                           algorithm == ChecksumAlgorithm::none ? info.attributes.checksum.algorithm : algorithm};
-    auto stored = co_await store_object(context, content, directive == "COPY" ? info.attributes.headers : headers,
-                                        is_in_place ? &info : nullptr);
+    auto stored = co_await store_object(context, content, attributes, is_in_place ? &info : nullptr);
     if (stored) {
       keepalive_scope.cancel();
-      co_return co_await send_copy_result(context, "CopyObjectResult", *stored);
+      co_return co_await send_copy_result(context, /*is_part=*/false, *stored, info);
     }
     if (!is_in_place || !stored.error().has_kind(kPreconditionFailed))
       co_return std::unexpected(std::move(stored.error()));
@@ -185,7 +231,9 @@ Task<S3Status> copy_part(Context& context) {
                             *range_text);
   }
   BucketHandle source_bucket(context.gateway, context.authentication.key, address.bucket);
-  FHV_TRY_VALUE(co_return, source, co_await open_copy_source(context, source_bucket, {address.key, true, range}));
+  FHV_TRY_VALUE(co_return, source_command, prepare_source(context, address, source_bucket));
+  source_command.range = range;
+  FHV_TRY_VALUE(co_return, source, co_await open_copy_source(context, source_bucket, source_command));
   if (range && *range->last >= source.reply.info.size) {
     co_return make_s3_error(kInvalidArgument, "The range '{}' is outside the source's {} bytes.", *range_text,
                             source.reply.info.size);
@@ -195,7 +243,7 @@ Task<S3Status> copy_part(Context& context) {
   ObjectReader reader(source_bucket, address.key, source);
   FHV_TRY_VALUE(co_return, stored, co_await store_part(context, {reader, source.reply.selection.length}));
   keepalive_scope.cancel();
-  co_return co_await send_copy_result(context, "CopyPartResult", stored);
+  co_return co_await send_copy_result(context, /*is_part=*/true, stored, source.reply.info);
 }
 
 }  // namespace fhv::s3

@@ -12,7 +12,7 @@ constexpr std::size_t kMaxParameterCount = 256;
 constexpr std::string_view kSignatureParameters[] = {"X-Amz-Algorithm", "X-Amz-Credential",    "X-Amz-Date",
                                                      "X-Amz-Expires",   "X-Amz-SignedHeaders", "X-Amz-Signature"};
 
-std::string find_host_bucket(const HttpRequest& http, std::span<const std::string> domains) {
+std::string find_host_bucket(const HttpRequest& http, std::span<const std::string> domains, bool is_website) {
   std::string_view authority = http.find_header("host").value_or("");
   const std::string host = convert_to_lower_case(take_token(authority, ':'));
   std::size_t domain_size = 0;
@@ -21,7 +21,9 @@ std::string find_host_bucket(const HttpRequest& http, std::span<const std::strin
     const bool is_subdomain = host.ends_with(domain) && host[host.size() - domain.size() - 1] == '.';
     if (is_subdomain) domain_size = std::max(domain_size, domain.size());
   }
-  return domain_size == 0 ? std::string() : host.substr(0, host.size() - domain_size - 1);
+  if (domain_size != 0) return host.substr(0, host.size() - domain_size - 1);
+  const bool is_address = host.starts_with('[') || host.find_first_not_of("0123456789.") == std::string::npos;
+  return is_website && !is_address ? host : std::string();
 }
 
 S3Status parse_query(std::string_view query, S3Request& request) {
@@ -55,6 +57,11 @@ std::optional<std::string_view> S3Request::find_header(std::string_view lower_ca
   return header == query_headers.end() ? http->find_header(lower_case_name) : header->value;
 }
 
+std::optional<std::string_view> S3Request::find_value(std::string_view lower_case_name) const {
+  const std::optional<std::string_view> value = find_header(lower_case_name);
+  return value == "" ? std::nullopt : value;
+}
+
 S3Result<std::optional<std::uint64_t>> S3Request::find_number(std::string_view name) const {
   const auto text = find_parameter(name);
   if (!text) return std::nullopt;
@@ -62,13 +69,18 @@ S3Result<std::optional<std::uint64_t>> S3Request::find_number(std::string_view n
   return make_s3_error(kInvalidArgument, "{} must be a non-negative integer, but is '{}'.", name, *text);
 }
 
-S3Result<S3Request> parse_request(const HttpRequest& http, std::span<const std::string> domains) {
+S3Result<S3Request> parse_request(const HttpRequest& http, std::span<const std::string> domains, bool is_website) {
   auto path = decode_percent(http.get_path(), false);
   if (!path || !path->starts_with('/')) {
     return make_s3_error(kInvalidUri, "The path '{}' is not absolute and percent-encoded.", http.get_path());
   }
-  S3Request request{.http = &http, .path = std::move(*path), .bucket = find_host_bucket(http, domains)};
+  S3Request request{.http = &http, .path = std::move(*path), .bucket = find_host_bucket(http, domains, is_website)};
+  request.client_host = http.peer_host.empty() ? std::string_view("127.0.0.1") : http.peer_host;  // A Unix socket.
+  request.is_secure = http.is_secure;
   std::string_view rest = std::string_view(request.path).substr(1);
+  // Sites under one host name would share their origin.
+  if (is_website && request.bucket.empty() && !rest.starts_with("-/"))
+    return make_s3_error(kNoSuchBucket, "The host '{}' names no bucket.", http.find_header("host").value_or(""));
   if (request.bucket.empty()) request.bucket = take_token(rest, '/');
   request.key = rest;
   if (request.bucket.empty() && !rest.empty()) return make_s3_error(kInvalidBucketName, "The bucket name is empty.");
@@ -99,16 +111,24 @@ S3Result<ObjectAddress> parse_copy_source(std::string_view text) {
     return make_s3_error(kInvalidArgument, "x-amz-copy-source must be a percent-encoded BUCKET/KEY, but is '{}'.",
                          text);
   }
-  if (!query.empty()) {
-    FHV_TRY(return, check_version_id(query.substr(query.find('=') + 1)));
-  }
   FHV_TRY(return, validate_object_key(key));
-  return ObjectAddress{std::string(bucket), std::string(key)};
+  ObjectAddress address{std::string(bucket), std::string(key)};
+  if (!query.empty()) address.version_id = query.substr(query.find('=') + 1);
+  return address;
 }
 
-S3Status check_version_id(std::string_view version_id) {
-  if (version_id == "null") return {};
-  return make_s3_error(kNotImplemented, "Versioning is not supported, but the version id is '{}'.", version_id);
+std::string format_version_id(const bucket::VersionId& id, bool is_marker) {
+  if (id.is_null() && (!is_marker || id.ordinal == 0)) return "null";
+  return fmt::format("{:016x}{:016x}", id.ordinal, id.nonce);
+}
+
+S3Result<std::optional<bucket::VersionId>> parse_version_id(std::optional<std::string_view> text, bool is_marker) {
+  if (!text) return std::nullopt;
+  bucket::VersionId id;
+  if (text->size() == 32)
+    id = {parse_unsigned(text->substr(0, 16), 16).value_or(0), parse_unsigned(text->substr(16), 16).value_or(0)};
+  if (format_version_id(id, is_marker) == *text) return id;
+  return make_s3_error(kInvalidArgument, "'{}' is not a version id.", *text);
 }
 
 }  // namespace fhv::s3

@@ -20,9 +20,14 @@ struct S3Request {
   std::vector<QueryParameter> query;
   // The query's x-amz-* parameters other than those of the signature. Presigners move such headers there.
   std::vector<HttpHeader> query_headers;
+  // As a trusted proxy states them, or else as the connection has them.
+  std::string_view client_host;
+  bool is_secure = false;
 
   std::optional<std::string_view> find_parameter(std::string_view name) const;
   std::optional<std::string_view> find_header(std::string_view lower_case_name) const;
+  // Takes an empty header for absent.
+  std::optional<std::string_view> find_value(std::string_view lower_case_name) const;
   // Fails unless the parameter is absent or a decimal number.
   S3Result<std::optional<std::uint64_t>> find_number(std::string_view name) const;
 
@@ -34,8 +39,10 @@ struct S3Request {
   }
 };
 
-// A Host of the form BUCKET.DOMAIN, for one of the lower-case `domains`, names the bucket. Otherwise the path does.
-S3Result<S3Request> parse_request(const HttpRequest& http, std::span<const std::string> domains);
+// A Host of the form BUCKET.DOMAIN, for one of the lower-case `domains`, names the bucket. Otherwise the path does,
+// or for a website any Host that is neither an IP address nor one of `domains`.
+S3Result<S3Request> parse_request(const HttpRequest& http, std::span<const std::string> domains,
+                                  bool is_website = false);
 
 // An object key is 1 to 1,024 bytes of UTF-8 without NUL.
 S3Status validate_object_key(std::string_view key);
@@ -43,11 +50,15 @@ S3Status validate_object_key(std::string_view key);
 struct ObjectAddress {
   std::string bucket;
   std::string key;
+  std::optional<std::string> version_id;
 };
 
-// Parses x-amz-copy-source: [/]BUCKET/KEY[?versionId=null], percent-encoded.
+// Parses x-amz-copy-source: [/]BUCKET/KEY[?versionId=ID], percent-encoded.
 S3Result<ObjectAddress> parse_copy_source(std::string_view text);
-// Buckets are not versioned, so the only version id is "null".
-S3Status check_version_id(std::string_view version_id);
+
+// "null", or 32 hexadecimal digits. A listing's marker has those also for a null version, to keep its position.
+std::string format_version_id(const bucket::VersionId& id, bool is_marker = false);
+S3Result<std::optional<bucket::VersionId>> parse_version_id(std::optional<std::string_view> text,
+                                                            bool is_marker = false);
 
 }  // namespace fhv::s3

@@ -1,110 +1,18 @@
-// Selects the operation of a request, and reports errors.
+// Authenticates a request, runs its operation, and reports errors.
 
 #include <algorithm>
 
 #include "base/log.h"
 #include "base/metrics.h"
+#include "gateway/s3/form_upload.h"
 #include "gateway/s3/headers.h"
-#include "gateway/s3/operations.h"
+#include "gateway/s3/routes.h"
+#include "gateway/s3/settings.h"
 #include "gateway/s3/text.h"
+#include "gateway/s3/website.h"
 
 namespace fhv::s3 {
 namespace {
-
-enum class Resource : std::uint8_t { service, bucket, object, copy };  // `copy` is an object with x-amz-copy-source.
-
-struct Route {
-  std::string_view name;
-  std::string_view method;
-  Resource resource;
-  std::string_view selector;    // A query parameter that must be present, or empty.
-  std::string_view parameters;  // The other parameters that the handler implements, separated by spaces.
-  Handler handler;
-};
-
-constexpr std::string_view kGetParameters =
-    "partNumber versionId response-cache-control response-content-disposition response-content-encoding "
-    "response-content-language response-content-type response-expires";
-
-// The first match is taken.
-constexpr Route kRoutes[] = {
-    {"ListParts", "GET", Resource::object, "uploadId", "max-parts part-number-marker", list_parts},
-    {"GetObjectAcl", "GET", Resource::object, "acl", "versionId", get_acl},
-    {"GetObjectTagging", "GET", Resource::object, "tagging", "versionId", get_object_tagging},
-    {"GetObject", "GET", Resource::object, "", kGetParameters, get_object},
-    {"HeadObject", "HEAD", Resource::object, "", kGetParameters, get_object},
-    {"UploadPart", "PUT", Resource::object, "uploadId", "partNumber", upload_part},
-    {"PutObject", "PUT", Resource::object, "", "", put_object},
-    {"UploadPartCopy", "PUT", Resource::copy, "uploadId", "partNumber", copy_part},
-    {"CopyObject", "PUT", Resource::copy, "", "", copy_object},
-    {"CreateMultipartUpload", "POST", Resource::object, "uploads", "", create_upload},
-    {"CompleteMultipartUpload", "POST", Resource::object, "uploadId", "", complete_upload},
-    {"AbortMultipartUpload", "DELETE", Resource::object, "uploadId", "", abort_upload},
-    {"DeleteObject", "DELETE", Resource::object, "", "versionId", delete_object},
-    {"ListObjectsV2", "GET", Resource::bucket, "list-type",
-     "prefix delimiter encoding-type max-keys continuation-token start-after fetch-owner", list_objects_v2},
-    {"ListMultipartUploads", "GET", Resource::bucket, "uploads",
-     "prefix delimiter encoding-type max-uploads key-marker upload-id-marker", list_uploads},
-    {"ListObjectVersions", "GET", Resource::bucket, "versions",
-     "prefix delimiter encoding-type max-keys key-marker version-id-marker", list_object_versions},
-    {"GetBucketLocation", "GET", Resource::bucket, "location", "", get_bucket_location},
-    {"GetBucketVersioning", "GET", Resource::bucket, "versioning", "", get_bucket_versioning},
-    {"GetBucketAcl", "GET", Resource::bucket, "acl", "", get_acl},
-    {"ListObjects", "GET", Resource::bucket, "", "prefix delimiter encoding-type max-keys marker", list_objects},
-    {"HeadBucket", "HEAD", Resource::bucket, "", "", head_bucket},
-    {"CreateBucket", "PUT", Resource::bucket, "", "", create_bucket},
-    {"DeleteObjects", "POST", Resource::bucket, "delete", "", delete_objects},
-    {"DeleteBucket", "DELETE", Resource::bucket, "", "", delete_bucket},
-    {"ListBuckets", "GET", Resource::service, "", "prefix max-buckets continuation-token", list_buckets},
-};
-
-Resource get_resource(const S3Request& request) {
-  if (request.bucket.empty()) return Resource::service;
-  if (request.key.empty()) return Resource::bucket;
-  return request.http->method == "PUT" && request.find_header("x-amz-copy-source") ? Resource::copy : Resource::object;
-}
-
-// Parameters that start with "x-" are signature fields, headers, or the client's own annotations, such as x-id.
-bool is_parameter_supported(const Route& route, std::string_view name) {
-  if (name == route.selector || name.starts_with("x-") || name.starts_with("X-")) return true;
-  for (std::string_view names = route.parameters; !names.empty();) {
-    if (take_token(names, ' ') == name) return true;
-  }
-  return false;
-}
-
-S3Result<const Route*> find_route(const S3Request& request) {
-  const std::string& method = request.http->method;
-  const Resource resource = get_resource(request);
-  const auto* route = std::ranges::find_if(kRoutes, [&](const Route& candidate) {
-    return candidate.resource == resource && candidate.method == method &&
-           (candidate.selector.empty() || request.find_parameter(candidate.selector));
-  });
-  if (route == std::end(kRoutes)) {
-    return make_s3_error(method == "POST" || method == "OPTIONS" ? kNotImplemented : kMethodNotAllowed,
-                         "{} {} is not supported.", method, request.http->get_path());
-  }
-  // An unknown parameter can select another operation: PUT ?tagging must not replace the object with its body.
-  for (const auto& [name, value] : request.query) {
-    if (!is_parameter_supported(*route, name)) {
-      return make_s3_error(kNotImplemented, "The query parameter '{}' is not supported with {}.", name, method);
-    }
-  }
-  FHV_TRY(return, check_version_id(request.find_parameter("versionId").value_or("null")));
-  return route;
-}
-
-void count_request(const Route& route) {
-  static const auto counters = [] {
-    std::vector<Metric*> metrics;
-    for (const Route& counted : kRoutes) {
-      metrics.push_back(&get_metric(MetricType::counter, "fhv_s3_requests_total", "Authenticated S3 requests",
-                                    format_metric_label("operation", counted.name)));
-    }
-    return metrics;
-  }();
-  counters[&route - std::begin(kRoutes)]->fetch_add(1, std::memory_order_relaxed);
-}
 
 // A message can quote any bytes of the request, and must stay well-formed XML.
 std::string make_printable(std::string_view text) {
@@ -131,8 +39,50 @@ Bytes report_error(const S3Error& error, const HttpRequest& http, std::string_vi
   return writer.finish();
 }
 
-Task<S3Status> run_operation(Gateway& gateway, HttpExchange& exchange, std::string_view request_id) {
-  FHV_TRY_VALUE(co_return, request, parse_request(exchange.get_request(), gateway.options.domains));
+// The address of a request that came through trusted proxies is the last one that they did not add for each other.
+void apply_forwarded_headers(S3Request& request, const std::vector<file::ExportRule>& proxies) {
+  const auto is_trusted = [&](std::string_view host) {
+    const std::string address = file::parse_export_address(std::string(host)).value_or("");
+    return std::ranges::any_of(proxies, [&](const auto& network) { return file::matches_address(network, address); });
+  };
+  if (proxies.empty() || !is_trusted(request.client_host)) return;
+  std::vector<std::string_view> hosts;
+  for (const auto& [name, value] : request.http->headers) {
+    if (name == "x-forwarded-proto") request.is_secure = value.ends_with("https");
+    for (std::string_view rest = value; name == "x-forwarded-for" && !rest.empty();)
+      hosts.push_back(trim_spaces(take_token(rest, ',')));
+  }
+  for (; !hosts.empty() && is_trusted(request.client_host); hosts.pop_back()) request.client_host = hosts.back();
+}
+
+// Adds the CORS headers for `request`, and yields whether a rule matches it. Without `needs_current_rules`, the rules
+// are those of the cache.
+Task<S3Result<bool>> apply_cors_rules(Gateway& gateway, const S3Request& request, bool needs_current_rules,
+                                      std::vector<HttpHeader>& headers) {
+  const AccessKey anonymous_key;
+  BucketHandle bucket(gateway, anonymous_key, request.bucket);
+  if (needs_current_rules) {
+    FHV_TRY(co_return, co_await bucket.refresh_settings());
+  } else {
+    FHV_TRY(co_return, co_await bucket.locate_volume());
+  }
+  co_return add_cors_headers(bucket.get_settings().cors_rules, *request.http, headers);
+}
+
+Task<S3Status> answer_preflight(Gateway& gateway, HttpExchange& exchange, const S3Request& request) {
+  if (request.bucket.empty() || !request.find_header("origin") || !request.find_header("access-control-request-method"))
+    co_return make_s3_error(kBadRequest,
+                            "OPTIONS needs a bucket, and the headers Origin and Access-Control-Request-Method.");
+  HttpResponse response;
+  FHV_TRY_VALUE(co_return, is_allowed, co_await apply_cors_rules(gateway, request, true, response.headers));
+  if (!is_allowed)
+    co_return make_s3_error(kAccessForbidden, "No CORS rule of the bucket '{}' allows the request.", request.bucket);
+  std::ignore = co_await exchange.send_response(response);
+  co_return S3Status();
+}
+
+Task<S3Status> run_operation(Gateway& gateway, HttpExchange& exchange, const S3Request& request,
+                             std::string_view request_id) {
   FHV_TRY_VALUE(co_return, authentication,
                 gateway.authenticator.authenticate_request(request, get_unix_milliseconds() / 1000));
   FHV_TRY_VALUE(co_return, route, find_route(request));
@@ -141,27 +91,56 @@ Task<S3Status> run_operation(Gateway& gateway, HttpExchange& exchange, std::stri
   }
   FHV_TRY(co_return, check_supported_headers(request));
   count_request(*route);
+  if (route->handler == nullptr)
+    co_return co_await receive_form(gateway, exchange, request, authentication, request_id);
+  if (authentication.key.is_anonymous() && route->action.empty())
+    co_return make_s3_error(kAccessDenied, "{} needs a signature.", route->name);
   Context context{gateway, exchange, request, authentication, request_id};
+  const std::optional<std::string_view> version_id = request.find_parameter("versionId");
+  if (!route->action.empty()) {
+    context.require_permission({version_id && !route->version_action.empty() ? route->version_action : route->action,
+                                request.key, version_id});
+  }
   const S3Status status = co_await route->handler(context);
   if (status || !context.has_started_document) co_return status;
   co_return co_await context.send_document(report_error(status.error(), exchange.get_request(), request_id), {});
 }
 
-Task<> send_error(HttpExchange& exchange, S3Error error, std::string_view request_id) {
+Task<> send_error(HttpExchange& exchange, S3Error error, std::string_view request_id, bool is_website) {
   const HttpRequest& http = exchange.get_request();
   HttpResponse response{error.kind.status, std::move(error.headers)};
   response.headers.push_back({"x-amz-request-id", std::string(request_id)});
-  response.headers.push_back({"Content-Type", "application/xml"});
+  response.headers.push_back({"Content-Type", is_website ? "text/plain; charset=utf-8" : "application/xml"});
   if (error.has_kind(kSlowDown)) response.headers.push_back({"Retry-After", "1"});
-  static_cast<void>(co_await exchange.send_response(response, {report_error(error, http, request_id)}));
+  Bytes body = report_error(error, http, request_id);
+  if (is_website) {
+    response.headers.push_back({"X-Content-Type-Options", "nosniff"});
+    body =
+        Bytes::copy_from(fmt::format("{} {}\n{}\n", error.kind.status, error.kind.code, make_printable(error.message)));
+  }
+  static_cast<void>(co_await exchange.send_response(response, {std::move(body)}));
 }
 
 }  // namespace
 
 Task<> serve_request(Gateway& gateway, HttpExchange& exchange) {
   const std::string request_id = fmt::format("{:015X}", draw_random() >> 4);  // Short enough to need no allocation.
-  S3Status status = co_await run_operation(gateway, exchange, request_id);
-  if (!status) co_await send_error(exchange, std::move(status.error()), request_id);
+  const HttpRequest& http = exchange.get_request();
+  const GatewayOptions& options = gateway.options;
+  S3Result<S3Request> request = parse_request(http, options.domains, options.is_website);
+  if (!request) co_return co_await send_error(exchange, std::move(request.error()), request_id, options.is_website);
+  if (request->path == kHealthPath && request->bucket == "-") co_return co_await gateway.health.serve_request(exchange);
+  apply_forwarded_headers(*request, options.trusted_proxies);
+  const bool is_preflight = http.method == "OPTIONS";
+  S3Status status = co_await (is_preflight         ? answer_preflight(gateway, exchange, *request)
+                              : options.is_website ? serve_website(gateway, exchange, *request, request_id)
+                                                   : run_operation(gateway, exchange, *request, request_id));
+  if (status) co_return;
+  S3Error& error = status.error();
+  // A script can read an error only with these headers.
+  if (!is_preflight && !request->bucket.empty() && http.find_header("origin"))
+    std::ignore = co_await apply_cors_rules(gateway, *request, error.kind.status < 500, error.headers);
+  co_await send_error(exchange, std::move(error), request_id, options.is_website);
 }
 
 }  // namespace fhv::s3

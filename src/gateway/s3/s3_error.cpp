@@ -58,7 +58,17 @@ std::unexpected<S3Error> translate_outcome(bucket::Outcome outcome, std::string_
       return make_s3_error(kSlowDown, "The bucket '{}' is splitting.", bucket_name);
     case bucket_closing:
       return make_s3_error(kSlowDown, "Another request is deleting the bucket '{}'.", bucket_name);
+    case no_such_version:
+      return make_s3_error(kNoSuchVersion, "The version does not exist in the bucket '{}'.", bucket_name);
+    case object_locked:
+      return make_s3_error(kAccessDenied, "Access denied, because the version is protected by object lock.");
+    case lock_disabled:
+      return make_s3_error(kInvalidRequest, "The bucket '{}' has no object lock configuration.", bucket_name);
+    case invalid_versioning:
+      return make_s3_error(kInvalidBucketState, "With object lock, the versioning of the bucket '{}' must be enabled.",
+                           bucket_name);
     case settings_changed:
+    case settings_differ:
       return make_s3_error(kSlowDown, "The bucket '{}' changed during the request.", bucket_name);
     case ok:
       break;

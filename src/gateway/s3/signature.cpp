@@ -149,12 +149,16 @@ std::optional<Signer> verify_signature(const S3Request& request, const Signature
   return signer;
 }
 
+bool is_presigned_request(const S3Request& request) {
+  return request.find_parameter("X-Amz-Algorithm") || request.find_parameter("AWSAccessKeyId");
+}
+
 }  // namespace
 
 S3Result<SignatureFields> parse_signature_fields(const S3Request& request) {
   const auto authorization = request.http->find_header("authorization");
-  const bool is_presigned = request.find_parameter("X-Amz-Algorithm") || request.find_parameter("AWSAccessKeyId");
-  if (!authorization && !is_presigned) return make_s3_error(kAccessDenied, "Anonymous access is not allowed.");
+  const bool is_presigned = is_presigned_request(request);
+  if (!authorization && !is_presigned) return make_s3_error(kAccessDenied, "The request has no signature.");
   if (authorization && is_presigned) {
     return make_s3_error(kInvalidArgument, "The request is signed both in its Authorization header and in its query.");
   }
@@ -207,7 +211,14 @@ Hmac derive_signing_key(std::string_view secret_key, std::string_view scope) {
   return key;
 }
 
+Authentication make_anonymous_authentication(std::string_view payload_hash) {
+  static const Signer kSigner{Hmac(""), "", "19700101/us-east-1/s3/aws4_request"};
+  return {{}, payload_hash, kSigner};
+}
+
 S3Result<Authentication> Authenticator::authenticate_request(const S3Request& request, std::int64_t unix_seconds) {
+  if (!request.http->find_header("authorization") && !is_presigned_request(request))
+    return make_anonymous_authentication(request.find_header("x-amz-content-sha256").value_or(kUnsignedPayload));
   FHV_TRY_VALUE(return, fields, parse_signature_fields(request));
   FHV_TRY(return, check_time(fields, unix_seconds));
   if (cluster_secret_.refresh_if_due()) verified_credentials_.clear();
@@ -229,6 +240,27 @@ S3Result<Authentication> Authenticator::authenticate_request(const S3Request& re
     return Authentication{std::move(*key), fields.payload_hash, std::move(*signer)};
   }
   return make_s3_error(kSignatureDoesNotMatch, "The signature does not match the request and the secret key of '{}'.",
+                       access_key);
+}
+
+S3Result<AccessKey> Authenticator::authenticate_form(std::string_view credential, std::string_view policy,
+                                                     std::string_view signature) {
+  const bool is_version_4 = credential.contains('/');
+  std::string_view scope = credential;
+  const std::string_view access_key = take_token(scope, '/');
+  if (is_version_4 && (credential.size() > kMaxCredentialSize || !scope.ends_with("/s3/aws4_request")))
+    return make_s3_error(kInvalidArgument,
+                         "The credential must be ACCESS_KEY/DATE/REGION/s3/aws4_request, but is '{}'.", credential);
+  auto key = parse_access_key(access_key);
+  if (!key) return make_s3_error(kInvalidAccessKeyId, "The access key '{}' does not exist.", access_key);
+  if (cluster_secret_.refresh_if_due()) verified_credentials_.clear();
+  for (const std::string& secret : cluster_secret_.get_secret().secrets) {
+    const std::string secret_key = derive_secret_key(secret, access_key);
+    const std::string expected = is_version_4 ? encode_hex(derive_signing_key(secret_key, scope).sign(policy))
+                                              : encode_base64(Hmac(secret_key, ChecksumAlgorithm::sha1).sign(policy));
+    if (are_secrets_equal(expected, signature)) return std::move(*key);
+  }
+  return make_s3_error(kSignatureDoesNotMatch, "The signature does not match the policy and the secret key of '{}'.",
                        access_key);
 }
 

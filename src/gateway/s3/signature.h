@@ -52,11 +52,18 @@ struct Authentication {
   Signer signer;
 };
 
+Authentication make_anonymous_authentication(std::string_view payload_hash = kUnsignedPayload);
+
 // Verifies signatures. It says who signed, not whether the key is still valid. Not thread-safe.
 class Authenticator {
  public:
   explicit Authenticator(ClusterSecretFile cluster_secret) : cluster_secret_(std::move(cluster_secret)) {}
+  // The key of a request without a signature is anonymous.
   S3Result<Authentication> authenticate_request(const S3Request& request, std::int64_t unix_seconds);
+  // Verifies the `signature` of a POST form's `policy`. `credential` is as in SignatureFields, or an access key alone
+  // for Signature Version 2, in which most libraries still sign forms by default.
+  S3Result<AccessKey> authenticate_form(std::string_view credential, std::string_view policy,
+                                        std::string_view signature);
 
  private:
   struct Credential {

@@ -25,6 +25,8 @@ struct CivilTime {
   std::chrono::hh_mm_ss<std::chrono::seconds> time;
 };
 
+bool is_continuation_byte(char byte) { return (byte & 0xc0) == 0x80; }
+
 bool is_unreserved(char character) {
   return (character >= 'a' && character <= 'z') || (character >= 'A' && character <= 'Z') ||
          (character >= '0' && character <= '9') || character == '-' || character == '.' || character == '_' ||
@@ -67,6 +69,39 @@ bool is_valid_utf8(std::string_view text) {
     if (code_point == utf::illegal || code_point == utf::incomplete) return false;
   }
   return true;
+}
+
+std::size_t count_characters(std::string_view utf8_text) {
+  return utf8_text.size() - std::ranges::count_if(utf8_text, is_continuation_byte);
+}
+
+// Only the latest '*' needs to be extended, so the cost is at most the product of the two sizes.
+bool matches_wildcards(std::string_view pattern, std::string_view utf8_text) {
+  const auto remove_character = [](std::string_view& text) {
+    do {
+      text.remove_prefix(1);
+    } while (!text.empty() && is_continuation_byte(text.front()));
+  };
+  std::optional<std::pair<std::string_view, std::string_view>> after_star;
+  while (!utf8_text.empty()) {
+    if (pattern == "*") return true;
+    if (pattern.starts_with('*')) {
+      pattern.remove_prefix(1);
+      after_star = {pattern, utf8_text};
+    } else if (pattern.starts_with('?')) {
+      pattern.remove_prefix(1);
+      remove_character(utf8_text);
+    } else if (pattern.starts_with(utf8_text.front())) {
+      pattern.remove_prefix(1);
+      utf8_text.remove_prefix(1);
+    } else if (after_star) {
+      remove_character(after_star->second);
+      std::tie(pattern, utf8_text) = *after_star;
+    } else {
+      return false;
+    }
+  }
+  return pattern.find_first_not_of('*') == std::string_view::npos;
 }
 
 std::optional<std::uint64_t> parse_unsigned(std::string_view text, int base) {
@@ -139,6 +174,35 @@ std::string format_iso_date(std::uint64_t unix_ms) {
   const auto [days, date, time] = CivilTime(unix_ms);
   return fmt::format(FMT_COMPILE("{}-{:02}-{:02}T{:02}:{:02}:{:02}.000Z"), int{date.year()}, unsigned{date.month()},
                      unsigned{date.day()}, time.hours().count(), time.minutes().count(), time.seconds().count());
+}
+
+std::string format_exact_iso_date(std::uint64_t unix_ms) {
+  return fmt::format("{}{:03}Z", format_iso_date(unix_ms).substr(0, 20), unix_ms % 1000);
+}
+
+std::optional<std::uint64_t> parse_iso_date(std::string_view text) {
+  constexpr std::size_t kDateSize = 10, kDateAndTimeSize = 19;
+  std::string digits =
+      text.size() == kDateSize ? std::string(text) + "T00:00:00" : std::string(text.substr(0, kDateAndTimeSize));
+  if (digits.size() != kDateAndTimeSize || digits[4] != '-' || digits[7] != '-' || digits[13] != ':' ||
+      digits[16] != ':')
+    return std::nullopt;
+  std::erase_if(digits, [](char character) { return character == '-' || character == ':'; });
+  std::optional<std::int64_t> seconds = parse_signature_date(digits + 'Z');
+  std::string_view rest = text.substr(std::min(text.size(), kDateAndTimeSize));
+  std::string fraction;
+  if (rest.starts_with('.')) {
+    fraction = rest.substr(1, rest.find_first_not_of("0123456789", 1) - 1);
+    rest.remove_prefix(1 + fraction.size());
+  }
+  if (seconds && !rest.empty() && rest != "Z") {
+    const std::string zone(rest);
+    std::tm time{};
+    if (strptime(zone.c_str(), "%z", &time) != zone.c_str() + zone.size()) return std::nullopt;
+    *seconds -= time.tm_gmtoff;
+  }
+  if (!seconds || *seconds < 0) return std::nullopt;
+  return *seconds * 1000 + *parse_unsigned((fraction + "000").substr(0, 3));
 }
 
 std::optional<std::int64_t> parse_http_date(std::string_view text) {

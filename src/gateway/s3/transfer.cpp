@@ -125,9 +125,12 @@ Task<S3Result<Bytes>> ObjectReader::fetch_chunk(bucket::Segment segment) {
 // An object without a blob record is readable only by its key, and only until it is replaced.
 Task<S3Result<Bytes>> ObjectReader::fetch_range(bucket::Segment segment) {
   const bucket::ByteRange range{segment.offset, segment.offset + segment.length - 1};
-  FHV_TRY_VALUE(co_return, object,
-                co_await bucket_.execute(bucket::GetObject{key_, true, range}, {}, Step::continuation));
-  if (object.reply.info != info_) co_return translate_outcome(bucket::Outcome::blob_expired, "");
+  const bucket::GetObject command{.key = key_, .range = range, .version = info_.get_version_id()};
+  FHV_TRY_VALUE(co_return, object, co_await bucket_.execute(command, {}, Step::continuation));
+  const bucket::ObjectInfo& info = object.reply.info;
+  if (info.blob != info_.blob || info.modified_unix_ms != info_.modified_unix_ms ||
+      info.attributes.etag != info_.attributes.etag)
+    co_return translate_outcome(bucket::Outcome::blob_expired, "");
   co_return std::move(object.data);
 }
 

@@ -66,8 +66,8 @@ class ContentWriter {
   ~ContentWriter() { discard_blob(); }
 
   // Precondition: the bucket is open.
-  // Consumes `source`, which has stage.size bytes. A small object for the root stays in memory if the budget allows;
-  // anything else is staged.
+  // Consumes `source`, which has at most stage.size bytes. A small object for the root stays in memory if the budget
+  // allows; anything else is staged.
   Task<S3Result<ContentDigests>> write_content(ContentSource& source, bucket::StageBlob stage,
                                                ChecksumAlgorithm algorithm);
   bucket::BlobId get_blob() const { return blob_; }

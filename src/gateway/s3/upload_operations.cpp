@@ -138,26 +138,35 @@ std::string compute_part_list_digest(std::span<const bucket::Part> parts) {
   return md5.finish();
 }
 
-Task<S3Result<bucket::Attributes>> publish_upload(Context& context, std::vector<bucket::Part> parts) {
+Task<S3Result<bucket::ObjectInfo>> publish_upload(Context& context, std::vector<bucket::Part> parts) {
   const S3Request& request = context.request;
   FHV_TRY_VALUE(co_return, condition, parse_write_condition(request));
   FHV_TRY_VALUE(co_return, upload, co_await fetch_all_parts(context));
   const std::string part_list_digest = compute_part_list_digest(parts);
   FHV_TRY_VALUE(co_return, size, resolve_parts(parts, upload.parts));
   FHV_TRY_VALUE(co_return, checksum, compute_upload_checksum(request, upload.attributes.checksum, parts));
-  const bucket::Attributes attributes{compute_upload_etag(parts), std::move(upload.attributes.headers), checksum,
-                                      part_list_digest};
-  FHV_TRY(co_return, check_stated_object(request, {.attributes = attributes,
-                                                   .size = size,
-                                                   .part_count = static_cast<std::uint32_t>(parts.size())}));
-  bucket::CompleteUpload command{request.key, get_request_upload(context), upload.revision, {}, attributes, condition};
-  for (const bucket::Part& part : parts) command.segments.push_back(part.segment);
-  FHV_TRY(co_return, co_await context.bucket.execute(std::move(command)));
-  co_return attributes;
+  bucket::ObjectInfo info{
+      .attributes = std::move(upload.attributes), .size = size, .part_count = static_cast<std::uint32_t>(parts.size())};
+  info.attributes.etag = compute_upload_etag(parts);
+  info.attributes.checksum = checksum;
+  info.attributes.part_list_digest = part_list_digest;
+  FHV_TRY(co_return, check_stated_object(request, info));
+  bucket::CompleteUpload command{request.key, get_request_upload(context), upload.revision, {}, info.attributes,
+                                 condition};
+  std::string part_digests;
+  for (const bucket::Part& part : parts) {
+    command.segments.push_back(part.segment);
+    if (checksum.algorithm != ChecksumAlgorithm::none) part_digests += part.checksum.digest;
+  }
+  command.part_digests = Bytes::copy_from(part_digests);
+  command.sender_unix_ms = info.published_unix_ms = get_unix_milliseconds();
+  FHV_TRY_VALUE(co_return, result, co_await context.bucket.execute(std::move(command)));
+  info.version = result.reply.version;
+  co_return info;
 }
 
 // A client that lost the response repeats the request, which succeeds while the upload's object is the current one.
-Task<S3Result<bucket::Attributes>> find_completed_upload(Context& context, std::span<const bucket::Part> parts) {
+Task<S3Result<bucket::ObjectInfo>> find_completed_upload(Context& context, std::span<const bucket::Part> parts) {
   auto object = co_await context.bucket.execute(bucket::GetObject{context.request.key, false});
   if (!object && !object.error().has_kind(kNoSuchKey)) co_return std::unexpected(std::move(object.error()));
   if (!object || object->reply.info.attributes.etag != compute_upload_etag(parts) ||
@@ -170,7 +179,7 @@ Task<S3Result<bucket::Attributes>> find_completed_upload(Context& context, std::
     co_return make_s3_error(kInvalidPart, "The upload was completed with other part numbers or checksums.");
   }
   FHV_TRY(co_return, check_stated_object(context.request, info));
-  co_return std::move(info.attributes);
+  co_return std::move(info);
 }
 
 XmlWriter start_document(const Context& context, std::string_view root_name) {
@@ -206,7 +215,7 @@ void add_checksum_element(XmlWriter& writer, const Checksum& checksum, std::uint
 }
 
 Task<S3Status> create_upload(Context& context) {
-  FHV_TRY_VALUE(co_return, headers, parse_object_headers(context.request));
+  FHV_TRY_VALUE(co_return, attributes, parse_object_attributes(context.request));
   FHV_TRY_VALUE(co_return, algorithm, parse_checksum_algorithm(context.request, "x-amz-checksum-algorithm"));
   const bool can_be_composite = algorithm != ChecksumAlgorithm::none && algorithm != ChecksumAlgorithm::crc64nvme;
   const auto type = context.request.find_header("x-amz-checksum-type");
@@ -215,9 +224,10 @@ Task<S3Status> create_upload(Context& context) {
     co_return make_s3_error(kInvalidRequest, "The checksum type {} cannot be used with the algorithm '{}'.", *type,
                             context.request.find_header("x-amz-checksum-algorithm").value_or(""));
   }
-  FHV_TRY_VALUE(
-      co_return, result,
-      co_await context.bucket.execute(bucket::CreateUpload{context.request.key, {{}, std::move(headers), checksum}}));
+  attributes.checksum = checksum;
+  FHV_TRY(co_return, co_await context.admit_attributes(attributes));
+  const bucket::CreateUpload command{context.request.key, std::move(attributes)};
+  FHV_TRY_VALUE(co_return, result, co_await context.bucket.execute(command));
   HttpResponse response = context.create_response();
   if (algorithm != ChecksumAlgorithm::none) {
     response.headers.push_back({"x-amz-checksum-algorithm", std::string(get_checksum_names(algorithm).name)});
@@ -259,18 +269,19 @@ Task<S3Status> complete_upload(Context& context) {
   FHV_TRY_VALUE(co_return, text, co_await context.read_document(true));
   FHV_TRY_VALUE(co_return, parts, parse_part_list(text));
   FHV_TRY(co_return, context.memory.add_bytes(2 * (text.size() + parts.size() * sizeof(bucket::Part))));
-  auto attributes = co_await publish_upload(context, parts);
-  if (!attributes && attributes.error().has_kind(kNoSuchUpload)) {
-    attributes = co_await find_completed_upload(context, parts);
-  }
-  if (!attributes) co_return std::unexpected(std::move(attributes.error()));
+  auto info = co_await publish_upload(context, parts);
+  if (!info && info.error().has_kind(kNoSuchUpload)) info = co_await find_completed_upload(context, parts);
+  if (!info) co_return std::unexpected(std::move(info.error()));
+  const bucket::Attributes* const attributes = &info->attributes;
   const HttpRequest& http = *context.request.http;
   XmlWriter writer = start_document(context, "CompleteMultipartUploadResult");
-  writer.add_text("Location", fmt::format("{}://{}{}", http.is_secure ? "https" : "http",
+  writer.add_text("Location", fmt::format("{}://{}{}", context.request.is_secure ? "https" : "http",
                                           http.find_header("host").value_or(""), http.get_path()));
   add_checksum_element(writer.add_text("ETag", format_etag(attributes->etag)), attributes->checksum, parts.size());
   if (!attributes->checksum.digest.empty()) writer.add_text("ChecksumType", get_checksum_type(attributes->checksum));
-  co_return co_await context.send_xml(writer);
+  HttpResponse response = context.create_response();
+  context.add_version_headers(response, *info, true);
+  co_return co_await context.send_xml(writer, std::move(response));
 }
 
 Task<S3Status> abort_upload(Context& context) {

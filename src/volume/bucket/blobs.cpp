@@ -1,6 +1,6 @@
 #include "base/try.h"
 #include "ownership/shards.h"
-#include "volume/bucket/bucket.h"
+#include "volume/bucket/versions.h"
 
 namespace fhv::bucket {
 namespace {
@@ -202,7 +202,8 @@ Handled<BlobReply> handle_command(Bucket& bucket, StageBlob& command) {
   } else {
     const auto replaced = find_replaced_object(bucket, command.key, command.condition);
     if (!replaced) return std::unexpected(replaced.error());
-    if (fits_one_put && *replaced) credited_bytes = get_charge(std::min(command.size, (*replaced)->info.size));
+    if (fits_one_put && get_replaced_charge(bucket, command.key, *replaced) != 0)
+      credited_bytes = get_charge(std::min(command.size, (*replaced)->info.size));
   }
   if (is_split(bucket.get_transaction().get_properties()) && !command.may_overfill &&
       is_excess_small_part(bucket, command))

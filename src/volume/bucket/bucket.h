@@ -33,6 +33,14 @@ class Bucket {
     return *state_;
   }
   SplitState& get_split_state() { return get_state().split ? *get_state().split : get_state().split.emplace(); }
+  FeatureState get_features() { return get_state().features.value_or(FeatureState{}); }
+  FeatureState& edit_features() {
+    return get_state().features ? *get_state().features : get_state().features.emplace();
+  }
+  // False spares a plain bucket every read of Table::versions.
+  bool may_have_versions() { return get_state().features.has_value(); }
+  // Loaded on first use.
+  const VersioningRules& get_versioning();
   // Loaded on first use; save_state writes it after edit_range.
   const RangeState& get_range();
   RangeState& edit_range() {
@@ -86,8 +94,11 @@ class Bucket {
   }
   template <typename Record>
   void store(std::string key, const Record& record) {
-    transaction_.put_value(std::move(key), encode(record));
+    Bytes value = encode(record);
+    stored_bytes_ += value.size();
+    transaction_.put_value(std::move(key), std::move(value));
   }
+  std::uint64_t get_stored_bytes() const { return stored_bytes_; }
 
   // Fails the whole command with `invalid_argument`, which discards its writes. The returned outcome is never sent.
   template <typename... Arguments>
@@ -109,12 +120,21 @@ class Bucket {
   std::optional<RangeRecord> range_;
   bool is_range_changed_ = false;
   std::uint64_t missing_bytes_ = 0;
+  std::uint64_t stored_bytes_ = 0;
+  std::optional<VersioningRules> versioning_;
   std::optional<Error> error_;
 };
 
+inline std::size_t get_text_size(const std::vector<Header>& headers) {
+  std::size_t size = 0;
+  for (const Header& header : headers) size += header.name.size() + header.value.size();
+  return size;
+}
+
 inline std::uint64_t get_charge(std::uint64_t size) { return std::max(size, kMinimumCharge); }
 
-// The charge of an object or an upload also covers its key and headers, so it stores at most about twice its charge.
+// The charge of an object or an upload also covers its key, headers and tags, so it stores at most about twice its
+// charge.
 std::uint64_t get_charge(std::uint64_t size, std::string_view key, const Attributes& attributes);
 // The charge that the stored object `info` holds.
 std::uint64_t get_charge(std::string_view key, const ObjectInfo& info);
@@ -133,16 +153,22 @@ inline bool contains_range(const ExtentRange& range, std::uint64_t offset, std::
 // objects.cpp
 // About what a split takes out of a range with the object.
 std::uint64_t get_movable_bytes(std::string_view key, const ObjectInfo& info);
-// Add an object to the totals, and remove it.
-void charge_object(Bucket& bucket, std::string_view key, const ObjectInfo& info);
-void uncharge_object(Bucket& bucket, std::string_view key, const ObjectInfo& info);
+// Add the row `row_key` of one of kObjectTables to the totals, and remove it.
+void charge_record(Bucket& bucket, std::string_view row_key, const ObjectInfo& info);
+void uncharge_record(Bucket& bucket, std::string_view row_key, const ObjectInfo& info);
+// Frees or retires the bytes of a version whose row is being replaced or deleted.
+void free_object_data(Bucket& bucket, std::string_view key, const ObjectRecord& record);
+// Dates the key's later objects after `record`. Call it while that is still the current object.
+void record_deletion(Bucket& bucket, std::string_view key, const ObjectRecord& record);
+const ObjectClock& advance_object_clock(Bucket& bucket);
+// `info` is null if there is no object.
+Handled<void> check_condition(const Condition& condition, const ObjectInfo* info);
 Handled<void> check_object_key(Bucket& bucket, std::string_view key);
 Handled<void> check_attributes(Bucket& bucket, const Attributes& attributes);
 // Returns the object that a write of `key` under `condition` replaces, if there is one.
 Handled<std::optional<ObjectRecord>> find_replaced_object(Bucket& bucket, std::string_view key,
                                                           const Condition& condition);
-// Stores `record`, whose upload began at `start_ms`, charges it, and frees `replaced`. `copied_ms` is as in
-// UploadRecord.
+// Stores `record`, whose upload began at `start_ms`, as the successor of `replaced`. `copied_ms` is as in UploadRecord.
 StoredReply publish_object(Bucket& bucket, std::string_view key, ObjectRecord record,
                            const std::optional<ObjectRecord>& replaced, std::uint64_t start_ms,
                            std::uint64_t copied_ms = 0);
@@ -150,9 +176,10 @@ Handled<StoredReply> handle_command(Bucket& bucket, PutObject& command);
 Handled<ObjectReply> handle_command(Bucket& bucket, GetObject& command);
 Handled<CheckVersions::Reply> handle_command(Bucket& bucket, CheckVersions& command);
 Handled<NoReply> handle_command(Bucket& bucket, RecordCopy& command);
-Handled<DeleteObjects::Reply> handle_command(Bucket& bucket, DeleteObjects& command);
 
 // listing.cpp
+// Returns the common prefix that stands for `name` in the listing, or an empty string if it is listed itself.
+std::string_view find_common_prefix(const ListEntries& command, std::string_view name);
 Handled<ListReply> handle_command(Bucket& bucket, ListEntries& command);
 
 // blobs.cpp
@@ -250,6 +277,8 @@ std::uint64_t get_fixed_bytes(Bucket& bucket);
 // The movable bytes at which a range splits.
 std::uint64_t get_split_size(Bucket& bucket);
 RangeStatus describe_range(Bucket& bucket);
+// Returns the lowest key in [start, end) that has an object, a noncurrent version or a delete marker.
+std::optional<std::string> find_first_key(Bucket& bucket, std::string_view start, std::string_view end);
 bool has_object(Bucket& bucket, const KeyBounds& bounds);
 Handled<RangeStatus> handle_command(Bucket& bucket, DescribeRange& command);
 Handled<KeyBounds> handle_command(Bucket& bucket, FindBounds& command);
@@ -272,10 +301,12 @@ Handled<RangeStatus> handle_command(Bucket& bucket, TrimRange& command);
 
 // settings.cpp
 SettingsEpoch get_settings_epoch(Bucket& bucket);
+SettingsEpoch get_named_settings_epoch(Bucket& bucket);
 // For a root.
 SettingsEpoch raise_settings_epoch(Bucket& bucket);
 bool is_closing(Bucket& bucket);
 Handled<SettingsEpoch> handle_command(Bucket& bucket, PutSetting& command);
+Handled<SettingsEpoch> handle_command(Bucket& bucket, SetVersioning& command);
 Handled<GetSettings::Reply> handle_command(Bucket& bucket, GetSettings& command);
 Handled<SettingsPage> handle_command(Bucket& bucket, ReadSettings& command);
 Handled<ApplySettings::Reply> handle_command(Bucket& bucket, ApplySettings& command);

@@ -26,12 +26,14 @@
 #include "volume/bucket/range_commands.h"
 #include "volume/bucket/settings_commands.h"
 #include "volume/bucket/tenant_commands.h"
+#include "volume/bucket/versioning.h"
 
 namespace fhv::bucket {
 
 inline constexpr std::size_t kMaxObjectKeySize = 1024;
 inline constexpr std::size_t kMaxAttributesSize = 12 * kKiB;  // The names and values of an object's headers.
-inline constexpr std::size_t kMaxInlineSize = kKiB;           // Objects up to this size are stored in the index.
+inline constexpr std::size_t kMaxTagsSize = 16 * kKiB;
+inline constexpr std::size_t kMaxInlineSize = kKiB;  // Objects up to this size are stored in the index.
 inline constexpr std::size_t kChunkSize = kMiB;
 inline constexpr std::size_t kMaxRootOnlySize = 128 * kKiB;  // Objects up to this size stay in their range.
 inline constexpr std::uint64_t kMaxBlobSize = 5 * kGiB;      // One put or one part.
@@ -81,7 +83,12 @@ enum class Outcome : std::uint8_t {
   wrong_range,       // The receiver does not serve the object key.
   range_full,        // The caller waits for a split, or clears may_wait.
   bucket_closing,    // The caller asks the root for the result.
-  settings_changed,  // The caller reads the settings again, or prepares another attempt to close the bucket.
+  settings_changed,  // The caller prepares another attempt to close the bucket.
+  settings_differ,   // The caller reads the settings again. If they are the same, it copies them to the range shard.
+  no_such_version,
+  object_locked,
+  lock_disabled,       // The bucket has no object lock.
+  invalid_versioning,  // Object lock and versioning that is not enabled exclude each other.
 };
 
 // True if the reclamation of expired data can change `outcome`.
@@ -105,12 +112,18 @@ struct Checksum {
   bool operator==(const Checksum&) const = default;
 };
 
-// What the writer of an object chooses. The node does not interpret it, except to compare `etag`.
+enum class CannedAcl : std::uint8_t { owner_only, public_read, public_read_write, authenticated_read };
+
+// What the writer of an object chooses. The node interprets only `etag`, `tags` and `lock`.
 struct Attributes {
   std::string etag;  // Without quotes.
   std::vector<Header> headers;
   Checksum checksum;
   std::string part_list_digest;  // Of the request that completed the upload. Empty before release 0.3.
+  // The following three need FeatureLevel::release_0_5.
+  std::vector<Header> tags;
+  CannedAcl acl = CannedAcl::owner_only;
+  std::optional<ObjectLock> lock;
   bool operator==(const Attributes&) const = default;
 };
 
@@ -122,6 +135,11 @@ struct ObjectInfo {
   std::uint32_t part_count = 0;         // 0 unless a multipart upload created the object.
   bool is_small_shard_blob = false;     // The object has at most kChunkSize bytes, but was staged for a data shard.
   std::uint64_t published_unix_ms = 0;  // When it became visible; 0 before release 0.4.
+  std::optional<VersionId> version;     // Absent if the bucket never had versioning when the object was stored.
+  bool is_delete_marker = false;
+  std::uint64_t revision = 0;  // Changes with each UpdateObject.
+
+  VersionId get_version_id() const { return version.value_or(VersionId()); }
   bool operator==(const ObjectInfo&) const = default;
 };
 
@@ -170,6 +188,7 @@ struct BucketInfo {
   std::uint64_t used_bytes = 0;          // What counts against the quota.
   std::uint64_t tenant_quota = 0;        // Of a key volume; 0 is unlimited.
   bool may_include_lost_writes = false;  // ReclaimSpace has yet to correct the totals after an accepted loss.
+  std::optional<std::uint64_t> lifecycle_delay_ms;  // Until ApplyLifecycle has work, if the bucket has rules.
 };
 
 // The totals of a split bucket are the sums of its ranges' replies, modulo 2^64. A data shard reports what it holds.
@@ -189,6 +208,7 @@ struct CloseBucket {
 struct StoredReply {
   std::uint64_t modified_unix_ms = 0;
   bool needs_shard = false;  // The data would have been staged for a data shard, if the bucket had one.
+  std::optional<VersionId> version;
 };
 
 // Stores the request's data, of at most kChunkSize bytes, or else publishes the staged `blob`.
@@ -202,7 +222,8 @@ struct PutObject {
   std::uint64_t elapsed_ms = 0;  // Since the writer began to send the content.
   // That moment by the writer's wall clock, which also covers this command's own delay.
   std::optional<std::uint64_t> start_unix_ms;
-  bool may_wait = false;  // Permits `range_full`.
+  bool may_wait = false;              // Permits `range_full`.
+  std::optional<std::uint64_t> size;  // Of the content, if `blob` was staged with an upper bound.
 };
 
 // An HTTP byte range. Without `first`, `last` is the length of a suffix.
@@ -216,11 +237,12 @@ struct ContentVersion {
   VolumeId volume;
   BlobId blob = 0;
   std::uint64_t modified_unix_ms = 0;  // A retirement that discards writes lets the volume issue their ids again.
+  std::uint64_t revision = 0;
   bool operator==(const ContentVersion&) const = default;
 };
 
 inline ContentVersion get_content_version(VolumeId volume, const ObjectInfo& info) {
-  return {volume, info.blob, info.modified_unix_ms};
+  return {volume, info.blob, info.modified_unix_ms, info.revision};
 }
 
 struct ObjectReply {
@@ -232,9 +254,15 @@ struct ObjectReply {
   bool is_cached = false;                // The object is the caller's cached_version, so no data is returned.
   Segment attached;                      // The attached data, as offsets in info.blob.
   std::optional<ShardSegment> redirect;  // Holds `attached`.
+  struct PartSummary {
+    std::uint64_t size = 0;
+    std::string digest;  // Empty unless the object has a checksum, and was completed since release 0.5.
+  };
+  std::vector<PartSummary> parts;
 };
 
-// Returns at most the first kChunkSize selected bytes, as inline_data or as attached data.
+// Returns at most the first kChunkSize selected bytes, as inline_data or as attached data. The version can be a
+// delete marker.
 struct GetObject {
   static constexpr bool kIsMutation = false;
   using Reply = ObjectReply;
@@ -245,6 +273,10 @@ struct GetObject {
   ContentVersion cached_version;
   // Attaches nothing, so that the reply need not wait behind other transfers. `remainder` is the whole selection.
   bool defers_data = false;
+  std::optional<VersionId> version;  // Absent for the current one. An owner of release 0.4 ignores it.
+  // For ObjectReply::parts. The second is at most kMaxPageSize.
+  std::uint32_t skipped_part_count = 0;
+  std::uint32_t max_part_count = 0;
 };
 
 // Precedes the read of a copy's source. The object that replaces it is then dated after the copy, even if its upload
@@ -275,14 +307,48 @@ inline bool allows_version_checks(const VolumeProperties& properties) {
   return properties.iops_limit == 0 && properties.bandwidth_limit == 0;
 }
 
-// Deletes at most kMaxDeleteCount objects; a missing one is no error. `condition` requires exactly one key.
+// Deletes at most kMaxDeleteCount objects or versions; a missing one is no error. `condition` requires exactly one key.
 struct DeleteObjects {
   static constexpr bool kIsMutation = true;
+  struct Result {
+    std::optional<VersionId> version;  // The requested one, or that of the new delete marker.
+    bool is_delete_marker = false;
+    bool is_locked = false;  // Then the version still exists.
+  };
   struct Reply {
-    std::uint32_t skipped_count = 0;  // The last keys, from the first that belongs to another range on.
+    std::uint32_t skipped_count = 0;  // The last keys, which need another command, as those of another range do.
+    std::vector<Result> results;      // By key. Missing elements have the default value.
   };
   std::vector<std::string> keys;
   Condition condition;
+  // By key. A missing element deletes the current object. An owner of release 0.4 takes each for the null version.
+  std::vector<std::optional<VersionId>> versions;
+  LockAuthority authority;
+};
+
+// Changes the present attributes of a version, or fails with `precondition_failed` if that is not expected_info.
+struct UpdateObject {
+  static constexpr bool kIsMutation = true;
+  using Reply = NoReply;
+  std::string key;
+  std::optional<VersionId> version;
+  ObjectInfo expected_info;
+  std::optional<std::vector<Header>> tags;
+  std::optional<CannedAcl> acl;
+  std::optional<Retention> retention;
+  std::optional<bool> has_legal_hold;
+  LockAuthority authority;
+};
+
+// Runs one step of a range's daily pass, unless that is not due, or another runner has sent a step recently.
+struct ApplyLifecycle {
+  static constexpr bool kIsMutation = true;
+  struct Reply {
+    std::optional<std::uint64_t> delay_ms;  // Until this runner's next step; absent if the bucket has no rules.
+    std::uint32_t expired_count = 0;
+  };
+  std::uint64_t runner = 0;  // A random id, not 0.
+  std::uint64_t sender_unix_ms = 0;
 };
 
 struct ListEntry {
@@ -292,6 +358,9 @@ struct ListEntry {
   std::uint64_t modified_unix_ms = 0;
   std::string etag;
   BlobId upload = 0;
+  std::optional<VersionId> version;
+  bool is_noncurrent = false;
+  bool is_delete_marker = false;
 };
 
 struct ListReply {
@@ -300,7 +369,8 @@ struct ListReply {
   std::string next_key;  // Without is_truncated: the ListEntries::from with which the listing continues, if it does.
 };
 
-// Lists objects, or multipart uploads, and common prefixes that sort after `after`, in byte order.
+// Lists objects, their versions from the newest on, or multipart uploads, and common prefixes that sort after `after`,
+// in byte order.
 struct ListEntries {
   static constexpr bool kIsMutation = false;
   using Reply = ListReply;
@@ -311,6 +381,8 @@ struct ListEntries {
   bool lists_uploads = false;
   BlobId after_upload = 0;  // If not 0, the later uploads of the key `after` are included.
   std::string from;         // Lower object keys are skipped.
+  bool lists_versions = false;
+  std::optional<VersionId> after_version;  // The older versions of the key `after` are included.
 };
 
 // Returns the lowest object key that `command` can list.
@@ -460,6 +532,8 @@ struct CompleteUpload {
   std::vector<Segment> segments;
   Attributes attributes;
   Condition condition;
+  Bytes part_digests;  // Empty, or those of the parts' checksums, concatenated.
+  std::uint64_t sender_unix_ms = 0;
 };
 
 struct AbortUpload {
@@ -664,10 +738,11 @@ struct Command {
                UpdateTenantQuota, AssignShard, ReportShardUsage, DescribeRange, FindLastKey, DetachSlice, ReadSlice,
                PinSlice, AttachSlice, FinishSlice, TrimRange, FenceRange, SetBounds, PublishRange, ListRanges,
                RecordProgress, PutSetting, GetSettings, ReadSettings, ApplySettings, BeginClosing, CancelClosing,
-               FindBounds>
+               FindBounds, SetVersioning, UpdateObject, ApplyLifecycle>
       operation;
   bool supports_shards = true;  // Only an owner of release 0.4 reads it.
-  // Of the settings on which the gateway has based the command. Later ones make it fail with `settings_changed`.
+  // From GetSettings, or the default for a bucket that never had a named setting. Any other makes the command fail with
+  // `settings_differ`. A command with `key` and without this has the default, since its gateway ignores the settings.
   std::optional<SettingsEpoch> settings_epoch;
 };
 

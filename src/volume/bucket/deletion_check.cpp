@@ -40,11 +40,17 @@ Status check_no_accessible_objects(Transaction& transaction) {
   FHV_TRY_VALUE(return, is_closed, is_bucket_closed(transaction));
   if (is_closed) return {};
   // The root does not know whether its range shards are empty.
-  if (!has_range_shards(properties) && !has_rows(transaction, Table::objects) && !has_rows(transaction, Table::uploads))
+  if (!has_range_shards(properties) && !has_rows(transaction, Table::objects) &&
+      !has_rows(transaction, Table::uploads) && !has_rows(transaction, Table::versions))
     return {};
   if (!properties.tenant.empty()) {
     return make_error(ErrorCode::busy, "tenant '{}' may use objects in bucket '{}'; delete the bucket through S3",
                       properties.tenant, properties.name);
+  }
+  if (has_rows(transaction, Table::settings)) {
+    return make_error(ErrorCode::busy,
+                      "the settings of bucket '{}' may publish or lock its objects; delete it through S3",
+                      properties.name);
   }
   FHV_TRY_VALUE(return, has_key, has_unrevoked_key(transaction));
   if (!has_key) return {};

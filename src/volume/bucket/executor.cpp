@@ -1,5 +1,5 @@
 #include "ownership/shards.h"
-#include "volume/bucket/bucket.h"
+#include "volume/bucket/versions.h"
 
 namespace fhv::bucket {
 namespace {
@@ -15,7 +15,8 @@ Handled<BucketInfo> handle_command(Bucket& bucket, GetBucket&) {
   return BucketInfo{state.object_count + split.departed_object_count, state.used_bytes + split.departed_bytes,
                     state.tenant_quota,
                     (loss_generation != 0 && state.counted_generation != loss_generation) ||
-                        (is_split(bucket.get_transaction().get_properties()) && !describe_range(bucket).is_repaired())};
+                        (is_split(bucket.get_transaction().get_properties()) && !describe_range(bucket).is_repaired()),
+                    get_lifecycle_delay_ms(bucket)};
 }
 
 Handled<NoReply> handle_command(Bucket& bucket, ReclaimSpace&) {
@@ -36,7 +37,7 @@ bool accepts_command(const VolumeProperties& properties) {
   if (kIsOneOf<Operation, BeginClosing>) return has_range_shards(properties);
   if (!has_parent(properties)) return !kIsOneOf<Operation, ApplySettings>;
   return !kIsOneOf<Operation, PutKey, SetTenantQuota, RequestAllowance, AdmitCreation, AssignShard, ReportShardUsage,
-                   PublishRange, PutSetting, GetSettings, ReadSettings, CancelClosing>;
+                   PublishRange, PutSetting, SetVersioning, GetSettings, ReadSettings, CancelClosing>;
 }
 
 template <typename Operation>
@@ -71,13 +72,16 @@ Handled<typename Operation::Reply> authorize_and_handle(Bucket& bucket, const Co
     }
     if (auto access = check_access_key(bucket, *key); !access) return std::unexpected(access.error());
   }
-  // A closed bucket has no objects, so a GetObject that finds one need not read the state.
-  if (!kManagesKeys && !kManagesRanges<Operation> && !kIsOneOf<Operation, CloseBucket, GetObject, CheckVersions>) {
+  if (!kManagesKeys && !kManagesRanges<Operation> &&
+      !kIsOneOf<Operation, CloseBucket, GetObject, CheckVersions, GetSettings>) {
     if (bucket.get_state().is_closed) return std::unexpected(Outcome::bucket_closed);
     if (routing_key && is_closing(bucket)) return std::unexpected(Outcome::bucket_closing);
   }
-  if (command.settings_epoch && *command.settings_epoch < get_settings_epoch(bucket))
-    return std::unexpected(Outcome::settings_changed);
+  // An attempt to close a split bucket follows a CloseBucket with the epoch, and reports no refusal for the settings.
+  const bool has_epoch = command.settings_epoch || (command.key && !kIsOneOf<Operation, BeginClosing, CloseBucket>);
+  if (has_epoch && !bucket.get_state().is_closed &&
+      command.settings_epoch.value_or(SettingsEpoch()) != get_named_settings_epoch(bucket))
+    return std::unexpected(Outcome::settings_differ);
   return handle_command(bucket, operation);
 }
 
@@ -92,7 +96,8 @@ Result<Bytes> execute_operation(Bucket& bucket, const Command& command, Operatio
     result.missing_bytes = bucket.get_missing_bytes();
   }
   if (handled && Operation::kIsMutation) {
-    if (!kIsOneOf<Operation, ReclaimSpace> && bucket.has_grown() && bucket.get_transaction().get_free_bytes() == 0) {
+    if (!kIsOneOf<Operation, ReclaimSpace, ApplyLifecycle> && bucket.has_grown() &&
+        bucket.get_transaction().get_free_bytes() == 0) {
       return make_error(ErrorCode::no_space, "a copy of bucket '{}' has no free space",
                         bucket.get_transaction().get_properties().name);
     }

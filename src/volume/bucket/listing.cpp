@@ -1,5 +1,5 @@
 #include "ownership/shards.h"
-#include "volume/bucket/bucket.h"
+#include "volume/bucket/versions.h"
 
 namespace fhv::bucket {
 namespace {
@@ -12,13 +12,6 @@ constexpr std::size_t kMaxScannedBytes = kMiB;
 constexpr std::size_t kMinimumBatchSize = 2;
 constexpr std::size_t kMaxBatchSize = 128;
 
-// Returns the common prefix that stands for `name` in the listing, or an empty string if it is listed itself.
-std::string_view find_common_prefix(const ListEntries& command, std::string_view name) {
-  if (command.delimiter.empty() || !name.starts_with(command.prefix)) return {};
-  const std::size_t position = name.find(command.delimiter, command.prefix.size());
-  return position == std::string_view::npos ? std::string_view() : name.substr(0, position + command.delimiter.size());
-}
-
 std::string find_start_key(const ListEntries& command, Table table) {
   // Object keys hold no NUL, so the suffix \1 skips exactly the key `after` and its uploads.
   std::string start = make_key(table, command.after) + '\1';
@@ -26,6 +19,8 @@ std::string find_start_key(const ListEntries& command, Table table) {
     start = get_prefix_end(make_key(table, common_prefix));
   } else if (command.lists_uploads && command.after_upload != 0) {
     start = make_upload_key(command.after, command.after_upload) + '\0';
+  } else if (command.lists_versions && command.after_version) {
+    start.pop_back();
   }
   return std::max(start, make_key(table, std::max(command.prefix, command.from)));
 }
@@ -44,6 +39,12 @@ ListEntry describe_entry(Bucket& bucket, const ListEntries& command, std::string
 }
 
 }  // namespace
+
+std::string_view find_common_prefix(const ListEntries& command, std::string_view name) {
+  if (command.delimiter.empty() || !name.starts_with(command.prefix)) return {};
+  const std::size_t position = name.find(command.delimiter, command.prefix.size());
+  return position == std::string_view::npos ? std::string_view() : name.substr(0, position + command.delimiter.size());
+}
 
 std::string get_first_listed_key(const ListEntries& command) {
   const std::string start = find_start_key(command, Table::uploads);
@@ -69,6 +70,10 @@ Handled<ListReply> handle_command(Bucket& bucket, ListEntries& command) {
     const std::string bounds_end = make_key(table, bucket.get_range().bounds.end);
     if (start < bounds_end && bounds_end < end) reply.next_key = bucket.get_range().bounds.end;
     end = std::min(end, bounds_end);
+  }
+  if (command.lists_versions && !command.lists_uploads) {
+    list_versions(bucket, command, start, end, reply);
+    return reply;
   }
   std::size_t batch_size = command.delimiter.empty() ? kMaxBatchSize : kMinimumBatchSize;
   std::size_t scanned_bytes = 0;

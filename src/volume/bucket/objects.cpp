@@ -1,6 +1,6 @@
 #include "base/try.h"
 #include "ownership/shards.h"
-#include "volume/bucket/bucket.h"
+#include "volume/bucket/versions.h"
 
 namespace fhv::bucket {
 namespace {
@@ -10,16 +10,6 @@ constexpr std::uint64_t kObjectRecordOverhead = 80;
 constexpr std::uint64_t kClockSlewDivisor = 16;
 // A greater lead comes from a clock that was wrong, and would date objects in the future for weeks.
 constexpr std::uint64_t kMaxClockLeadMs = 86'400'000;
-
-// Uncharges an object whose index entry is being replaced or deleted, and frees or retires its extents.
-void free_object(Bucket& bucket, std::string_view key, const ObjectRecord& record) {
-  uncharge_object(bucket, key, record.info);
-  if (has_blob_record(record.info)) {
-    retire_blob(bucket, key, record.info);
-  } else if (record.info.blob != 0) {
-    bucket.get_transaction().punch_extent(record.get_extent());
-  }
-}
 
 // A slice carries no tombstones.
 bool may_have_been_deleted(Bucket& bucket, std::string_view key) {
@@ -40,22 +30,6 @@ Handled<void> check_fill(Bucket& bucket, const PutObject& command) {
 }
 
 std::uint64_t get_next_second(std::uint64_t time_ms) { return (time_ms / 1000 + 1) * 1000; }
-
-// The clock never goes back. Over a slower wall clock it keeps a lead, which shrinks by a fraction of the elapsed time.
-const ObjectClock& advance_object_clock(Bucket& bucket) {
-  ObjectClock& clock = bucket.get_state().object_clock;
-  const Generation generation = bucket.get_transaction().get_generation();
-  const std::uint64_t wall_ms = bucket.get_unix_ms();
-  const std::uint64_t previous_wall_ms = clock.time_ms - clock.lead_ms;
-  std::uint64_t lead_ms = 0;
-  if (generation == clock.generation && wall_ms >= previous_wall_ms) {
-    lead_ms =
-        clock.lead_ms - std::min(clock.lead_ms, wall_ms / kClockSlewDivisor - previous_wall_ms / kClockSlewDivisor);
-  } else if (wall_ms < clock.time_ms && clock.time_ms - wall_ms <= kMaxClockLeadMs) {
-    lead_ms = get_next_second(clock.time_ms) - wall_ms;  // The elapsed time is unknown.
-  }
-  return clock = {wall_ms + lead_ms, lead_ms, generation};
-}
 
 // An object has the time at which its upload began, so a source file that changes during the upload is newer. HTTP
 // dates have whole seconds, so the time advances past the second of `replaced` and of its latest copy, as far as the
@@ -91,24 +65,19 @@ std::uint64_t get_start_time(Bucket& bucket, const PutObject& command) {
   return may_lack_tombstone || may_have_been_deleted(bucket, command.key) ? bound_ms : writer_ms;
 }
 
-void record_deleted_time(Bucket& bucket, std::string_view key) {
-  const auto record = bucket.load<ObjectRecord>(make_key(Table::objects, key));
-  std::uint64_t& time_ms = bucket.get_state().deleted_unix_ms;
-  if (record) time_ms = std::max({time_ms, record->info.modified_unix_ms, record->copied_unix_ms});
-}
-
 Handled<StoredReply> put_staged_object(Bucket& bucket, PutObject& command,
                                        const std::optional<ObjectRecord>& replaced) {
   auto blob = load_blob(bucket, command.blob, BlobRecord::State::staged);
   if (!blob) return std::unexpected(Outcome::blob_expired);
   if (blob->range.object != command.blob) return bucket.reject("blob {} was staged as a part", command.blob);
+  const std::uint64_t size = command.size.value_or(blob->range.length);
+  if (size > blob->range.length) return bucket.reject("size {} exceeds that of blob {}", size, command.blob);
   // The object whose quota the blob was staged with can have been deleted since.
-  const std::uint64_t freed_bytes = blob->charged_bytes + (replaced ? get_charge(command.key, replaced->info) : 0);
-  if (auto fits = bucket.check_quota(get_charge(blob->range.length, command.key, command.attributes), freed_bytes);
-      !fits)
+  const std::uint64_t freed_bytes = blob->charged_bytes + get_replaced_charge(bucket, command.key, replaced);
+  if (auto fits = bucket.check_quota(get_charge(size, command.key, command.attributes), freed_bytes); !fits)
     return std::unexpected(fits.error());
   release_blob(bucket, command.blob, *blob, BlobRecord::State::published, 0);
-  ObjectInfo info{.attributes = std::move(command.attributes), .size = blob->range.length, .blob = command.blob};
+  ObjectInfo info{.attributes = std::move(command.attributes), .size = size, .blob = command.blob};
   info.is_small_shard_blob = info.size <= kChunkSize;
   return publish_object(bucket, command.key, {.info = std::move(info)}, replaced, get_start_time(bucket, command));
 }
@@ -141,6 +110,18 @@ std::vector<Segment> map_selection(const std::vector<Segment>& layout, Segment s
   return segments;
 }
 
+std::vector<ObjectReply::PartSummary> summarize_parts(const ManifestRecord& manifest, const GetObject& command) {
+  const std::size_t part_count = manifest.segments.size();
+  const std::size_t digest_size = manifest.part_digests.size() / std::max<std::size_t>(part_count, 1);
+  std::vector<ObjectReply::PartSummary> parts;
+  for (std::size_t index = command.skipped_part_count;
+       index < part_count && parts.size() < std::min(command.max_part_count, kMaxPageSize); ++index) {
+    parts.push_back({manifest.segments[index].length,
+                     std::string(manifest.part_digests.view().substr(index * digest_size, digest_size))});
+  }
+  return parts;
+}
+
 bool is_current_version(const Transaction& transaction, const ContentVersion& version, const ObjectInfo& info) {
   const std::optional<ShardParent>& parent = transaction.get_properties().parent;
   return info.blob != 0 && version == get_content_version(parent ? parent->root : transaction.get_volume_id(), info);
@@ -170,13 +151,44 @@ Handled<void> attach_first_chunk(Bucket& bucket, std::uint64_t extent_object, Ob
 
 }  // namespace
 
+// The clock never goes back. Over a slower wall clock it keeps a lead, which shrinks by a fraction of the elapsed time.
+const ObjectClock& advance_object_clock(Bucket& bucket) {
+  ObjectClock& clock = bucket.get_state().object_clock;
+  const Generation generation = bucket.get_transaction().get_generation();
+  const std::uint64_t wall_ms = bucket.get_unix_ms();
+  const std::uint64_t previous_wall_ms = clock.time_ms - clock.lead_ms;
+  std::uint64_t lead_ms = 0;
+  if (generation == clock.generation && wall_ms >= previous_wall_ms) {
+    lead_ms =
+        clock.lead_ms - std::min(clock.lead_ms, wall_ms / kClockSlewDivisor - previous_wall_ms / kClockSlewDivisor);
+  } else if (wall_ms < clock.time_ms && clock.time_ms - wall_ms <= kMaxClockLeadMs) {
+    lead_ms = get_next_second(clock.time_ms) - wall_ms;  // The elapsed time is unknown.
+  }
+  return clock = {wall_ms + lead_ms, lead_ms, generation};
+}
+
+void free_object_data(Bucket& bucket, std::string_view key, const ObjectRecord& record) {
+  if (has_blob_record(record.info)) {
+    retire_blob(bucket, key, record.info);
+  } else if (record.info.blob != 0) {
+    bucket.get_transaction().punch_extent(record.get_extent());
+  }
+}
+
+void record_deletion(Bucket& bucket, std::string_view key, const ObjectRecord& record) {
+  preserve_copy_time(bucket, key);
+  std::uint64_t& time_ms = bucket.get_state().deleted_unix_ms;
+  time_ms = std::max({time_ms, record.info.modified_unix_ms, record.copied_unix_ms});
+}
+
 std::uint64_t get_movable_bytes(std::string_view key, const ObjectInfo& info) {
-  std::uint64_t byte_count = kObjectRecordOverhead + key.size();
-  for (const Header& header : info.attributes.headers) byte_count += header.name.size() + header.value.size();
+  const std::uint64_t byte_count =
+      kObjectRecordOverhead + key.size() + get_text_size(info.attributes.headers) + get_text_size(info.attributes.tags);
   return byte_count + (info.size <= kMaxRootOnlySize && !has_blob_record(info) ? info.size : 0);
 }
 
-void charge_object(Bucket& bucket, std::string_view key, const ObjectInfo& info) {
+void charge_record(Bucket& bucket, std::string_view row_key, const ObjectInfo& info) {
+  const std::string_view key = get_object_key(row_key);
   StateRecord& state = bucket.get_state();
   state.object_count += 1;
   state.used_bytes += get_charge(key, info);
@@ -184,19 +196,20 @@ void charge_object(Bucket& bucket, std::string_view key, const ObjectInfo& info)
     state.is_paced = state.is_paced || describe_range(bucket).fill_percent < 100;
     *state.movable_bytes += get_movable_bytes(key, info);
   }
-  if (Recount* recount = find_recount(bucket, make_key(Table::objects, key))) {
+  if (Recount* recount = find_recount(bucket, row_key)) {
     recount->object_count += 1;
     recount->used_bytes += get_charge(key, info);
     if (recount->movable_bytes) *recount->movable_bytes += get_movable_bytes(key, info);
   }
 }
 
-void uncharge_object(Bucket& bucket, std::string_view key, const ObjectInfo& info) {
+void uncharge_record(Bucket& bucket, std::string_view row_key, const ObjectInfo& info) {
+  const std::string_view key = get_object_key(row_key);
   StateRecord& state = bucket.get_state();
   if (state.object_count != 0) state.object_count -= 1;
   bucket.release_quota(get_charge(key, info));
   if (state.movable_bytes) *state.movable_bytes -= std::min(*state.movable_bytes, get_movable_bytes(key, info));
-  if (Recount* recount = find_recount(bucket, make_key(Table::objects, key))) {
+  if (Recount* recount = find_recount(bucket, row_key)) {
     recount->object_count -= 1;
     recount->used_bytes -= get_charge(key, info);
     if (recount->movable_bytes) *recount->movable_bytes -= get_movable_bytes(key, info);
@@ -209,8 +222,10 @@ Handled<void> check_object_key(Bucket& bucket, std::string_view key) {
 }
 
 Handled<void> check_attributes(Bucket& bucket, const Attributes& attributes) {
-  std::size_t size = 0;
-  for (const Header& header : attributes.headers) size += header.name.size() + header.value.size() + 1;
+  if (attributes.lock && !bucket.get_versioning().lock) return std::unexpected(Outcome::lock_disabled);
+  if (const std::size_t size = get_text_size(attributes.tags) + attributes.tags.size(); size > kMaxTagsSize)
+    return bucket.reject("tags have {} bytes; the limit is {}", size, kMaxTagsSize);
+  const std::size_t size = get_text_size(attributes.headers) + attributes.headers.size();
   if (size > kMaxAttributesSize)
     return bucket.reject("headers have {} bytes; the limit is {}", size, kMaxAttributesSize);
   if (attributes.etag.size() > kMaxDigestSize || attributes.checksum.digest.size() > kMaxDigestSize ||
@@ -222,47 +237,47 @@ Handled<void> check_attributes(Bucket& bucket, const Attributes& attributes) {
   return {};
 }
 
+Handled<void> check_condition(const Condition& condition, const ObjectInfo* info) {
+  if (info == nullptr) return condition.if_match ? std::unexpected(Outcome::no_such_object) : Handled<void>();
+  const std::string expected_etag = condition.if_match.value_or("*");
+  if (condition.requires_absence || (expected_etag != "*" && expected_etag != info->attributes.etag) ||
+      (condition.if_unchanged && *condition.if_unchanged != *info)) {
+    return std::unexpected(Outcome::precondition_failed);
+  }
+  return {};
+}
+
 Handled<std::optional<ObjectRecord>> find_replaced_object(Bucket& bucket, std::string_view key,
                                                           const Condition& condition) {
   if (auto valid = check_object_key(bucket, key); !valid) return std::unexpected(valid.error());
   auto record = bucket.load<ObjectRecord>(make_key(Table::objects, key));
-  if (!record) {
-    if (condition.if_match) return std::unexpected(Outcome::no_such_object);
-    return std::nullopt;
-  }
-  const std::string expected_etag = condition.if_match.value_or("*");
-  if (condition.requires_absence || (expected_etag != "*" && expected_etag != record->info.attributes.etag) ||
-      (condition.if_unchanged && *condition.if_unchanged != record->info)) {
-    return std::unexpected(Outcome::precondition_failed);
-  }
+  FHV_TRY(return, check_condition(condition, record ? &record->info : nullptr));
   return record;
 }
 
 StoredReply publish_object(Bucket& bucket, std::string_view key, ObjectRecord record,
                            const std::optional<ObjectRecord>& replaced, std::uint64_t start_ms,
                            std::uint64_t copied_ms) {
-  if (replaced) free_object(bucket, key, *replaced);
   record.info.modified_unix_ms = choose_modification_time(bucket, key, start_ms, copied_ms, replaced);
   // An upload that is still open must follow a predecessor's copy too.
   record.copied_unix_ms = std::max(copied_ms, replaced ? replaced->copied_unix_ms : 0);
   record.info.published_unix_ms = bucket.get_state().object_clock.time_ms;
-  charge_object(bucket, key, record.info);
-  bucket.store(make_key(Table::objects, key), record);
-  return {record.info.modified_unix_ms};
+  push_version(bucket, key, record, replaced);
+  return {.modified_unix_ms = record.info.modified_unix_ms, .version = record.info.version};
 }
 
 Handled<StoredReply> handle_command(Bucket& bucket, PutObject& command) {
   if (auto valid = check_attributes(bucket, command.attributes); !valid) return std::unexpected(valid.error());
   const auto replaced = find_replaced_object(bucket, command.key, command.condition);
   if (!replaced) return std::unexpected(replaced.error());
+  apply_default_retention(bucket, command.attributes, command.start_unix_ms.value_or(0) + command.elapsed_ms);
   if (command.blob != 0) return put_staged_object(bucket, command, *replaced);
 
   const Bytes& data = bucket.get_request_data();
   const std::uint64_t charge = get_charge(data.size(), command.key, command.attributes);
-  if (auto fits = bucket.check_quota(charge, *replaced ? get_charge(command.key, (*replaced)->info) : 0); !fits) {
-    return std::unexpected(fits.error());
-  }
-  if (!*replaced || (*replaced)->info.size < data.size()) FHV_TRY(return, check_fill(bucket, command));
+  const std::uint64_t freed_bytes = get_replaced_charge(bucket, command.key, *replaced);
+  FHV_TRY(return, bucket.check_quota(charge, freed_bytes));
+  if (freed_bytes == 0 || (*replaced)->info.size < data.size()) FHV_TRY(return, check_fill(bucket, command));
   ObjectRecord record{.info = {.attributes = std::move(command.attributes), .size = data.size()}};
   if (data.size() <= kMaxInlineSize) {
     record.inline_data = data;
@@ -277,22 +292,27 @@ Handled<StoredReply> handle_command(Bucket& bucket, PutObject& command) {
       !is_sharded(bucket.get_transaction().get_properties()) && needs_data_shard(bucket, data.size());
   const StoredReply stored =
       publish_object(bucket, command.key, std::move(record), *replaced, get_start_time(bucket, command));
-  return StoredReply{stored.modified_unix_ms, needs_shard};
+  return StoredReply{stored.modified_unix_ms, needs_shard, stored.version};
 }
 
 Handled<ObjectReply> handle_command(Bucket& bucket, GetObject& command) {
   if (auto valid = check_object_key(bucket, command.key); !valid) return std::unexpected(valid.error());
-  auto record = bucket.load<ObjectRecord>(make_key(Table::objects, command.key));
-  if (!record && bucket.get_state().is_closed) return std::unexpected(Outcome::bucket_closed);
-  if (!record) return std::unexpected(is_closing(bucket) ? Outcome::bucket_closing : Outcome::no_such_object);
+  std::optional<StoredVersion> version = find_version(bucket, command.key, command.version);
+  if (!version && bucket.get_state().is_closed) return std::unexpected(Outcome::bucket_closed);
+  if (!version && is_closing(bucket)) return std::unexpected(Outcome::bucket_closing);
+  if (!version) return std::unexpected(command.version ? Outcome::no_such_version : Outcome::no_such_object);
+  ObjectRecord* const record = &version->record;
+  if (record->info.is_delete_marker) return ObjectReply{.info = std::move(record->info)};
 
   const std::uint64_t extent_object = record->get_extent().object;
   ObjectReply reply{.info = std::move(record->info)};
   reply.selection = {0, reply.info.size};
   std::vector<Segment> layout{reply.selection};
-  if (reply.info.part_count != 0 && (command.includes_data || command.part_number != 0)) {
+  if (reply.info.part_count != 0 &&
+      (command.includes_data || command.part_number != 0 || command.max_part_count != 0)) {
     auto manifest = bucket.load<ManifestRecord>(make_key(Table::manifests, reply.info.blob));
     if (!manifest) return report_lost_data(bucket, reply.info.blob);
+    reply.parts = summarize_parts(*manifest, command);
     layout = std::move(manifest->segments);
   }
   if (command.part_number > layout.size()) return std::unexpected(Outcome::no_such_part);
@@ -343,27 +363,6 @@ Handled<NoReply> handle_command(Bucket& bucket, RecordCopy& command) {
   record->copied_unix_ms = time_ms;
   bucket.store(make_key(Table::objects, command.key), *record);
   return {};
-}
-
-Handled<DeleteObjects::Reply> handle_command(Bucket& bucket, DeleteObjects& command) {
-  const bool is_conditional = command.condition.requires_absence || command.condition.if_match;
-  const std::size_t max_count = is_conditional ? 1 : kMaxDeleteCount;
-  if (command.keys.size() > max_count) {
-    return bucket.reject("cannot delete {} objects at once; the limit is {}", command.keys.size(), max_count);
-  }
-  DeleteObjects::Reply reply{static_cast<std::uint32_t>(command.keys.size())};
-  for (const std::string& key : command.keys) {
-    if (!bucket.serves_key(key)) break;
-    --reply.skipped_count;
-    const auto deleted = find_replaced_object(bucket, key, command.condition);
-    if (!deleted) return std::unexpected(deleted.error());
-    if (!*deleted) continue;  // compute_footprint covers the key without a tombstone.
-    preserve_copy_time(bucket, key);
-    record_deleted_time(bucket, key);
-    free_object(bucket, key, **deleted);
-    bucket.delete_named_key(make_key(Table::objects, key));
-  }
-  return reply;
 }
 
 }  // namespace fhv::bucket

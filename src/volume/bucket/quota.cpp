@@ -22,8 +22,7 @@ Overhead advance_period(Overhead overhead, std::uint64_t now_ms) {
 }  // namespace
 
 std::uint64_t get_charge(std::uint64_t size, std::string_view key, const Attributes& attributes) {
-  std::uint64_t metadata_size = key.size();
-  for (const Header& header : attributes.headers) metadata_size += header.name.size() + header.value.size();
+  const std::uint64_t metadata_size = key.size() + get_text_size(attributes.headers) + get_text_size(attributes.tags);
   return get_charge(std::max(size, metadata_size));
 }
 

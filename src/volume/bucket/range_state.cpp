@@ -9,12 +9,6 @@ namespace {
 // Longer than a gateway takes to prepare every range shard.
 constexpr std::uint64_t kClosingTimeoutMs = 30'000;
 
-std::optional<std::string> find_first_key(Bucket& bucket, std::string_view start, std::string_view end) {
-  const std::vector<KeyValue> rows =
-      bucket.get_transaction().scan_keys(make_key(Table::objects, start), make_key(Table::objects, end), 1);
-  return rows.empty() ? std::nullopt : std::optional(rows.front().key.substr(1));
-}
-
 // The store scans only forwards, so this bisects each byte of the key. No probe repeats a range that was found empty.
 std::string find_last_key(Bucket& bucket, const KeyBounds& bounds) {
   std::string key = find_first_key(bucket, bounds.start, bounds.end).value_or("");
@@ -97,6 +91,16 @@ RangeStatus describe_range(Bucket& bucket) {
   status.is_metered = bucket.is_metered();
   status.needs_recall = status.is_metered && split.recalled_quota != properties.size_bytes;
   return status;
+}
+
+std::optional<std::string> find_first_key(Bucket& bucket, std::string_view start, std::string_view end) {
+  std::optional<std::string> key;
+  for (const Table table : kObjectTables) {
+    const std::vector<KeyValue> rows =
+        bucket.get_transaction().scan_keys(make_key(table, start), make_key(table, key ? *key : end), 1);
+    if (!rows.empty()) key = get_object_key(rows.front().key);
+  }
+  return key;
 }
 
 bool has_object(Bucket& bucket, const KeyBounds& bounds) {

@@ -19,6 +19,7 @@ enum class Table : char {
   settings = 'c',          // name -> value
   shard_blobs = 'd',       // generation, sequence -> ShardBlobRecord. For a pinned blob: extent object, offset
   expirations = 'e',       // expiry time, blob id -> empty
+  lifecycle = 'f',         // -> LifecycleRecord
   ranges = 'g',            // shard index -> DirectoryRecord
   shard_usage = 'h',       // shard index -> ShardUsageRecord
   verdicts = 'i',          // donor's shard index -> VerdictRecord
@@ -33,12 +34,17 @@ enum class Table : char {
   state = 's',             // -> StateRecord
   transient_blobs = 't',   // object key, NUL, blob id -> empty, for each staged or retired blob with an object_key
   uploads = 'u',           // object key, NUL, upload id -> UploadRecord
-  tenant = 'z',            // In a key volume: -> TenantRecord
+  versions = 'v',       // object key, NUL, inverted ordinal -> ObjectRecord, of a noncurrent version or a delete marker
+  null_versions = 'w',  // object key -> NullVersionRecord, if `versions` has its null version
+  tenant = 'z',         // In a key volume: -> TenantRecord
 };
 
 // The keys of these are an object key, alone or followed by NUL. A slice consists of their rows and of the blobs that
-// those refer to, so whatever else belongs to an object, such as its versions, needs a table of this form. Ascending.
-inline constexpr Table kKeyedTables[] = {Table::objects, Table::transient_blobs, Table::uploads};
+// those refer to, so whatever else belongs to an object needs a table of this form. Ascending.
+inline constexpr Table kKeyedTables[] = {Table::objects, Table::transient_blobs, Table::uploads, Table::versions,
+                                         Table::null_versions};
+// The values of these are ObjectRecords. Ascending.
+inline constexpr Table kObjectTables[] = {Table::objects, Table::versions};
 // A range shard has copies of the root's. Ascending.
 inline constexpr Table kSettingsTables[] = {Table::settings, Table::keys};
 
@@ -64,6 +70,9 @@ inline std::string make_key(Table table, std::uint64_t id, std::uint64_t second_
 inline std::string make_upload_key(std::string_view object_key, BlobId upload) {
   return make_key(Table::uploads, object_key) + '\0' + format_number(upload);
 }
+inline std::string make_version_key(std::string_view object_key, std::uint64_t ordinal) {
+  return make_key(Table::versions, object_key) + '\0' + format_number(~ordinal);
+}
 inline std::string make_transient_key(std::string_view object_key, BlobId blob) {
   return make_key(Table::transient_blobs, object_key) + '\0' + format_number(blob);
 }
@@ -73,6 +82,8 @@ inline std::string make_location_key(const ExtentRange& range) {
 inline std::string make_shard_blob_key(ShardBlobId id) {
   return make_key(Table::shard_blobs, id.generation, id.sequence);
 }
+inline Table get_table(std::string_view key) { return static_cast<Table>(key.empty() ? '\0' : key.front()); }
+inline bool is_object_table(Table table) { return std::ranges::count(kObjectTables, table) != 0; }
 // Precondition: `key` is of one of kKeyedTables.
 inline std::string_view get_object_key(std::string_view key) { return key.substr(1, key.find('\0') - 1); }
 
@@ -125,6 +136,16 @@ struct SplitState {
   bool operator==(const SplitState&) const = default;
 };
 
+// Of a range that has had a named setting or a version id.
+struct FeatureState {
+  SettingsEpoch named_settings_epoch;
+  Generation grant_generation = 0;  // Of the latest PutSetting with resumes_grants.
+  // The lead of the volume's clock over the retention clock, and the former's time when it was found.
+  std::uint64_t clock_lead_ms = 0;
+  std::uint64_t clock_lead_time_ms = 0;
+  bool operator==(const FeatureState&) const = default;
+};
+
 // An empty volume has no StateRecord, which equals the default one with counted_generation and movable_bytes of 0.
 struct StateRecord {
   std::uint8_t version = kFormatVersion;
@@ -157,6 +178,7 @@ struct StateRecord {
   bool is_paced = false;  // It has been below the size at which it splits, unlike a large bucket of release 0.4.
   SettingsEpoch settings_epoch;
   std::optional<SplitState> split;
+  std::optional<FeatureState> features;
   bool operator==(const StateRecord&) const = default;
 };
 
@@ -169,8 +191,24 @@ struct ObjectRecord {
   std::uint64_t copied_unix_ms = 0;  // Of the latest RecordCopy of it or a predecessor, to the second.
   // Unless 0, the extents of an object without a BlobRecord are in this one, and info.blob only names the version.
   std::uint64_t extent_object = 0;
+  std::uint64_t noncurrent_unix_ms = 0;  // When a successor was stored; 0 for the current version.
 
   ExtentRange get_extent() const { return {extent_object != 0 ? extent_object : info.blob, 0, info.size}; }
+};
+
+struct NullVersionRecord {
+  std::uint8_t version = kFormatVersion;
+  std::uint64_t ordinal = 0;
+};
+
+// The latest pass of the lifecycle rules.
+struct LifecycleRecord {
+  std::uint8_t version = kFormatVersion;
+  SettingsEpoch settings_epoch;  // At its start.
+  std::uint64_t next_pass_unix_ms = 0;
+  std::string cursor;  // The next stored key; empty once the pass has ended.
+  std::uint64_t runner = 0;
+  std::uint64_t lease_expiry_ms = 0;
 };
 
 struct BlobRecord {
@@ -219,6 +257,7 @@ struct ShardBlobRecord {
 struct ManifestRecord {
   std::uint8_t version = kFormatVersion;
   std::vector<Segment> segments;  // One per part, in object order.
+  Bytes part_digests;             // As in CompleteUpload.
 };
 
 struct UploadRecord {

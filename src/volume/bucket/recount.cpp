@@ -16,8 +16,8 @@ void count_record(Recount& recount, std::string_view, const BlobRecord& blob) {
 
 void count_record(Recount& recount, std::string_view key, const ObjectRecord& object) {
   recount.object_count += 1;
-  recount.used_bytes += get_charge(key.substr(1), object.info);
-  *recount.movable_bytes += get_movable_bytes(key.substr(1), object.info);
+  recount.used_bytes += get_charge(get_object_key(key), object.info);
+  *recount.movable_bytes += get_movable_bytes(get_object_key(key), object.info);
 }
 
 // Returns true once the cursor has passed `table`.
@@ -58,7 +58,8 @@ void advance_recount(Bucket& bucket) {
     state.recount = Recount{.loss_generation = loss_generation, .movable_bytes = 0};
   Recount& recount = *state.recount;
   if (!count_table<BlobRecord>(bucket, recount, Table::blobs) ||
-      !count_table<ObjectRecord>(bucket, recount, Table::objects))
+      !count_table<ObjectRecord>(bucket, recount, Table::objects) ||
+      !count_table<ObjectRecord>(bucket, recount, Table::versions))
     return;
   state.object_count = recount.object_count;
   state.used_bytes = recount.used_bytes;

@@ -55,12 +55,35 @@ bool is_range_empty(Bucket& bucket) {
 // A repair can give the range keys whose records are stale until then.
 bool is_repair_pending(Bucket& bucket) { return !bucket.are_bounds_confirmed() || bucket.get_range().is_fenced(); }
 
+SettingsEpoch raise_named_settings_epoch(Bucket& bucket) {
+  // A bucket that never had a setting had no grant that a loss could have restored.
+  if (get_named_settings_epoch(bucket) == SettingsEpoch())
+    bucket.edit_features().grant_generation = bucket.get_transaction().get_generation();
+  return bucket.edit_features().named_settings_epoch = raise_settings_epoch(bucket);
+}
+
 }  // namespace
 
 SettingsEpoch get_settings_epoch(Bucket& bucket) {
   const Transaction& transaction = bucket.get_transaction();
   if (has_parent(transaction.get_properties())) return bucket.get_state().settings_epoch;
   return std::max(bucket.get_state().settings_epoch, {std::max<Generation>(transaction.get_loss_generation(), 1), 0});
+}
+
+SettingsEpoch get_named_settings_epoch(Bucket& bucket) {
+  const Transaction& transaction = bucket.get_transaction();
+  const SettingsEpoch epoch = bucket.get_features().named_settings_epoch;
+  if (epoch == SettingsEpoch() || has_parent(transaction.get_properties())) return epoch;
+  return std::max(epoch, {transaction.get_loss_generation(), 0});
+}
+
+const VersioningRules& Bucket::get_versioning() {
+  if (versioning_) return *versioning_;
+  const std::optional<Bytes> value =
+      get_state().features ? transaction_.get_value(make_key(Table::settings, kVersioningSetting)) : std::nullopt;
+  Result<VersioningRules> rules = value ? decode<VersioningRules>(*value) : VersioningRules{};
+  if (!rules) error_ = rules.error();
+  return versioning_.emplace(rules.value_or(VersioningRules{}));
 }
 
 SettingsEpoch raise_settings_epoch(Bucket& bucket) {
@@ -76,6 +99,7 @@ Handled<SettingsEpoch> handle_command(Bucket& bucket, PutSetting& command) {
     return bucket.reject("a setting has a name of 1 to {} bytes and a value of at most {}, not {} and {}",
                          kMaxSettingNameSize, kMaxSettingSize, name.size(), value.size());
   }
+  if (name == kVersioningSetting) return bucket.reject("only SetVersioning changes the setting '{}'", name);
   std::string key = make_key(Table::settings, name);
   if (value.empty()) {
     if (bucket.get_transaction().get_value(key)) bucket.get_transaction().delete_key(std::move(key));
@@ -84,11 +108,28 @@ Handled<SettingsEpoch> handle_command(Bucket& bucket, PutSetting& command) {
   } else {
     return bucket.reject("a bucket has at most {} settings", kMaxSettingCount);
   }
-  return raise_settings_epoch(bucket);
+  if (command.resumes_grants) bucket.edit_features().grant_generation = bucket.get_transaction().get_generation();
+  return raise_named_settings_epoch(bucket);
 }
 
-Handled<GetSettings::Reply> handle_command(Bucket& bucket, GetSettings&) {
-  GetSettings::Reply reply{get_settings_epoch(bucket)};
+Handled<SettingsEpoch> handle_command(Bucket& bucket, SetVersioning& command) {
+  VersioningRules rules = bucket.get_versioning();
+  rules.status = command.status.value_or(rules.status);
+  if (command.lock) rules.lock = command.lock;
+  if (command.status == VersioningStatus::never_enabled || rules.status > VersioningStatus::suspended ||
+      (rules.lock &&
+       (rules.lock->default_mode > RetentionMode::compliance || rules.lock->default_day_count > kMaxRetentionDayCount)))
+    return bucket.reject("invalid versioning status {} or default retention", std::to_underlying(rules.status));
+  if (rules.lock && rules.status != VersioningStatus::enabled) return std::unexpected(Outcome::invalid_versioning);
+  bucket.store(make_key(Table::settings, kVersioningSetting), rules);
+  return raise_named_settings_epoch(bucket);
+}
+
+Handled<GetSettings::Reply> handle_command(Bucket& bucket, GetSettings& command) {
+  GetSettings::Reply reply{.epoch = get_named_settings_epoch(bucket)};
+  reply.are_grants_suspended = reply.epoch != SettingsEpoch() &&
+                               bucket.get_features().grant_generation < bucket.get_transaction().get_loss_generation();
+  if (reply.epoch == command.known_epoch) return reply;
   for (KeyValue& row : list_named_settings(bucket)) reply.settings.push_back({row.key.substr(1), std::move(row.value)});
   return reply;
 }
@@ -97,7 +138,8 @@ Handled<SettingsPage> handle_command(Bucket& bucket, ReadSettings& command) {
   SettingsPage page{.epoch = get_settings_epoch(bucket),
                     .start = command.start,
                     .closing_attempt = bucket.get_split_state().closing_attempt,
-                    .is_metered = bucket.is_metered()};
+                    .is_metered = bucket.is_metered(),
+                    .named_epoch = get_named_settings_epoch(bucket)};
   const std::vector<KeyValue> rows = scan_settings(bucket, command.start, "", kMaxPageSize);
   if (rows.size() == kMaxPageSize) page.end = rows.back().key + '\0';
   for (const KeyValue& row : rows) {
@@ -123,6 +165,8 @@ Handled<ApplySettings::Reply> handle_command(Bucket& bucket, ApplySettings& comm
   for (const auto& [key, value] : stored) bucket.get_transaction().delete_key(key);
   // A revocation must reach a full node, and check_space admits whatever writes the RangeRecord.
   if (std::exchange(state.settings_epoch, page.epoch) != page.epoch) bucket.edit_range();
+  if (page.start.empty() && page.named_epoch != get_named_settings_epoch(bucket))
+    bucket.edit_features().named_settings_epoch = page.named_epoch;
   bucket.get_split_state().closing_attempt = page.closing_attempt;
   if (page.is_metered && !state.allowance) {
     state.allowance.emplace();

@@ -10,6 +10,7 @@
 
 #include "base/bytes.h"
 #include "ownership/configuration.h"
+#include "volume/bucket/versioning.h"
 
 namespace fhv::bucket {
 
@@ -29,15 +30,27 @@ struct PutSetting {
   static constexpr bool kIsMutation = true;
   using Reply = SettingsEpoch;
   Setting setting;
+  bool resumes_grants = false;
+};
+
+// To the root. Changes the present fields of the setting kVersioningSetting.
+struct SetVersioning {
+  static constexpr bool kIsMutation = true;
+  using Reply = SettingsEpoch;
+  std::optional<VersioningStatus> status;
+  std::optional<LockRules> lock;
 };
 
 // To the root. A gateway that caches the result passes its epoch in Command::settings_epoch.
 struct GetSettings {
   static constexpr bool kIsMutation = false;
   struct Reply {
-    SettingsEpoch epoch;
-    std::vector<Setting> settings;  // The named values.
+    SettingsEpoch epoch;            // Of the latest change of a named value. The default if there was none.
+    std::vector<Setting> settings;  // The named values, unless `epoch` is known_epoch.
+    // An accepted loss can have removed the withdrawal of public access, and no PutSetting has resumed it.
+    bool are_grants_suspended = false;
   };
+  SettingsEpoch known_epoch;
 };
 
 // All stored settings with keys in [start, end).
@@ -48,6 +61,7 @@ struct SettingsPage {
   std::vector<Setting> rows;
   std::optional<SettingsEpoch> closing_attempt;
   bool is_metered = false;
+  SettingsEpoch named_epoch;  // As in GetSettings. The first page has all named values.
 };
 
 struct ReadSettings {

@@ -3,13 +3,12 @@
 #include <unordered_set>
 
 #include "ownership/shards.h"
+#include "volume/bucket/versions.h"
 
 namespace fhv::bucket {
 namespace {
 
 using State = BlobRecord::State;
-
-Table get_table(std::string_view key) { return static_cast<Table>(key.empty() ? '\0' : key.front()); }
 
 LocationRecord make_pinned_location(Bucket& bucket, const ExtentRange& address) {
   const std::uint32_t shard = get_shard_index(bucket.get_transaction().get_properties());
@@ -24,7 +23,8 @@ class PageCollector {
 
   void add_row(KeyValue row) {
     const Table table = get_table(row.key);
-    if (table == Table::objects) return add_object(std::move(row));
+    if (is_object_table(table)) return add_object(std::move(row));
+    if (table == Table::null_versions) return add_record(std::move(row));
     const BlobId id = parse_number(std::string_view(row.key).substr(row.key.size() - sizeof id));
     auto blob = bucket_.load<BlobRecord>(make_key(Table::blobs, id));
     // An accepted loss, or an owner of release 0.4, can leave a row whose blob has moved on.
@@ -108,7 +108,7 @@ class PageCollector {
 void import_object(Bucket& bucket, const SliceRecord& row, Bytes& data) {
   auto record = bucket.parse<ObjectRecord>(row.value);
   if (!record) return;
-  charge_object(bucket, get_object_key(row.key), record->info);
+  charge_record(bucket, row.key, record->info);
   if (!has_own_extent(record->info))
     return bucket.get_transaction().put_value(row.key, Bytes::copy_from(row.value.view()));
   record->extent_object = make_local_id(bucket);
@@ -170,10 +170,10 @@ void convert_small_objects(Bucket& bucket, SlicePage& page) {
     store_blob(bucket, record.info.blob, blob, 0);
     page.unpinned.push_back({blob.range, record.get_extent()});
     const std::string key = page.records[record_index].key;
-    uncharge_object(bucket, get_object_key(key), record.info);
+    uncharge_record(bucket, key, record.info);
     record.info.is_small_shard_blob = true;
     record.extent_object = 0;
-    charge_object(bucket, get_object_key(key), record.info);
+    charge_record(bucket, key, record.info);
     bucket.store(key, record);
   }
 }
@@ -189,8 +189,9 @@ Bytes export_page(Bucket& bucket, SlicePage page) {
     page.records[record_index].has_data = true;
   }
   const StateRecord& state = bucket.get_state();
-  return encode(
-      SliceRecords{std::move(page.records), bucket.get_time_ms(), state.object_clock.time_ms, state.deleted_unix_ms});
+  return encode(SliceRecords{
+      std::move(page.records), bucket.get_time_ms(), state.object_clock.time_ms, state.deleted_unix_ms,
+      state.features ? std::optional(get_named_settings_epoch(bucket)) : std::nullopt, get_retention_time_ms(bucket)});
 }
 
 bool import_page(Bucket& bucket, const SliceRecords& page, Bytes data) {
@@ -199,9 +200,13 @@ bool import_page(Bucket& bucket, const SliceRecords& page, Bytes data) {
     return get_table(row.key) == Table::blobs && transaction.get_value(row.key);
   };
   if (std::ranges::any_of(page.records, is_id_in_use)) return false;
+  // Otherwise a key could return to rules that the donor has stopped to apply, such as those without versions.
+  if (page.named_settings_epoch > get_named_settings_epoch(bucket)) return false;
+  if (page.named_settings_epoch) bucket.edit_features();
+  limit_retention_time(bucket, page.retention_time_ms);
   for (const SliceRecord& row : page.records) {
     const Table table = get_table(row.key);
-    if (table == Table::objects) {
+    if (is_object_table(table)) {
       import_object(bucket, row, data);
     } else if (table == Table::blobs) {
       import_blob(bucket, row, page.volume_time_ms);
@@ -222,7 +227,7 @@ bool import_page(Bucket& bucket, const SliceRecords& page, Bytes data) {
 void erase_page(Bucket& bucket, SlicePage page) {
   Transaction& transaction = bucket.get_transaction();
   for (const auto& [record_index, record] : page.objects) {
-    uncharge_object(bucket, get_object_key(page.records[record_index].key), record.info);
+    uncharge_record(bucket, page.records[record_index].key, record.info);
     if (has_own_extent(record.info)) transaction.punch_extent(record.get_extent());
   }
   for (auto& [id, blob] : page.blobs) {

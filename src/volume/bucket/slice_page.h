@@ -26,6 +26,9 @@ struct SliceRecords {
   std::uint64_t volume_time_ms = 0;  // The donor's, to which the deadlines refer.
   std::uint64_t object_time_ms = 0;  // Of its ObjectClock.
   std::uint64_t deleted_unix_ms = 0;
+  // Present if the donor has a FeatureState.
+  std::optional<SettingsEpoch> named_settings_epoch;
+  std::uint64_t retention_time_ms = 0;
 };
 
 struct SlicePage {
@@ -56,7 +59,8 @@ void pin_blobs(Bucket& bucket, SlicePage& page);
 void convert_small_objects(Bucket& bucket, SlicePage& page);
 // Returns SliceRecords, and attaches the data. Precondition: page.unpinned is empty.
 Bytes export_page(Bucket& bucket, SlicePage page);
-// Returns false, without a write, if the range has a blob with an id that `page` uses.
+// Returns false, without a write, if the range has a blob with an id that `page` uses, or older settings than the
+// donor.
 bool import_page(Bucket& bucket, const SliceRecords& page, Bytes data);
 // Deletes the records and the data of the small objects.
 void erase_page(Bucket& bucket, SlicePage page);

@@ -13,28 +13,46 @@ constexpr std::uint64_t kMinSlicesPerShard = 8;
 // The records of an object with a blob in a data shard.
 constexpr std::size_t kRecordsPerLargeObject = 3;
 
-// Returns the end of the lowest keys that fill about one page.
-std::string choose_slice_end(Bucket& bucket, const DetachSlice& command) {
-  const KeyBounds& bounds = bucket.get_range().bounds;
+// Returns the first key of `table` in `bounds` that follows about one page of rows. Otherwise it raises `last_key`.
+std::optional<std::string> find_page_end(Bucket& bucket, Table table, const KeyBounds& bounds,
+                                         std::size_t max_record_count, std::string& last_key) {
   const std::uint64_t max_bytes =
       std::min(kMaxPageBytes, get_shard_size(bucket.get_transaction().get_properties()) / kMinSlicesPerShard);
-  const std::size_t max_record_count = std::clamp<std::size_t>(command.record_count, 1, kMaxPageRecordCount);
-  const std::string end = make_key(Table::objects, bounds.end);
-  std::string last_key;
+  const std::string end = make_key(table, bounds.end);
   std::size_t record_count = 0;
   std::uint64_t byte_count = 0;
-  for (std::string start = make_key(Table::objects, bounds.start); start < end;) {
+  for (std::string start = make_key(table, bounds.start); start < end;) {
     const std::vector<KeyValue> rows = bucket.get_transaction().scan_keys(start, end, kScanBatchSize);
     start = rows.size() < kScanBatchSize ? end : rows.back().key + '\0';
     for (const KeyValue& row : rows) {
-      if (record_count != 0) last_key = get_object_key(row.key);
-      if (record_count >= max_record_count || byte_count >= max_bytes) return last_key;
+      const std::string_view key = get_object_key(row.key);
+      if (record_count >= max_record_count || byte_count >= max_bytes) return std::string(key);
+      if (key > last_key) last_key = key;
       const ObjectInfo info = bucket.parse<ObjectRecord>(row.value).value_or(ObjectRecord{}).info;
       record_count += has_blob_record(info) ? kRecordsPerLargeObject + info.part_count : 1;
       byte_count += row.key.size() + row.value.size() + (has_own_extent(info) ? info.size : 0);
     }
   }
-  return command.is_split ? last_key : bounds.end;
+  return std::nullopt;
+}
+
+// Returns the end of the lowest keys that fill about one page. The versions of one key stay together.
+std::string choose_slice_end(Bucket& bucket, const DetachSlice& command) {
+  const std::size_t max_record_count = std::clamp<std::size_t>(command.record_count, 1, kMaxPageRecordCount);
+  bool keeps_last_object = command.is_split;
+  KeyBounds slice = bucket.get_range().bounds;
+  const std::optional<std::string> first_key = find_first_key(bucket, slice.start, slice.end);
+  const std::optional<std::string> second_key =
+      first_key ? find_first_key(bucket, get_next_key(*first_key), slice.end) : std::nullopt;
+  if (!second_key) return keeps_last_object ? "" : slice.end;
+  std::string last_key;
+  for (const Table table : kObjectTables) {
+    if (const std::optional<std::string> page_end = find_page_end(bucket, table, slice, max_record_count, last_key)) {
+      slice.end = std::max(*page_end, *second_key);
+      keeps_last_object = false;
+    }
+  }
+  return keeps_last_object ? last_key : slice.end;
 }
 
 bool has_outgoing_slice(Bucket& bucket, const BoundsVersion& version) {

@@ -1,5 +1,5 @@
 #include "ownership/shards.h"
-#include "volume/bucket/bucket.h"
+#include "volume/bucket/versions.h"
 
 namespace fhv::bucket {
 namespace {
@@ -138,11 +138,13 @@ Handled<StoredReply> handle_command(Bucket& bucket, CompleteUpload& command) {
   bucket.delete_named_key(upload_key);
   release_blob(bucket, command.upload, *upload, State::published, 0);
   queue_reclamation(bucket, State::part_index, {command.upload});
+  apply_default_retention(bucket, command.attributes, command.sender_unix_ms);
   ObjectInfo info{.attributes = std::move(command.attributes),
                   .size = size,
                   .blob = command.upload,
                   .part_count = static_cast<std::uint32_t>(command.segments.size())};
-  bucket.store(make_key(Table::manifests, command.upload), ManifestRecord{.segments = std::move(command.segments)});
+  bucket.store(make_key(Table::manifests, command.upload),
+               ManifestRecord{.segments = std::move(command.segments), .part_digests = command.part_digests});
   return publish_object(bucket, command.key, {.info = std::move(info)}, *replaced, start_ms,
                         record ? record->copied_unix_ms : 0);
 }

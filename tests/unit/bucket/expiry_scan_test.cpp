@@ -24,10 +24,9 @@ TEST_F(ExpiryScan, FreesTheExpiredDataOfABucketThatNoRequestUses) {
   };
   abandon_put();
 
-  const bucket::StepObserver observer;
-  bucket::Reclaimer reclaimer(observer);
+  Gateway gateway(get_transport(), *client, {});
   TaskScope scope;
-  scope.spawn(run_expiry_scans(get_transport(), *client, reclaimer));
+  scope.spawn(run_expiry_scans(gateway));
   cluster->simulator.run_for(70s);
   EXPECT_EQ(execute(bucket::GetBucket{}).reply.used_bytes, 0U);
 

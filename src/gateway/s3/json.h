@@ -1,0 +1,12 @@
+#pragma once
+
+#include <nlohmann/json.hpp>
+
+#include "gateway/s3/s3_error.h"
+
+namespace fhv::s3 {
+
+// Fails with `kind` unless `text` is a JSON object of at most 8 levels in which no object repeats a name.
+S3Result<nlohmann::json> parse_json_object(std::string_view text, ErrorKind kind);
+
+}  // namespace fhv::s3

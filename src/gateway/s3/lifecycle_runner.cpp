@@ -1,0 +1,55 @@
+#include "gateway/s3/lifecycle_runner.h"
+
+#include "base/metrics.h"
+#include "client/bucket_client.h"
+
+namespace fhv::s3 {
+namespace {
+
+constexpr std::uint64_t kMaxDelayMs = 3'600'000;
+constexpr std::size_t kMaxActiveStepCount = 8;
+// The pause after a step, in units of its duration. A pass thus takes at most a fifth of its owner's time.
+constexpr int kPauseFactor = 4;
+constexpr Duration kMaxPause = 1s;
+constexpr Duration kRetryDelay = 2s;
+constexpr int kMaxFailureCount = 30;
+
+}  // namespace
+
+void LifecycleRunner::schedule_pass(const bucket::BucketRange& range, std::uint64_t delay_ms) {
+  if (delay_ms > kMaxDelayMs) return;
+  const auto [entry, is_new] = schedules_.try_emplace(range.get_id());
+  Schedule& schedule = entry->second;
+  schedule.deadline = std::min(schedule.deadline, get_time() + std::chrono::milliseconds(delay_ms));
+  schedule.changed.notify_all();
+  if (is_new) scope_.spawn(run_steps(range, schedule));
+}
+
+Task<> LifecycleRunner::run_steps(bucket::BucketRange range, Schedule& schedule) {
+  static Metric& expired_count = get_metric(MetricType::counter, "fhv_s3_expirations_total",
+                                            "Objects, versions and uploads that lifecycle rules have expired");
+  for (int failure_count = 0; schedule.deadline != Instant::max();) {
+    if (co_await schedule.changed.wait_until(schedule.deadline)) continue;
+    while (active_step_count_ == kMaxActiveStepCount) co_await step_ended_.wait();
+    schedule.deadline = Instant::max();
+    active_step_count_ += 1;
+    const Instant start_time = get_time();
+    const bucket::ApplyLifecycle command{id_, get_unix_milliseconds()};
+    const auto result = co_await bucket::execute_operation(*range.volume, command);
+    const Duration pause = std::min(kPauseFactor * (get_time() - start_time), kMaxPause);
+    active_step_count_ -= 1;
+    step_ended_.notify_one();
+    if (result && result->outcome == bucket::Outcome::ok) {
+      failure_count = 0;
+      expired_count += result->reply.expired_count;
+      reclaimer_.observe_result(range, *result);
+      co_await sleep_for(pause);
+      if (result->reply.delay_ms) schedule_pass(range, *result->reply.delay_ms);
+    } else if ((result || result.error().code != ErrorCode::not_found) && ++failure_count < kMaxFailureCount) {
+      schedule_pass(range, kRetryDelay / 1ms);
+    }
+  }
+  schedules_.erase(range.get_id());
+}
+
+}  // namespace fhv::s3

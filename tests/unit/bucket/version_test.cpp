@@ -1,0 +1,142 @@
+// Versions, locks and lifecycle rules on one range, with wrong clocks and at their limits.
+
+#include "bucket_fixture.h"
+#include "volume/bucket/lifecycle_rules.h"
+
+namespace fhv::bucket {
+namespace {
+
+constexpr Duration kYear = std::chrono::days(365);
+
+class BucketVersions : public BucketTest {
+ protected:
+  BucketVersions() { execute_ok(SetVersioning{VersioningStatus::enabled, LockRules{}}); }
+
+  VersionId put_version(std::string key, std::optional<ObjectLock> lock = std::nullopt) {
+    const PutObject command{.key = std::move(key), .attributes = {.lock = lock}, .start_unix_ms = get_true_time_ms()};
+    return execute_ok(command, make_data(2 * kKiB, 'x')).reply.version.value();
+  }
+  VersionId put_retained_version(RetentionMode mode) {
+    return put_version("key", ObjectLock{{mode, get_true_time_ms() + 10 * kDayMs}});
+  }
+  // The sender's clock is as wrong as the owner's.
+  bool try_delete(VersionId id, bool bypasses_governance = true) {
+    const DeleteObjects command{{"key"}, {}, {id}, {get_unix_milliseconds(), bypasses_governance}};
+    return !execute_ok(command).reply.results.at(0).is_locked;
+  }
+  void put_rule(LifecycleRule rule) {
+    execute_ok(PutSetting{{std::string(kLifecycleSetting), encode(LifecycleRules{{std::move(rule)}})}});
+  }
+  // Returns the number of steps.
+  int run_pass() {
+    for (int step_count = 1;; ++step_count) {
+      if (execute_ok(ApplyLifecycle{1, get_unix_milliseconds()}).reply.delay_ms != 0) return step_count;
+    }
+  }
+  std::uint64_t count_versions() { return execute_ok(GetBucket{}).reply.object_count; }
+  std::uint64_t get_true_time_ms() const { return get_time().time_since_epoch() / 1ms; }
+};
+
+TEST_F(BucketVersions, ClockJumpEndsNoComplianceRetention) {
+  const VersionId id = put_retained_version(RetentionMode::compliance);
+  execute_ok(DeleteObjects{{"key"}});
+  put_rule({.expiration_day_count = 1, .removes_sole_markers = true, .noncurrent_day_count = 1});
+  scheduler_.wall_clock_offset = kYear;
+  for (int day = 0; day < 9; ++day) {
+    scheduler_.advance_time(24h);
+    run_pass();
+    EXPECT_FALSE(try_delete(id));
+  }
+  EXPECT_EQ(get_outcome(GetObject{.key = "key", .version = id}), Outcome::ok);
+  for (int day = 0; day < 4; ++day) {
+    scheduler_.advance_time(24h);
+    run_pass();
+  }
+  EXPECT_EQ(count_versions(), 0U);
+}
+
+TEST_F(BucketVersions, FastClockOfTheFirstOwnerEndsNoRetention) {
+  scheduler_.wall_clock_offset = kYear;
+  const VersionId id = put_retained_version(RetentionMode::compliance);
+  scheduler_.advance_time(9 * 24h);
+  EXPECT_FALSE(try_delete(id));
+  scheduler_.advance_time(25h);
+  EXPECT_TRUE(try_delete(id));
+}
+
+TEST_F(BucketVersions, OnlyGovernanceIsBypassed) {
+  const VersionId governed = put_retained_version(RetentionMode::governance);
+  EXPECT_FALSE(try_delete(governed, false));
+  EXPECT_TRUE(try_delete(governed));
+  EXPECT_FALSE(try_delete(put_version("key", ObjectLock{.has_legal_hold = true})));
+  put_retained_version(RetentionMode::compliance);
+  const ObjectInfo info = execute_ok(GetObject{"key"}).reply.info;
+  const std::uint64_t until_ms = info.attributes.lock->retention.until_unix_ms;
+  const auto change_retention = [&](Retention retention) {
+    return get_outcome(
+        UpdateObject{.key = "key", .expected_info = info, .retention = retention, .authority = {UINT64_MAX, true}});
+  };
+  EXPECT_EQ(change_retention({}), Outcome::object_locked);
+  EXPECT_EQ(change_retention({RetentionMode::governance, until_ms + 1}), Outcome::object_locked);
+  EXPECT_EQ(change_retention({RetentionMode::compliance, until_ms - 1}), Outcome::object_locked);
+  EXPECT_EQ(change_retention({RetentionMode::compliance, until_ms + 1}), Outcome::ok);
+}
+
+TEST_F(BucketVersions, LockOutlastsTheLossOfTheSetting) {
+  const VersionId id = put_retained_version(RetentionMode::compliance);
+  bucket_.apply_operation({Operation::Type::delete_key, make_key(Table::settings, kVersioningSetting)});
+  execute_ok(PutObject{"key"});
+  execute_ok(DeleteObjects{{"key"}});
+  EXPECT_FALSE(try_delete(id));
+  EXPECT_EQ(read_object({.key = "key", .version = id}), std::string(2 * kKiB, 'x'));
+}
+
+TEST_F(BucketVersions, VersionsAndMarkersUseQuota) {
+  for (std::uint64_t count = 0; count < kQuota / kMiB; ++count) execute_ok(PutObject{"key"}, make_data(kMiB, 'x'));
+  EXPECT_EQ(get_outcome(PutObject{"key"}), Outcome::quota_exceeded);
+  EXPECT_EQ(get_outcome(DeleteObjects{{"key"}}), Outcome::ok);
+  EXPECT_EQ(get_outcome(DeleteObjects{{"key"}}), Outcome::quota_exceeded);
+}
+
+TEST_F(BucketVersions, PassKeepsTheNewestVersionsInBoundedSteps) {
+  std::vector<VersionId> ids(400);
+  for (VersionId& id : ids) id = put_version("key");
+  put_rule({.noncurrent_day_count = 2, .kept_version_count = 3});
+  scheduler_.advance_time(48h);
+  run_pass();
+  EXPECT_EQ(count_versions(), ids.size());
+  scheduler_.advance_time(24h);
+  EXPECT_GT(run_pass(), 4);
+  EXPECT_LT(bucket_.max_operation_count, 200U);
+  EXPECT_EQ(count_versions(), 4U);
+  EXPECT_EQ(get_outcome(GetObject{.key = "key", .version = ids[ids.size() - 4]}), Outcome::ok);
+}
+
+TEST_F(BucketVersions, PassReadsOnlyItsPrefixAndHasOneRunner) {
+  for (int index = 0; index < 1200; ++index) put_version(fmt::format("kept/{}", index));
+  put_rule({.prefix = "log/", .expiration_day_count = 1});
+  EXPECT_EQ(run_pass(), 1);
+  put_rule({.expiration_day_count = 1});
+  EXPECT_EQ(execute_ok(ApplyLifecycle{2, get_unix_milliseconds()}).reply.delay_ms, 0U);
+  EXPECT_EQ(run_pass(), 1);
+  scheduler_.advance_time(1min);
+  EXPECT_EQ(run_pass(), 2);
+}
+
+TEST_F(BucketVersions, AcceptedLossSuspendsGrantsAndInvalidatesCachedSettings) {
+  const SettingsEpoch epoch = execute_ok(GetSettings{}).reply.epoch;
+  const auto get_outcome_at = [&](SettingsEpoch stated) {
+    return scheduler_.run_task(execute_operation(bucket_, GetBucket{}, {}, std::nullopt, nullptr, stated))->outcome;
+  };
+  EXPECT_EQ(get_outcome_at(epoch), Outcome::ok);
+  EXPECT_EQ(get_outcome_at({}), Outcome::settings_differ);
+  bucket_.edit_configuration().generation = bucket_.edit_configuration().reported_loss.accepted_generation = 2;
+  EXPECT_EQ(get_outcome_at(epoch), Outcome::settings_differ);
+  execute_ok(PutSetting{{"tagging"}});
+  EXPECT_TRUE(execute_ok(GetSettings{}).reply.are_grants_suspended);
+  execute_ok(PutSetting{{"policy"}, /*resumes_grants=*/true});
+  EXPECT_FALSE(execute_ok(GetSettings{}).reply.are_grants_suspended);
+}
+
+}  // namespace
+}  // namespace fhv::bucket
