@@ -78,6 +78,14 @@ def test_campaign_with_splitting_buckets(run_scenario, arguments):
 
 
 @pytest.mark.parametrize("arguments", [
+    pytest.param("--rounds 1 --faults kill freeze gateway_restart total_power_loss", id="small"),
+    pytest.param("--rounds 2 --nodes 8 --racks 4 --drain-rack r0", id="large", marks=pytest.mark.large)])
+def test_campaign_with_versions(run_scenario, arguments):
+    report = run_scenario(f"campaign --nodes 5 --volumes 3 --versioned-buckets 2 {arguments}")
+    assert report["events"]["version"] > 100 and report["shard_counts"]["bucket"] > 4
+
+
+@pytest.mark.parametrize("arguments", [
     pytest.param("--all-operations --rounds 1 --faults kill freeze gateway_restart total_power_loss", id="small"),
     pytest.param("--all-operations --heavy --rounds 2", id="large", marks=pytest.mark.large)])
 def test_campaign_with_sharded_disks(run_scenario, arguments):

@@ -35,11 +35,13 @@ def parse_options(arguments):
         if name not in ("recovery", "upgrade", "names"):
             subparser.add_argument("--sharded-disks", type=int, default=0, help="add disks of a few shards each")
             subparser.add_argument("--split-buckets", type=int, default=0, help="add buckets that split and merge")
+            subparser.add_argument("--versioned-buckets", type=int, default=0, help="add buckets with versions")
         if name in ("s1", "s2", "s3"):
             subparser.add_argument("--sharded-buckets", type=int, default=0, help="add buckets with a few data shards")
             subparser.add_argument("--hook", help="with --cluster: a shell command that performs `freeze NODE`, "
                                    "`resume NODE` and `throttle RATE NODE...`, and returns when that is done")
-        subparser.set_defaults(cluster=None, hook=None, sharded_disks=0, sharded_buckets=0, split_buckets=0)
+        subparser.set_defaults(cluster=None, hook=None, sharded_disks=0, sharded_buckets=0, split_buckets=0,
+                               versioned_buckets=0)
         module.add_options(subparser)
     subparsers.add_parser("check", help="Checks a saved history again.").add_argument("history", type=Path)
     return parser.parse_args(arguments)

@@ -4,6 +4,7 @@ import math
 
 from fault_suite.clients import FIRST_LARGE_KEY, KEY_OFFSETS, LARGE_KEY_STRIDE, get_offset
 from fault_suite.split_load import SPLIT_SHARD_SIZE
+from fault_suite.version_load import VERSIONED_PREFIX
 
 SMALL_SHARD_SIZE = KEY_OFFSETS[-1]
 LARGE_SHARD_SIZE = 4 * math.lcm(SMALL_SHARD_SIZE, LARGE_KEY_STRIDE)
@@ -22,5 +23,8 @@ def list_sharded_specs(options, key_count, large_key_count=0, owner_names=()):
     disks = [{"name": f"sharded{options.seed}-{index}", "kind": "block", "size": max(size, 3 * shard_size),
               "shard_size": shard_size, "shard_nodes": shard_nodes} for index in range(options.sharded_disks)]
     bucket_shard_sizes = [BUCKET_SHARD_SIZE] * options.sharded_buckets + [SPLIT_SHARD_SIZE] * options.split_buckets
+    versioned = [{"name": f"{VERSIONED_PREFIX}{options.seed}-{index}", "kind": "bucket", "shard_size": SPLIT_SHARD_SIZE}
+                 for index in range(options.versioned_buckets)]
     return disks + [{"name": f"sharded{options.seed}-bucket{index}", "kind": "bucket", "shard_size": bucket_shard_size,
-                     "shard_nodes": shard_nodes[:1]} for index, bucket_shard_size in enumerate(bucket_shard_sizes)]
+                     "shard_nodes": shard_nodes[:1]} for index, bucket_shard_size in enumerate(bucket_shard_sizes)
+                    ] + versioned

@@ -17,6 +17,7 @@ from fault_suite.clients import FIRST_LARGE_KEY, BlockClient, BucketClient, File
 from fault_suite.history import CHAIN_KEY, CONFLICT, EMPTY, LOG_KEY, OK, History
 from fault_suite.nfs_tenant import NfsTenant
 from fault_suite.split_load import SPLIT_SHARD_SIZE, run_split_load
+from fault_suite.version_load import VERSIONED_PREFIX, VersionLoad
 from harness import Cluster, wait_until
 from harness.s3 import S3Endpoint
 
@@ -123,7 +124,8 @@ class Workload:
         self.has_sharded_disks = any(spec["kind"] == "block" and "shard_size" in spec for spec in specs)
         self.has_sharded_trees = any(spec["kind"] == "file" and "shard_size" in spec for spec in specs)
         self.split_names = [spec["name"] for spec in specs
-                            if spec["kind"] == "bucket" and spec.get("shard_size") == SPLIT_SHARD_SIZE]
+                            if spec["kind"] == "bucket" and spec.get("shard_size") == SPLIT_SHARD_SIZE
+                            and not spec["name"].startswith(VERSIONED_PREFIX)]
         self.final_steps = []  # Each runs during `check`, and returns a part of the report.
         create_volumes(cluster, specs)
         self.clients = {spec["name"]: self.create_clients(spec, retry_timeouts) for spec in specs}
@@ -134,6 +136,11 @@ class Workload:
         # Each key is deleted at most once, which keeps EMPTY a distinct value.
         self.deletable_keys = {client: self.keys[index::len(clients)] for clients in self.clients.values()
                                for index, client in enumerate(clients)}
+        self.version_loads = [VersionLoad(self, client) for name, clients in self.clients.items() for client in clients
+                              if name.startswith(VERSIONED_PREFIX)]
+        for load in self.version_loads[len(retry_timeouts) - 1::len(retry_timeouts)]:
+            load.call("put_bucket_versioning", VersioningConfiguration={"Status": "Enabled"})
+            self.final_steps.append(load.read_back)
         map_in_parallel(self.fill_volume, self.clients)
 
     def get_endpoint(self, kind, retry_timeout):
@@ -261,6 +268,8 @@ class Workload:
         self.start_thread(self.run_scanner)
         for name in self.split_names:
             self.start_thread(run_split_load, self, name)
+        for load in self.version_loads:
+            self.start_thread(load.run)
         for name in self.active_names:
             for client in self.list_tenants(name):
                 self.start_thread(self.run_tenant, client)
