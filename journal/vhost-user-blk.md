@@ -12,8 +12,9 @@ for skipping both, gave 1.5 times the requests per second.
 | A library | The protocol is written here: 22 messages and a split ring | Debian ships neither libvhost-user nor libblkio. QEMU's library also validates a descriptor in place, and runs its own loop |
 | Requests in progress at a crash | A record in the front end's inflight memory: one flag per head descriptor, and the last completion | Completing in order needs no record, but one stalled shard would stop every other request of its queue |
 | Where a queue resumes | The used index plus the count of flags | The front end's base, which after a crash is the used index alone |
+| A migration after a crash. QEMU 7.2 allows it, and does not copy the inflight memory | A placeholder for each request in progress in the used ring, beyond its index. The first version had none: after a completion out of order, the destination lost one request and executed another twice | Reordering the available ring, which only the driver may write. Placeholders alone, since a completion overwrites one before it publishes the index |
 | A write that fails with an unknown outcome | Later writes use a new connection id, on the same socket, so the owner refuses the failed one if it arrives late (R11) | Closing the socket, as NBD does. QEMU would reconnect and resend, so no refusal would ever reach the guest (P5) |
-| Growth | The same reopening, and then a configuration interrupt | Widening the open `DiskClient`, whose attachment a takeover before the growth may have fenced |
+| Growth | The same reopening, and then a configuration interrupt. The new client inherits the old one's epoch, since a growth otherwise readmitted a fenced guest whose holder had the disk again | Widening the open `DiskClient`, whose attachment a takeover before the growth may have fenced |
 | Many disks in one process | A directory of `.export` files, since the protocol has no export name | Repeated options need a restart for each new VM. A control socket loses its list in a restart |
 
 ## Measurements

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+
 #include "client/client.h"
 #include "ownership/shards.h"
 #include "volume/snapshot/commands.h"
@@ -47,6 +49,8 @@ class DiskClient {
   bool is_writable() const {
     return !snapshot_ && admits_writer(description_.attachment, holder_, identity_.process, open_epoch_);
   }
+  // Makes every fence since the opening of `predecessor` apply to this client too. Precondition: it has not attached.
+  void inherit_fences(const DiskClient& predecessor) { open_epoch_ = std::min(open_epoch_, predecessor.open_epoch_); }
   // Asks every further shard for its position, so that bind_connection can give the connection a base in each. Yields
   // after `timeout` at the latest, and continues in the background.
   Task<> prepare_shards(Duration timeout);

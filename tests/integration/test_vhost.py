@@ -46,7 +46,8 @@ def test_malformed_requests_fail_alone(cluster):
     assert FrontEnd(guest.path).read_sectors(0, BLOCK) == b"a" * BLOCK
 
 
-def test_restarted_gateway_completes_each_unfinished_request_once(cluster):
+@pytest.mark.parametrize("is_migrated", [False, True])
+def test_restarted_gateway_completes_each_unfinished_request_once(cluster, is_migrated):
     gateway, guest = start_gateway(cluster, "--retry-timeout", "60s")
     send_verb(cluster, "detach")
     guest.submit_request(1, WRITE, 0, b"a" * BLOCK)
@@ -54,6 +55,8 @@ def test_restarted_gateway_completes_each_unfinished_request_once(cluster):
     guest.submit_request(3, WRITE, 8, b"b" * BLOCK)
     guest.wait_for_completions(pending_count=2)
     gateway.kill()
+    if is_migrated:
+        guest.inflight = None  # QEMU migrates a guest whose gateway is down, and takes only the guest's memory along.
     guest.submit_request(4, WRITE, 16, b"c" * BLOCK)
     send_verb(cluster, "attach")
     gateway.start()
@@ -108,6 +111,17 @@ def test_fenced_guest_and_guest_of_a_deleted_disk_cannot_write(cluster):
     gateway.start()
     guest.connect()
     assert [guest.execute_request(kind, 0, b"b" * BLOCK) for kind in (WRITE, READ)] == [IO_ERROR] * 2
+
+
+def test_growth_does_not_readmit_a_fenced_guest(cluster):
+    _, guest = start_gateway(cluster, "--exclusive", "first")
+    assert guest.execute_request(WRITE, 0, b"a" * BLOCK) == OK
+    for holder in ("second", "first"):
+        cluster.run("attachment", "take", "disk", "--holder", holder)
+    cluster.run("volume", "resize", "disk", "--size", "2M")
+    wait_until(lambda: guest.execute_request(READ, 2048, bytes(BLOCK)) == OK, "the device to grow")
+    assert guest.execute_request(WRITE, 0, b"b" * BLOCK) == IO_ERROR
+    assert guest.read_sectors(0, BLOCK) == b"a" * BLOCK
 
 
 def test_migration_learns_every_changed_page(cluster):

@@ -26,6 +26,7 @@ Task<Status> DiskAccess::open_export() {
   FHV_TRY_VALUE(co_return, disk, co_await nbd::open_exported_disk(context_, name));
   if (current_ && !has_same_content(*disk, *current_->negotiation.disk))
     co_return make_error(ErrorCode::not_found, "disk '{}' was deleted or restored", name.path);
+  if (current_) disk->inherit_fences(*current_->negotiation.disk);
   FHV_TRY_VALUE(co_return, peer, nbd::identify_peer(stream_));
   auto next = std::make_shared<Export>(context_);
   FHV_TRY(co_return, co_await nbd::select_export(context_, stream_, std::move(peer), export_name_, std::move(disk),
@@ -81,7 +82,7 @@ Task<Status> DiskAccess::modify_range(std::uint64_t offset, std::uint64_t length
   FHV_TRY(co_return, check_access(*target, offset, length));
   block::DiskClient& disk = *target->negotiation.disk;
   const Status status = co_await (data ? disk.write_range(offset, std::move(*data)) : disk.zero_range(offset, length));
-  // A fenced connection writes nothing more, and a new one could pass its fence.
+  // A fenced connection writes nothing more, and neither would its successor.
   if (!status && status.error().code != ErrorCode::fenced) target->has_failed_write = true;
   co_return status;
 }

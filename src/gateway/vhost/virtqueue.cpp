@@ -3,6 +3,7 @@
 #define VIRTIO_RING_NO_LEGACY
 #include <linux/virtio_ring.h>
 
+#include <algorithm>
 #include <atomic>
 #include <bit>
 #include <cstring>
@@ -19,6 +20,9 @@ constexpr std::size_t kFlagsOffset = 0, kIndexOffset = 2, kEntriesOffset = 4;
 
 std::size_t get_available_offset(std::size_t entry) { return kEntriesOffset + entry * sizeof(std::uint16_t); }
 std::size_t get_used_offset(std::size_t entry) { return kEntriesOffset + entry * sizeof(vring_used_elem); }
+
+// It exceeds the length of every completion. A later release must recognize it.
+std::uint32_t get_placeholder_length(std::uint16_t index) { return 0xf4170000 | index; }
 
 std::atomic_ref<std::uint16_t> get_field(const MappedRange& ring, std::size_t offset) {
   return std::atomic_ref(*reinterpret_cast<std::uint16_t*>(ring.data + offset));
@@ -55,6 +59,7 @@ Status Virtqueue::start_queue() {
   if (record_.used_index != used_index_)
     store_in_order<std::uint8_t>(record_.is_inflight[record_.last_completed_head % kMaxQueueSize], 0);
   store_in_order(record_.used_index, used_index_);
+  load_placeholders();
   for (std::uint32_t head = 0; head < layout_.size; ++head) {
     if (record_.is_inflight[head] != 0) unfinished_heads_.push_back(head);
   }
@@ -62,7 +67,33 @@ Status Virtqueue::start_queue() {
   return {};
 }
 
+// A record that is not new already has every placeholder's head.
+void Virtqueue::load_placeholders() {
+  placeholder_heads_.resize(layout_.size);
+  placeholder_indexes_.resize(layout_.size);
+  const std::uint16_t submitted_count = get_field(available_, kIndexOffset).load() - used_index_;
+  for (std::uint32_t count = 0; count < std::min<std::uint32_t>(submitted_count, layout_.size); ++count) {
+    const std::uint16_t index = used_index_ + count;
+    vring_used_elem entry{};
+    std::memcpy(&entry, used_.data + get_used_offset(index % layout_.size), sizeof entry);
+    std::atomic_signal_fence(std::memory_order_seq_cst);  // As in GuestMemory::read_bytes.
+    if (entry.len == get_placeholder_length(index) && entry.id < layout_.size)
+      store_in_order<std::uint8_t>(record_.is_inflight[entry.id], 1);
+  }
+}
+
+void Virtqueue::store_placeholder(std::uint16_t index, std::uint16_t head) {
+  placeholder_heads_[index % layout_.size] = head;
+  placeholder_indexes_[head] = index;
+  store_used_entry(index, head, get_placeholder_length(index));
+}
+
 Result<std::optional<DescriptorChain>> Virtqueue::take_chain() {
+  // start_queue cannot store them, since it can precede the dirty log.
+  if (!std::exchange(has_stored_placeholders_, true)) {
+    std::uint16_t index = used_index_;
+    for (const std::uint16_t head : unfinished_heads_) store_placeholder(index++, head);
+  }
   DescriptorChain chain;
   if (!unfinished_heads_.empty()) {
     chain.head = unfinished_heads_.front();
@@ -80,7 +111,7 @@ Result<std::optional<DescriptorChain>> Virtqueue::take_chain() {
                         chain.head, layout_.size);
     }
     store_in_order<std::uint8_t>(record_.is_inflight[chain.head], 1);
-    ++next_available_index_;
+    store_placeholder(next_available_index_++, chain.head);
   }
   if (!read_chain(chain)) chain = {.head = chain.head};
   return chain;
@@ -114,10 +145,9 @@ bool Virtqueue::read_chain(DescriptorChain& chain) const {
 }
 
 void Virtqueue::complete_chain(std::uint16_t head, std::uint32_t written_size) {
-  const vring_used_elem entry{head, written_size};
-  const std::size_t offset = get_used_offset(used_index_ % layout_.size);
-  std::memcpy(used_.data + offset, &entry, sizeof entry);
-  memory_.mark_dirty({used_.guest_address + offset, sizeof entry});
+  if (placeholder_indexes_[head] != used_index_)
+    store_placeholder(placeholder_indexes_[head], placeholder_heads_[used_index_ % layout_.size]);
+  store_used_entry(used_index_, head, written_size);
   store_in_order(record_.last_completed_head, head);
   store_used_field(kIndexOffset, ++used_index_);
   store_in_order<std::uint8_t>(record_.is_inflight[head], 0);
@@ -130,6 +160,14 @@ bool Virtqueue::consume_notification() {
   if (!uses_event_index_) return (get_field(available_, kFlagsOffset).load() & VRING_AVAIL_F_NO_INTERRUPT) == 0;
   const std::uint16_t event_index = get_field(available_, get_available_offset(layout_.size)).load();
   return vring_need_event(event_index, used_index_, previous_index) != 0;
+}
+
+void Virtqueue::store_used_entry(std::uint16_t index, std::uint16_t head, std::uint32_t length) {
+  const vring_used_elem entry{head, length};
+  const std::size_t offset = get_used_offset(index % layout_.size);
+  std::atomic_signal_fence(std::memory_order_seq_cst);  // A placeholder must not precede its flag in the record.
+  std::memcpy(used_.data + offset, &entry, sizeof entry);
+  memory_.mark_dirty({used_.guest_address + offset, sizeof entry});
 }
 
 void Virtqueue::store_used_field(std::size_t offset, std::uint16_t value) {

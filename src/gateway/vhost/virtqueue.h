@@ -1,8 +1,12 @@
 #pragma once
 
 // The device's side of a split virtqueue (Virtio 1.2, section 2.7).
+//
+// Each request in progress has a placeholder in the used ring, beyond its index, where the guest does not read. A
+// migration copies those but not the InflightRecord, and a gateway that has crashed cannot drain the queue before it.
 
 #include <deque>
+#include <vector>
 
 #include "gateway/vhost/guest_memory.h"
 
@@ -58,6 +62,9 @@ class Virtqueue {
 
  private:
   bool read_chain(DescriptorChain& chain) const;
+  void load_placeholders();
+  void store_placeholder(std::uint16_t index, std::uint16_t head);
+  void store_used_entry(std::uint16_t index, std::uint16_t head, std::uint32_t length);
   void store_used_field(std::size_t offset, std::uint16_t value);
 
   GuestMemory& memory_;
@@ -69,6 +76,10 @@ class Virtqueue {
   std::uint16_t used_index_ = 0;
   std::uint16_t notified_used_index_ = 0;
   std::deque<std::uint16_t> unfinished_heads_;
+  bool has_stored_placeholders_ = false;
+  // Private copies, since the guest can overwrite the placeholders.
+  std::vector<std::uint16_t> placeholder_heads_;    // By the used ring's entry.
+  std::vector<std::uint16_t> placeholder_indexes_;  // By head.
 };
 
 }  // namespace fhv::vhost
