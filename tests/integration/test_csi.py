@@ -1,6 +1,7 @@
 """The CSI driver, called as a container orchestrator calls it. Hosts that map disks are QEMU guests."""
 
 import contextlib
+import json
 import os
 import signal
 import socket
@@ -15,7 +16,9 @@ from harness.client_host import ClientHost
 from harness.environment import REPOSITORY
 
 sys.path.append(str(REPOSITORY / "integrations/csi"))
-from fhv_csi.protocol import MESSAGE_CLASSES, METHODS, PACKAGE, AccessMode  # noqa: E402
+from fhv_csi.mounts import prepare_file_system  # noqa: E402
+from fhv_csi.protocol import MESSAGE_CLASSES, METHODS, PACKAGE, AccessMode, CsiError  # noqa: E402
+from fhv_csi.server import CallGuard  # noqa: E402
 
 pytestmark = pytest.mark.root
 
@@ -141,6 +144,12 @@ def test_tree_is_cloned_expanded_and_outlasts_a_drain_and_the_driver(cluster, dr
     os.kill(int(server_pid), signal.SIGKILL)
     wait_until(lambda: not os.path.exists(target / "file"), "the mount to fail")
     assert (publish_tree(tree) / "file").read_text() == "second"
+    # So does the repetition of a call that has removed the dead mount, and has then failed.
+    subprocess.run(["umount", cluster.root / tree / "staging"], check=True)
+    driver.call("NodeUnpublishVolume", volume_id=tree, target_path=str(target))
+    driver.call("NodePublishVolume", volume_id=tree, volume_capability=SHARED, target_path=str(target),
+                staging_target_path=str(cluster.root / tree / "staging"))
+    assert (target / "file").read_text() == "second"
 
     driver.call("DeleteSnapshot", snapshot_id=snapshot_id)
     assert cluster.run_json("snapshot", "list", tree)["snapshots"] == []
@@ -170,6 +179,35 @@ def test_invalid_requests_change_nothing(cluster, driver):
     assert sorted(volume["name"] for volume in cluster.scan()["volumes"]) == ["bucket", disk]
     assert cluster.run_json("snapshot", "list", disk)["snapshots"] == []
     assert driver.socket_path.stat().st_mode & 0o077 == 0
+
+
+def test_publications_of_one_volume_do_not_overlap():
+    """One could bind the empty staging directory while the other replaces a dead mount."""
+    guard = CallGuard()
+    first, second = (MESSAGE_CLASSES["NodePublishVolumeRequest"](volume_id="tree", target_path=path) for path in "ab")
+    with guard.admit_call("Node", "NodePublishVolume", first), pytest.raises(CsiError, match="in progress"):
+        with guard.admit_call("Node", "NodePublishVolume", second):
+            pass
+
+
+def test_disk_with_a_read_error_near_its_end_is_not_formatted(tmp_path):
+    image, device = tmp_path / "image", tmp_path / "device"
+    subprocess.run(["mkfs.ext4", "-q", image, "64M"], check=True)
+    content = image.read_bytes()
+    device.touch()
+    # blkid looks for a RAID signature in this sector before it looks for ext4.
+    failing_file = {"driver": "blkdebug", "image": {"driver": "file", "filename": str(image)},
+                    "inject-error": [{"event": "read_aio", "sector": (64 * MIB - 65536) // 512, "iotype": "read"}]}
+    with subprocess.Popen(["setpriv", "--pdeathsig", "KILL", "qemu-storage-daemon", "--blockdev",
+                           json.dumps({"driver": "raw", "node-name": "disk", "file": failing_file}), "--export",
+                           f"fuse,id=disk,node-name=disk,mountpoint={device},writable=on"]) as daemon:
+        try:
+            wait_until(lambda: device.stat().st_size, "the export")
+            with pytest.raises(OSError, match="Input/output error"):
+                prepare_file_system(str(device), "ext4", is_read_only=False)
+        finally:
+            daemon.terminate()
+    assert image.read_bytes() == content
 
 
 def test_frozen_host_cannot_write_once_its_disk_is_published_elsewhere(cluster, driver):

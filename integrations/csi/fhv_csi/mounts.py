@@ -2,12 +2,13 @@
 
 import json
 import os
+import subprocess
 from typing import Any
 
 from fhv_csi.commands import run_program
 from fhv_csi.protocol import CsiError, StatusCode
 
-SIGNATURE_AREA_SIZE = 4 << 20
+SIGNATURE_AREA_SIZE = 8 << 20  # At each end of a device. LUKS has the last one that blkid reads, at 4 MiB.
 
 
 def find_mount(path: str) -> Any:
@@ -38,13 +39,23 @@ def get_device_size(path: str) -> int:
         return os.lseek(device.fileno(), 0, os.SEEK_END)
 
 
+def probe_signatures(device_path: str) -> subprocess.CompletedProcess[str]:
+    """blkid has the same exit status for a read error as for an empty device, so it gets a sparse copy, and a read
+    error is raised here."""
+    size = get_device_size(device_path)
+    with open(device_path, "rb") as device, open(os.memfd_create("signatures"), "wb") as copy:
+        for offset in (0, max(size - SIGNATURE_AREA_SIZE, 0)):
+            device.seek(offset)
+            copy.seek(offset)
+            copy.write(device.read(SIGNATURE_AREA_SIZE))
+        copy.flush()
+        return run_program("blkid", "--probe", "--output", "export", f"/proc/{os.getpid()}/fd/{copy.fileno()}",
+                           allowed_statuses=(0, 2))
+
+
 def prepare_file_system(device_path: str, file_system: str, is_read_only: bool) -> None:
     """Formats a device that has no signature, and refuses one that has another."""
-    with open(device_path, "rb") as device:
-        # blkid has the same exit status for a read error as for an empty device. This read raises that error, and
-        # blkid then finds the data in the page cache.
-        device.read(SIGNATURE_AREA_SIZE)
-        probe = run_program("blkid", "--probe", "--output", "export", device_path, allowed_statuses=(0, 2))
+    probe = probe_signatures(device_path)
     signature = dict(line.split("=", 1) for line in probe.stdout.splitlines())
     if signature.get("TYPE") == file_system:
         return

@@ -126,10 +126,11 @@ class Node:
             mounts.bind_path(device_path, target, options)
         else:
             staged_mount = mounts.find_mount(staging_path)
-            if not staged_mount:
+            if not staged_mount and self.fhv.get_volume(request.volume_id)["kind"] != "file":
                 raise CsiError(StatusCode.FAILED_PRECONDITION, f"no volume is staged at {staging_path!r}")
-            if staged_mount["fstype"] == TREE_FILE_SYSTEM:
-                self.stage_tree(request.volume_id, staging_path)  # Its server may have ended.
+            if not staged_mount or staged_mount["fstype"] == TREE_FILE_SYSTEM:
+                # Its server may have ended, and an earlier call may have failed to replace it.
+                self.stage_tree(request.volume_id, staging_path)
                 options = [*capability.mount.mount_flags, *options]
             Path(target).mkdir(exist_ok=True)
             mounts.bind_path(staging_path, target, options)

@@ -50,7 +50,7 @@ class CallGuard:
 
     @contextlib.contextmanager
     def admit_call(self, service: str, method: str, request: Message) -> Iterator[None]:
-        subject = next((getattr(request, name) for name in ("target_path", "volume_id", "snapshot_id", "name")
+        subject = next((getattr(request, name) for name in ("volume_id", "snapshot_id", "name")
                         if hasattr(request, name)), None)
         if subject is None or method in ("NodeGetVolumeStats", "ValidateVolumeCapabilities"):
             yield
