@@ -5,6 +5,7 @@
 #include <sys/wait.h>
 
 #include <array>
+#include <csignal>
 #include <thread>
 
 #include "base/codec.h"
@@ -43,6 +44,7 @@ struct StartReport {
 }
 
 [[noreturn]] void run_supervisor(const Service& service) {
+  std::signal(SIGCHLD, SIG_DFL);  // If the caller ignores it, waitpid reports no exit status.
   for (bool is_restart = false;; is_restart = true) {
     const pid_t pid = ::fork();
     if (pid == 0) run_service(service, is_restart);

@@ -115,5 +115,6 @@ def test_device_fails_requests_that_are_refused_fenced_or_for_other_content(clus
         host.run(f"kill -KILL {get_server_pid(host)}")
         host.run(WRITE_BLOCK.format(device), expected_status=1)
         wait_until(lambda: host.run("pidof fhv", expected_status=None) == "", "the supervisor to exit")
-        device = host.run("fhv map data")
-        host.run(f"cmp -n 16M {device} /dev/zero")
+        device = host.run("env --ignore-signal=CHLD fhv map data")
+        host.run(f"cmp -n 16M {device} /dev/zero; fhv unmap data")
+        wait_until(lambda: host.run("pidof fhv", expected_status=None) == "", "the supervisor to exit")
