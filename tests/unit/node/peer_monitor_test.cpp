@@ -3,6 +3,8 @@
 #include "node/peer_monitor.h"
 
 #include "continuous_writer_fixture.h"
+#include "protocol/client_messages.h"
+#include "protocol/peer_messages.h"
 
 namespace fhv {
 namespace {
@@ -53,22 +55,39 @@ TEST_F(PeerMonitorTest, WitnessWithLossyPathPostponesTheVerdictWithinABound) {
   EXPECT_GT(get_configuration("n2").generation, 1);
 }
 
-TEST_F(PeerMonitorTest, ProbeIsRepeatedAfterItsAttemptsHaveFailed) {
-  cluster_.network.set_options({.reset_probability = 1});
-  cluster_.simulator.run_for(8s);
-  cluster_.network.set_options({});
-  EXPECT_EQ(count_failovers_during({}, 30s), 0);
+// The owner is checking the mirror, which answers echoes while every probe of it is lost.
+class LostProbeTest : public PeerMonitorTest, private CallFilter {
+ protected:
+  void lose_probes_for(Duration duration) {
+    cluster_.network.set_call_filter(this);
+    const Configuration current = get_configuration("n0");
+    ASSERT_TRUE(caller_->call_node("n0", ReportUnresponsiveRequest{{current.volume, current.owner.id, 1}}));
+    cluster_.simulator.run_for(duration);
+  }
+  void expect_no_failover() {
+    cluster_.network.set_call_filter(nullptr);
+    EXPECT_EQ(count_failovers_during({}, 30s), 0);
+  }
+
+ private:
+  Result<Bytes> filter_request(const ReceivedCall& call) override {
+    const bool is_lost = call.server_name == "n1" && call.method == std::to_underlying(Method::probe);
+    return is_lost ? Result<Bytes>(make_error(ErrorCode::unknown, "the connection was lost")) : call.body;
+  }
+  Result<Bytes> filter_reply(const ReceivedCall&, Result<Bytes> reply) override { return reply; }
+};
+
+TEST_F(LostProbeTest, ProbeIsRepeatedAfterItsAttemptsHaveFailed) {
+  lose_probes_for(1s);
+  expect_no_failover();
 }
 
-TEST_F(PeerMonitorTest, SaturatedPeerMayMissEchoesForLonger) {
-  SimulatedProcess& mirror = cluster_.get_host("n1").get_process();
-  cluster_.network.set_cpu_costs("n1", {.message = 4s});
+TEST_F(LostProbeTest, SaturatedPeerMayMissEchoesForLonger) {
+  lose_probes_for(3s);
+  cluster_.get_host("n1").get_process().freeze(false);
   cluster_.simulator.run_for(3s);
-  mirror.freeze(false);
-  cluster_.simulator.run_for(3s);
-  mirror.resume();
-  cluster_.network.set_cpu_costs("n1", {});
-  EXPECT_EQ(count_failovers_during({}, 30s), 0);
+  cluster_.get_host("n1").get_process().resume();
+  expect_no_failover();
 }
 
 TEST_F(PeerMonitorTest, StalledLogOfMirrorFailsOverWhileAClientWaits) {
