@@ -98,7 +98,13 @@ struct Locator::Search {
 Task<Result<VolumeStatus>> Locator::locate_volume(std::string name, VolumeId volume, VolumeId root) {
   if (!root) root = volume;
   if (!has_hint_holders()) co_return co_await locate_by_sweep(name, volume, root);
-  if (std::optional<Result<VolumeStatus>> hinted = co_await locate_by_hints(name, volume, root)) co_return *hinted;
+  const Instant sweep_time = get_time() + get_sweep_delay();
+  for (SharedBackoff backoff;; backoff.record_failure(kMinSearchPause, kMaxSearchPause)) {
+    if (!co_await backoff.wait_for_turn(sweep_time)) break;
+    const HintedSearch hinted = co_await locate_by_hints(name, volume, root);
+    if (hinted.result) co_return *hinted.result;
+    if (!hinted.lacks_answers || get_time() >= sweep_time) break;
+  }
   co_await opening_sweep_backoff_.wait_for_turn();
   Result<VolumeStatus> status = co_await locate_by_sweep(name, volume, root);
   if (status || status.error().code != ErrorCode::unreachable) {
@@ -109,23 +115,23 @@ Task<Result<VolumeStatus>> Locator::locate_volume(std::string name, VolumeId vol
   co_return status;
 }
 
-Task<std::optional<Result<VolumeStatus>>> Locator::locate_by_hints(const std::string& name, VolumeId volume,
-                                                                   VolumeId root) {
+Task<Locator::HintedSearch> Locator::locate_by_hints(const std::string& name, VolumeId volume, VolumeId root) {
   for (bool is_first_attempt = true;; is_first_attempt = false) {
     const auto hints = co_await fetch_hints(name, volume);
-    if (!hints) co_return std::nullopt;
+    if (!hints) co_return HintedSearch{.lacks_answers = get_time() < holder_timeout_time_ + kMaxSearchPause};
     const auto search = std::make_shared<Search>(name, volume, root);
     co_await query_hinted_members(search, *hints);
     co_await await_answers(*search);
-    if (search->result) co_return search->result;
+    if (search->result) co_return HintedSearch{search->result};
     if (search->registered && search->find_live_status() == nullptr && !can_hide_volume(*search))
-      co_return conclude_search(*search);
+      co_return HintedSearch{conclude_search(*search)};
     // A former member's record can be older than the nodes that it names.
     const VolumeStatus* live = search->find_live_status();
     if (live != nullptr && find_role(live->configuration, live->node.id) != Role::none &&
         live->configuration.generation >= hints->at(live->configuration.volume).generation)
-      co_return *live;
-    if (!search->unanswered.empty() || !is_first_attempt) co_return std::nullopt;
+      co_return HintedSearch{*live};
+    if (!search->unanswered.empty() || !is_first_attempt)
+      co_return HintedSearch{.lacks_answers = !search->unanswered.empty() || search->is_index_unreachable};
     co_await sleep_for(kHintPublicationTimeout);
   }
 }
@@ -133,7 +139,10 @@ Task<std::optional<Result<VolumeStatus>>> Locator::locate_by_hints(const std::st
 Task<std::optional<std::map<VolumeId, LocationHint>>> Locator::fetch_hints(std::string name, VolumeId volume) {
   std::vector<std::string> holder_names =
       volume ? hint_holders_.select_by_id(volume) : hint_holders_.select_by_name(name);
+  const Instant start_time = get_time();
   std::vector<QueryHintsReply> replies = co_await hint_reader_.fetch_hints(std::move(holder_names), name, volume);
+  // Holders that are down refuse at once. A timeout also ends the lookups that have only just joined that call.
+  if (replies.empty() && get_time() > start_time + kMinSearchPause) holder_timeout_time_ = get_time();
   std::erase_if(replies, [&](const QueryHintsReply& reply) { return !admit_report(reply.node, reply.banned_nodes); });
   if (replies.empty()) co_return std::nullopt;
   std::map<VolumeId, LocationHint> hints;

@@ -39,6 +39,8 @@ class Locator {
   // Yields false at `deadline`. All callers resume together, so their searches share one sweep.
   Task<bool> wait_for_sweep_turn(Instant deadline) const { return successor_sweep_backoff_.wait_for_turn(deadline); }
 
+  Duration get_sweep_delay() const { return compute_sweep_delay(nodes_.size()); }
+
   // Adopts the bans that `reporter` knows. Returns false if it is banned itself, so that its report is void (R21).
   bool admit_report(const Member& reporter, const std::vector<NodeId>& banned_nodes);
   bool is_banned(NodeId node) const { return std::ranges::count(banned_nodes_, node) > 0; }
@@ -48,8 +50,12 @@ class Locator {
   struct Search;
   using Searches = std::vector<std::shared_ptr<Search>>;
 
-  // Yields nullopt if only a sweep can decide.
-  Task<std::optional<Result<VolumeStatus>>> locate_by_hints(const std::string& name, VolumeId volume, VolumeId root);
+  struct HintedSearch {
+    std::optional<Result<VolumeStatus>> result;
+    bool lacks_answers = false;  // Of the holders, the members or the registrars. Otherwise only a sweep can decide.
+  };
+
+  Task<HintedSearch> locate_by_hints(const std::string& name, VolumeId volume, VolumeId root);
   // Yields the latest hint of each matching volume, or nullopt if no holder has answered.
   Task<std::optional<std::map<VolumeId, LocationHint>>> fetch_hints(std::string name, VolumeId volume);
   Task<> query_hinted_members(std::shared_ptr<Search> search, std::map<VolumeId, LocationHint> hints);
@@ -73,6 +79,7 @@ class Locator {
   Instant next_reload_time_;
   HintHolders hint_holders_;
   HintReader hint_reader_{transport_};
+  Instant holder_timeout_time_ = Instant::min();
   std::vector<NodeId> banned_nodes_;
   Searches sweeping_;  // Searches that have nodes left to ask.
   bool is_sweep_running_ = false;

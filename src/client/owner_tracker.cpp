@@ -310,7 +310,9 @@ bool OwnerTracker::has_answering_member() const {
 }
 
 bool OwnerTracker::needs_sweep(Duration stall, const Locator::HintedSuccessor& hinted) const {
-  if (stall >= kOutdatedMemberTimeout) return !has_answering_member() || !hinted.is_cache_current;
+  if (stall < locator_.get_sweep_delay()) return false;
+  if (stall >= kOutdatedMemberTimeout + locator_.get_sweep_delay())
+    return !has_answering_member() || !hinted.is_cache_current;
   return !has_answering_member() && !hinted.is_cache_current && !hinted.is_fleet_unreachable;
 }
 

@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "base/log.h"
+#include "naming/hint_holders.h"
 #include "node/copy_release.h"
 #include "node/fleet_query.h"
 #include "node/lost_tail.h"
@@ -316,8 +317,9 @@ Task<> Destination::run_move() {
       co_await find_later_generation();
       const Duration disconnected_duration = get_time() - disconnection_time_.value_or(get_time());
       if (disconnected_duration >= kMinSearchInterval && get_time() >= next_search_time) {
-        co_await search_for_successor(volume_);
-        next_search_time = get_time() + std::min(disconnected_duration, kMaxSearchInterval);
+        const Duration delay = compute_sweep_delay(node_.transport.list_nodes().size());
+        if (disconnected_duration >= kMinSearchInterval + delay) co_await search_for_successor(volume_);
+        next_search_time = get_time() + std::min(disconnected_duration, kMaxSearchInterval + delay);
       }
       co_await sleep_for(backoff.draw_delay());
       continue;

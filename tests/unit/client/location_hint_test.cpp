@@ -12,7 +12,7 @@ constexpr std::size_t kNodeCount = 100;
 
 class LocationHintTest : public GatewayFixture {
  protected:
-  LocationHintTest() : GatewayFixture(kNodeCount) {
+  explicit LocationHintTest(std::size_t node_count = kNodeCount) : GatewayFixture(node_count) {
     open_disks(1);
     // This creator has the whole inventory, so it extends the name index to the fleet.
     EXPECT_TRUE(admin->run_task(create_volume(admin->get_transport(), {{"other", {}, kMiB}}, "test")));
@@ -42,6 +42,30 @@ TEST_F(LocationHintTest, OpeningContactsTheHoldersAndTheOwner) {
   EXPECT_LE(transport.called_nodes.size(), kHintCopyCount + 1);
   EXPECT_EQ(open_volume("", id).value().properties.name, "d0");
   EXPECT_LE(transport.called_nodes.size(), kHintCopyCount + 1);
+}
+
+class LargeFleetHintTest : public LocationHintTest {
+ protected:
+  LargeFleetHintTest() : LocationHintTest(500) {}
+
+  void freeze_holders(Duration duration) {
+    for (const std::string& holder : HintHolders(transport.list_nodes()).select_by_name("d0")) {
+      SimulatedProcess& process = cluster.get_host(holder).get_process();
+      process.freeze(false);
+      admin->spawn([](SimulatedProcess& frozen, Duration delay) -> Task<> {
+        co_await sleep_for(delay);
+        frozen.resume();
+      }(process, duration));
+    }
+  }
+};
+
+TEST_F(LargeFleetHintTest, OpeningSweepsOnlyIfTheHoldersStaySilent) {
+  freeze_holders(5s);
+  ASSERT_TRUE(open_volume("d0"));
+  EXPECT_LE(transport.called_nodes.size(), kHintCopyCount + 1);
+  freeze_holders(1h);
+  EXPECT_TRUE(open_volume("d0"));
 }
 
 TEST_F(LocationHintTest, NameIndexAloneProvesAbsence) {
