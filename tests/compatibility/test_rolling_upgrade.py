@@ -11,7 +11,7 @@ from harness import BINARY, REPOSITORY, dead_hosts, wait_until
 from harness.block_writer import BlockWriter, connect_nbd
 from harness.files import RETRY_OPTIONS
 from harness.mounts import open_on_mounts, read_with_sendfile
-from harness.s3 import S3Endpoint
+from harness.s3 import S3Endpoint, expect_s3_error
 from harness.splitting_bucket import SplittingBucket
 
 pytestmark = [pytest.mark.large, pytest.mark.root]
@@ -122,6 +122,39 @@ def test_oversized_bucket_splits_once_every_program_is_upgraded(create_cluster, 
     wait_until(lambda: bucket.count_ranges() >= 7, "the splits", 120)
     bucket.put_random_objects(10)
     bucket.verify_objects(new_client)
+
+
+def test_bucket_features_wait_for_every_program(create_cluster, previous_binary):
+    cluster = create_cluster(len(NODE_NAMES), binary=previous_binary)
+    old_endpoint = S3Endpoint(cluster, *RETRY_OPTIONS)
+    key = old_endpoint.create_bucket("bucket")
+    old_client = old_endpoint.create_client(key)
+    target = {"Bucket": "bucket", "Key": "old"}
+    old_client.put_object(**target, Body=b"old")
+    cluster.binary = BINARY
+    endpoint = S3Endpoint(cluster, *RETRY_OPTIONS)
+    client = endpoint.create_client(key)
+
+    def enable_versioning():
+        client.put_bucket_versioning(Bucket="bucket", VersioningConfiguration={"Status": "Enabled"})
+
+    for node_names in [(), NODE_NAMES]:
+        for name in node_names:
+            cluster.restart(name)
+        old_client.head_object(**target)
+        for call in [enable_versioning, lambda: client.put_object(**target, Tagging="a=b"),
+                     lambda: client.delete_object(**target, VersionId="1" * 32)]:
+            with expect_s3_error("NotImplemented"):
+                call()
+        with expect_s3_error("NoSuchVersion"):
+            client.get_object(**target, VersionId="1" * 32)
+        assert endpoint.send_raw("GET", "/bucket/old").status == 403
+    old_endpoint.gateway.stop()
+    wait_until(lambda: endpoint.send_signed(key, "PUT", "/bucket/tagged", {"x-amz-tagging": "a=b"}).status == 200,
+               "the end of the upgrade")
+    enable_versioning()
+    client.put_object(**target, Body=b"new")
+    assert client.get_object(**target, VersionId="null")["Body"].read() == b"old"
 
 
 def test_changes_of_a_previous_mount_reach_the_kernel_of_a_current_one(cluster, previous_binary):

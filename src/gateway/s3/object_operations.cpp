@@ -44,7 +44,8 @@ Task<S3Result<ObjectResult>> fetch_object(Context& context, bucket::GetObject co
   }
   S3Result<ObjectResult> object = co_await open_object(context.bucket, std::move(command));
   if (object && cached && object->reply.is_cached) co_return make_cached_result(*cached, std::move(object->reply));
-  if (cached && selects_all_data) cache.erase_entry(name);
+  // A stranger must not evict what the owner reads.
+  if (cached && selects_all_data && (object || !object.error().has_kind(kAccessDenied))) cache.erase_entry(name);
   if (object && object->reply.info.blob != 0 && object->data.size() == object->reply.info.size) {
     cache.store_entry(name,
                       {context.bucket.get_volume()->get_configuration().volume, object->reply.info, object->data});

@@ -2,6 +2,7 @@
 
 #include "gateway/s3/headers.h"
 #include "gateway/s3/operations.h"
+#include "gateway/s3/settings.h"
 #include "gateway/s3/text.h"
 #include "gateway/s3/transfer.h"
 #include "ownership/bucket_names.h"
@@ -181,11 +182,11 @@ Task<S3Status> copy_object(Context& context) {
     co_return make_s3_error(kInvalidRequest, "x-amz-copy-source-range applies only to the copy of a part.");
   }
   // A displaced bucket opens under both of its names, and no other bucket has either (R25).
-  const bool is_in_place = get_original_name(address.bucket) == get_original_name(request.bucket) &&
-                           address.key == request.key && !address.version_id;
+  const bool is_same_key =
+      get_original_name(address.bucket) == get_original_name(request.bucket) && address.key == request.key;
   const bool copies_tags =
       convert_to_lower_case(request.find_header("x-amz-tagging-directive").value_or("")) != "replace";
-  if (is_in_place && directive == "COPY" && algorithm == ChecksumAlgorithm::none &&
+  if (is_same_key && !address.version_id && directive == "COPY" && algorithm == ChecksumAlgorithm::none &&
       !request.find_value(kRedirectHeader)) {
     co_return make_s3_error(kInvalidRequest, "A copy of an object to itself must replace its metadata or checksum.");
   }
@@ -197,6 +198,9 @@ Task<S3Status> copy_object(Context& context) {
   for (int attempt = 0; attempt < kMaxCopyAttempts; ++attempt) {
     FHV_TRY_VALUE(co_return, source, co_await open_copy_source(context, source_bucket, source_command));
     const bucket::ObjectInfo& info = source.reply.info;
+    // A named version is restored over whatever is current, unless the bucket has no versions.
+    const bool is_in_place = is_same_key && (!address.version_id || source_bucket.get_settings().versioning.status ==
+                                                                        bucket::VersioningStatus::never_enabled);
     // With an unchanged source, it was the request's own condition that failed.
     if (previous_source == info) co_return translate_outcome(bucket::Outcome::precondition_failed, "");
     const Permission tag_permission{address.version_id ? "GetObjectVersionTagging" : "GetObjectTagging", address.key,

@@ -55,6 +55,22 @@ TEST_F(BucketSplit, KeyIsServedByAtMostOneRangeAtEachStep) {
   EXPECT_LT(bucket_.get_allocated_bytes(), kKiB);
 }
 
+TEST_F(BucketSplit, LockedVersionNeedsTheSettingsAndTheClockOfItsDonor) {
+  execute_ok(SetVersioning{VersioningStatus::enabled, LockRules{RetentionMode::compliance, 1}});
+  const auto id = execute_ok(PutObject{.key = "key", .start_unix_ms = get_unix_milliseconds()}).reply.version;
+  execute_ok(DeleteObjects{{"key"}});
+  scheduler_.wall_clock_offset = std::chrono::days(30);
+  const AttachSlice refused = detach_slice("b");
+  EXPECT_EQ(execute_on_shard(refused).reply.verdict, Verdict::refused);
+  execute_ok(FinishSlice{refused.slice.version, false});
+  EXPECT_TRUE(scheduler_.run_task(copy_settings(bucket_, shard_)));
+  EXPECT_EQ(execute_on_shard(detach_slice("b")).reply.verdict, Verdict::accepted);
+  const DeleteObjects deletion{{"key"}, {}, {id}, {UINT64_MAX}};
+  EXPECT_TRUE(execute_on_shard(deletion).reply.results.at(0).is_locked);
+  scheduler_.advance_time(25h);
+  EXPECT_FALSE(execute_on_shard(deletion).reply.results.at(0).is_locked);
+}
+
 TEST_F(BucketSplit, LatePageFollowsTheFirstVerdict) {
   execute_ok(PutObject{"key"}, make_data(10, 'o'));
   const AttachSlice refused = detach_slice("b");
