@@ -3,6 +3,7 @@
 #include "cli/command.h"
 #include "cli/output.h"
 #include "gateway/s3/key_management.h"
+#include "gateway/s3/key_secrets.h"
 #include "gateway/s3/s3_error.h"
 #include "orchestrator/key_json.h"
 #include "rpc/cluster_secret.h"
@@ -24,8 +25,11 @@ Result<AccessKey> parse_scope(const Arguments& arguments) {
                    .name = arguments.get_text(is_tenant ? "--tenant" : "--volume")};
 }
 
-Result<AccessKey> parse_key_argument(const std::string& access_key) {
+Result<AccessKey> parse_key_argument(const Arguments& arguments, const std::string& access_key) {
   if (std::optional<AccessKey> key = s3::parse_access_key(access_key)) return std::move(*key);
+  if (const Result<ClusterSecret> secret = load_cluster_secret(arguments.cluster_directory)) {
+    if (std::optional<s3::KeySecrets> imported = s3::find_key_secrets(*secret, access_key)) return imported->key;
+  }
   return make_error(ErrorCode::invalid_argument, "'{}' is not an access key; see fhv key list", access_key);
 }
 
@@ -69,16 +73,22 @@ Task<Status> list_keys(const Arguments& arguments, Transport& transport) {
 
 Task<Status> revoke_key(const Arguments& arguments, Transport& transport) {
   const std::string access_key = arguments.get_text("ACCESS_KEY");
-  FHV_TRY_VALUE(co_return, key, parse_key_argument(access_key));
+  FHV_TRY_VALUE(co_return, key, parse_key_argument(arguments, access_key));
   const std::unique_ptr<Client> client = create_client(transport, kClientOptions);
   FHV_TRY(co_return, co_await s3::revoke_access_key(transport, *client, key));
+  if (!s3::parse_access_key(access_key)) {
+    FHV_TRY_VALUE(co_return, lock, lock_cluster_directory(arguments.cluster_directory));
+    FHV_TRY_VALUE(co_return, secret, load_cluster_secret(arguments.cluster_directory));
+    secret.imported_keys.erase(access_key);
+    FHV_TRY(co_return, save_imported_keys(arguments.cluster_directory, std::move(secret.imported_keys)));
+  }
   print_result(arguments.is_json, {{"access_key", access_key}, {"state", "revoked"}}, "Revoked " + access_key);
   co_return Status();
 }
 
 Task<Status> resume_key(const Arguments& arguments, Transport& transport) {
   const std::string access_key = arguments.get_text("ACCESS_KEY");
-  FHV_TRY_VALUE(co_return, key, parse_key_argument(access_key));
+  FHV_TRY_VALUE(co_return, key, parse_key_argument(arguments, access_key));
   const std::unique_ptr<Client> client = create_client(transport, kClientOptions);
   FHV_TRY(co_return, co_await s3::resume_access_key(transport, *client, key));
   print_result(arguments.is_json, {{"access_key", access_key}, {"state", "active"}}, "Resumed " + access_key);

@@ -1,5 +1,7 @@
 #include "rpc/cluster_secret.h"
 
+#include <sstream>
+
 #include "base/try.h"
 #include "io/file.h"
 #include "rpc/cluster_files.h"
@@ -26,6 +28,12 @@ Status save_cluster_secret(const std::filesystem::path& directory, const Cluster
   if (secret.active_index + 1 < secret.secrets.size()) text += format_secret_line("next_secret", secret.secrets.back());
   text += format_secret_line("nfs_secret", secret.nfs_secret);
   text += fmt::format("revoked_tokens = {}\n", format_toml_strings(secret.revoked_token_names));
+  std::vector<std::string> keys;
+  keys.reserve(secret.imported_keys.size());
+  for (const auto& [access_key, key] : secret.imported_keys)
+    keys.push_back(fmt::format("{} {} {}", access_key, key.own_access_key, key.secret_key));
+  // Release 0.4 refuses a file with this entry.
+  if (!keys.empty()) text += fmt::format("imported_keys = {}\n", format_toml_strings(keys));
   return write_file_atomically(directory / kClusterSecretFileName, text, kSecretMode, existing_file);
 }
 
@@ -39,7 +47,8 @@ Status create_cluster_secret(const std::filesystem::path& cluster_directory) {
 Result<ClusterSecret> load_cluster_secret(const std::filesystem::path& cluster_directory) {
   TomlFile file(cluster_directory / kClusterSecretFileName, kFormatVersion);
   const toml::table& root = file.get_root();
-  file.check_keys(root, {"version", "secret", "previous_secret", "next_secret", "nfs_secret", "revoked_tokens"});
+  file.check_keys(
+      root, {"version", "secret", "previous_secret", "next_secret", "nfs_secret", "revoked_tokens", "imported_keys"});
   const auto read_secret = [&](std::string_view key) { return std::string(view_as_bytes(file.get_secret(key))); };
   ClusterSecret secret{.secrets = {read_secret("secret")},
                        .revoked_token_names = file.get_strings(root, "revoked_tokens")};
@@ -50,6 +59,15 @@ Result<ClusterSecret> load_cluster_secret(const std::filesystem::path& cluster_d
   } else if (root.contains("next_secret")) {
     secret.secrets.push_back(read_secret("next_secret"));
   }
+  for (const std::string& text : file.get_strings(root, "imported_keys")) {
+    std::string access_key;
+    ImportedKey key;
+    if (!(std::istringstream(text) >> access_key >> key.own_access_key >> key.secret_key)) {
+      return make_error(ErrorCode::corrupt, "imported key {:?} in {} is incomplete", access_key,
+                        (cluster_directory / kClusterSecretFileName).string());
+    }
+    secret.imported_keys.emplace(std::move(access_key), std::move(key));
+  }
   return file.make_result(std::move(secret));
 }
 
@@ -57,7 +75,10 @@ Status rotate_cluster_secret(const std::filesystem::path& cluster_directory, Rot
   FHV_TRY_VALUE(return, secret, load_cluster_secret(cluster_directory));
   FHV_TRY(return, check_rotation_step(step, secret.secrets.size(), secret.active_index == 1));
   if (step == RotationStep::add) secret.secrets.push_back(draw_cluster_secret());
-  if (step == RotationStep::retire) secret.secrets.erase(secret.secrets.begin());
+  if (step == RotationStep::retire) {
+    secret.secrets.erase(secret.secrets.begin());
+    secret.imported_keys.clear();
+  }
   secret.active_index = step == RotationStep::activate ? 1 : 0;
   return save_cluster_secret(cluster_directory, secret);
 }
@@ -66,6 +87,12 @@ Status revoke_api_token(const std::filesystem::path& cluster_directory, const st
   FHV_TRY_VALUE(return, secret, load_cluster_secret(cluster_directory));
   std::erase(secret.revoked_token_names, name);
   secret.revoked_token_names.push_back(name);
+  return save_cluster_secret(cluster_directory, secret);
+}
+
+Status save_imported_keys(const std::filesystem::path& cluster_directory, ImportedKeys keys) {
+  FHV_TRY_VALUE(return, secret, load_cluster_secret(cluster_directory));
+  secret.imported_keys = std::move(keys);
   return save_cluster_secret(cluster_directory, secret);
 }
 

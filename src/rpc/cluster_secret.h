@@ -3,6 +3,7 @@
 // cluster.secret, from which S3 secret keys, API tokens and the tags of NFS file handles derive. See docs/security.md.
 
 #include <filesystem>
+#include <map>
 #include <vector>
 
 #include "io/scheduler.h"
@@ -11,6 +12,15 @@
 
 namespace fhv {
 
+struct ImportedKey {
+  std::string own_access_key;  // It has the scope, and its revocation applies.
+  std::string secret_key;
+};
+// By the access key of the other system. No text has a space.
+using ImportedKeys = std::map<std::string, ImportedKey, std::less<>>;
+// With the longest texts, cluster.secret then stays below the 16 MiB that a process reads.
+inline constexpr std::size_t kMaxImportedKeyCount = 20'000;
+
 // Each secret is 32 random bytes.
 struct ClusterSecret {
   std::vector<std::string> secrets{""};  // Oldest first. All are accepted; there are two during a rotation.
@@ -18,6 +28,7 @@ struct ClusterSecret {
   // The first secret of the cluster. Mounted clients hold file handles, so their tags outlast a rotation.
   std::string nfs_secret;
   std::vector<std::string> revoked_token_names;
+  ImportedKeys imported_keys;  // They leak with the file, so the end of a rotation drops them.
 
   const std::string& get_active() const { return secrets[active_index]; }
 };
@@ -28,6 +39,8 @@ Result<ClusterSecret> load_cluster_secret(const std::filesystem::path& cluster_d
 Status rotate_cluster_secret(const std::filesystem::path& cluster_directory, RotationStep step);
 // Makes orchestrators that read this directory refuse the API tokens with `name`.
 Status revoke_api_token(const std::filesystem::path& cluster_directory, const std::string& name);
+// Replaces ClusterSecret::imported_keys.
+Status save_imported_keys(const std::filesystem::path& cluster_directory, ImportedKeys keys);
 
 // Follows the cluster.secret of a running server. Not thread-safe: each thread needs its own copy.
 class ClusterSecretFile {

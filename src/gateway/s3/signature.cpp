@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "gateway/s3/key_secrets.h"
 #include "gateway/s3/text.h"
 
 namespace fhv::s3 {
@@ -229,15 +230,14 @@ S3Result<Authentication> Authenticator::authenticate_request(const S3Request& re
     }
   }
   const std::string_view access_key = fields.get_access_key();
-  auto key = parse_access_key(access_key);
-  if (!key) return make_s3_error(kInvalidAccessKeyId, "The access key '{}' does not exist.", access_key);
-  for (const std::string& secret : cluster_secret_.get_secret().secrets) {
-    auto signer = verify_signature(request, fields,
-                                   derive_signing_key(derive_secret_key(secret, access_key), fields.get_scope()));
+  auto found = find_key_secrets(cluster_secret_.get_secret(), access_key);
+  if (!found) return make_s3_error(kInvalidAccessKeyId, "The access key '{}' does not exist.", access_key);
+  for (const std::string& secret_key : found->secret_keys) {
+    auto signer = verify_signature(request, fields, derive_signing_key(secret_key, fields.get_scope()));
     if (!signer) continue;
     if (verified_credentials_.size() == kMaxCachedCredentialCount) verified_credentials_.clear();
-    verified_credentials_.insert_or_assign(std::move(cache_key), Credential{*key, signer->key});
-    return Authentication{std::move(*key), fields.payload_hash, std::move(*signer)};
+    verified_credentials_.insert_or_assign(std::move(cache_key), Credential{found->key, signer->key});
+    return Authentication{std::move(found->key), fields.payload_hash, std::move(*signer)};
   }
   return make_s3_error(kSignatureDoesNotMatch, "The signature does not match the request and the secret key of '{}'.",
                        access_key);
@@ -251,14 +251,13 @@ S3Result<AccessKey> Authenticator::authenticate_form(std::string_view credential
   if (is_version_4 && (credential.size() > kMaxCredentialSize || !scope.ends_with("/s3/aws4_request")))
     return make_s3_error(kInvalidArgument,
                          "The credential must be ACCESS_KEY/DATE/REGION/s3/aws4_request, but is '{}'.", credential);
-  auto key = parse_access_key(access_key);
-  if (!key) return make_s3_error(kInvalidAccessKeyId, "The access key '{}' does not exist.", access_key);
   if (cluster_secret_.refresh_if_due()) verified_credentials_.clear();
-  for (const std::string& secret : cluster_secret_.get_secret().secrets) {
-    const std::string secret_key = derive_secret_key(secret, access_key);
+  auto found = find_key_secrets(cluster_secret_.get_secret(), access_key);
+  if (!found) return make_s3_error(kInvalidAccessKeyId, "The access key '{}' does not exist.", access_key);
+  for (const std::string& secret_key : found->secret_keys) {
     const std::string expected = is_version_4 ? encode_hex(derive_signing_key(secret_key, scope).sign(policy))
                                               : encode_base64(Hmac(secret_key, ChecksumAlgorithm::sha1).sign(policy));
-    if (are_secrets_equal(expected, signature)) return std::move(*key);
+    if (are_secrets_equal(expected, signature)) return std::move(found->key);
   }
   return make_s3_error(kSignatureDoesNotMatch, "The signature does not match the policy and the secret key of '{}'.",
                        access_key);
