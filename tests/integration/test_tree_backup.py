@@ -7,7 +7,7 @@ import subprocess
 
 import pytest
 
-from harness import wait_until
+from harness import REPOSITORY, wait_until
 from harness.files import RETRY_OPTIONS, Mover, describe_tree
 from harness.model_disk import KIB, MIB, list_snapshot_names, make_name
 
@@ -181,3 +181,15 @@ def test_file_that_is_open_and_unlinked_does_not_block_increments(shared_cluster
             file.write(os.urandom(MIB))
             import_stream(shared_cluster, name, tree.export_new_snapshot(snapshot_name, base_name))
     assert describe_volume(shared_cluster, name) == {}
+
+
+def test_stored_streams_of_release_0_5_import(shared_cluster):
+    name = make_name("copy")
+    for file_name in "tree.full", "tree.increment":
+        stream_path = REPOSITORY / "tests/fuzz/corpus/backup_stream_fuzz" / file_name
+        import_stream(shared_cluster, name, stream_path.read_bytes())
+    path = shared_cluster.mount(name, *RETRY_OPTIONS)
+    assert {file.name: file.read_bytes() for file in path.iterdir()} == {
+        **dict.fromkeys(["small", "link", "symbolic"], b"inline\n"), "sparse": bytes(50000),
+        "other": bytes(9000) + b"moreappended\n"}
+    assert os.getxattr(path / "link", "user.a") == b"b"
