@@ -193,3 +193,21 @@ def test_stored_streams_of_release_0_5_import(shared_cluster):
         **dict.fromkeys(["small", "link", "symbolic"], b"inline\n"), "sparse": bytes(50000),
         "other": bytes(9000) + b"moreappended\n"}
     assert os.getxattr(path / "link", "user.a") == b"b"
+
+
+def test_increment_outlasts_a_failover_of_a_sharded_copy(create_cluster):
+    cluster = create_cluster(6)
+    tree = SourceTree(cluster, "--shard-size", 4 * MIB)
+    tree.modify_randomly()
+    import_stream(cluster, "copy", tree.export_new_snapshot("a"))
+    tree.modify_randomly()
+    (tree.path / "large").write_bytes(os.urandom(40 * MIB))
+    increment = tree.export_new_snapshot("b", "a")
+    expected = describe_volume(cluster, f"{tree.name}@b")
+    wait_until(lambda: len(cluster.get_volume("copy")["shards"]) > 1, "the copy to offload")
+    importer = cluster.spawn("snapshot", "import", "copy", stdin=subprocess.PIPE, text=False)
+    importer.stdin.write(increment[:30 * MIB])  # It returns only once the importer is writing.
+    cluster.kill(cluster.get_volume("copy")["owner"])
+    _, error = importer.communicate(increment[30 * MIB:], timeout=120)
+    assert importer.returncode == 0, error
+    assert describe_volume(cluster, "copy") == expected
