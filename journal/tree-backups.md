@@ -8,7 +8,7 @@ Only disks could be exported. An operator with thousands of trees had rsync, whi
 |---|---|
 | Walk the snapshot and write paths, as tar does | An increment needs a walk of the whole tree or of a second index. A renamed directory and hard links need path logic on both sides. Not built |
 | The store's changes as they are | They contain sessions, locks and the addresses of data shards, so a stream would differ after an offload. Not built |
-| The content records, and byte ranges by inode number | Chosen. The store's stamps give the change without a walk, a rename is a few records, and the bytes are read like a tenant's, wherever they are |
+| The content records, and byte ranges by inode number | Chosen. The store's stamps give the change without a walk of the directories, a rename is a few records, and the bytes are read like a tenant's, wherever they are |
 
 The price is that the records' encoding is now part of the stream's format. It already had to stay readable, and each value has a version.
 The importer checks key types, order and sizes, but not that the records form a tree: the checksums protect against accidents only.
@@ -26,6 +26,16 @@ unlinked but retained in the snapshot. Tolerating that difference is wrong: a re
 rewriting its data, which the standby would then lack. Dropping those files from the stream needs deletions of keys that the change list
 does not contain. The comparison stays strict, and the manual says to mount the snapshot.
 
+**A missed target.** After 1% of a million files of 100 bytes were rewritten, the increment's export took 1.2 s, which is 37% of the full one's
+3.2 s and not 5%. The guess was that the stamps make the cost follow the change. They do so only per file of the index: the filter skips a file whose highest
+stamp is old, and scans any other. The time fits a scan of all 4 million keys at 0.3 µs each; it was not profiled. The floor is about 30 ms, 1% of the full export.
+With 100,000 files of 8 KiB, whose data dominates, it is 2%. Neither remedy was built:
+
+| remedy | estimate |
+|---|---|
+| A highest stamp per block of the index | Names and positions would be skipped, but a block of 8 KiB holds over 50 inodes or contents, so about half of those blocks have a change. Not 5% |
+| A second index by stamp | Meets the target, and adds an entry to every write of a key, on the path of all tenants and moves |
+
 ## The scheduled backup
 
 The base of an increment is the standby's latest snapshot whose id the source has too, so there is no state to lose. Deleting every source
@@ -33,6 +43,13 @@ snapshot but the base looked simplest, but a second runner could then delete the
 deleted (R42). A later one, left by a failed attempt, is sent first, so a volume that keeps failing holds two snapshots and not one per pass.
 
 An unchanged volume costs three reads and no write: two catalogs, and one list of changes since the base for each shard.
+A pass over 10,000 took 3.3 to 3.8 s. Transfers are limited to four, but have no lower priority than tenants, and their effect on those was not measured.
+
+## Access keys
+
+A secret is derived from `cluster.secret`, so the standby needs that file and the lists of valid keys. A key's state only advances, which makes the copy
+safe to repeat in either direction. A key of another system has a secret that nothing derives. A volume of such secrets would need a lookup before a signature is
+checked, which anyone could trigger. They are in `cluster.secret` instead, each as a second name of an ordinary key, so revocation and scopes are unchanged. The price is one file copy per import.
 
 ## Not built
 
