@@ -52,8 +52,11 @@ class SplittingBucket:
     def list_shard_sizes(self):
         return [shard["allocated_bytes"] for shard in self.cluster.get_volume(self.name)["shards"]]
 
+    def list_ranges(self):
+        return self.cluster.run_json("volume", "ranges", self.name)["ranges"]
+
     def count_ranges(self):
-        return len(self.cluster.run_json("volume", "ranges", self.name)["ranges"])
+        return len(self.list_ranges())
 
     def verify_objects(self, client, verifies_copies=True):
         for page_size in (7, 1000):

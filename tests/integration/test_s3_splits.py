@@ -125,17 +125,21 @@ def test_one_deletion_of_a_new_connection_spans_many_ranges(endpoint):
 def test_increasing_keys_with_expiry_reuse_their_shards(endpoint):
     bucket = SplittingBucket(endpoint, "log")
     period_size = SHARD_SIZE // OBJECT_SIZE
-    shard_counts = []
-    for period in range(12):
+    used_shards, spare_shards, reused_shards = set(), set(), set()
+    for period in range(16):
         for index in range(period_size):
             bucket.put_object(f"{period:03}/{index:03}")
         assert max(bucket.list_shard_sizes()) < 2 * SHARD_SIZE
         if period >= 2:
             bucket.delete_objects([key for key in bucket.objects if key.startswith(f"{period - 2:03}/")])
         if period % 4 == 3:
-            wait_until(lambda: bucket.count_ranges() <= 5, "the merges of the emptied ranges")
-            shard_counts.append(len(bucket.list_shard_sizes()))
-    assert shard_counts[-1] < 12, shard_counts
+            # An empty range remains beside a full one, at either end.
+            wait_until(lambda: sum(entry["object_count"] == 0 for entry in bucket.list_ranges()) <= 2, "the merges")
+        serving_shards = {entry["shard"] for entry in bucket.list_ranges()}
+        reused_shards |= serving_shards & spare_shards
+        used_shards |= serving_shards
+        spare_shards = used_shards - serving_shards
+    assert reused_shards
     bucket.verify_objects(bucket.client)
 
 
