@@ -221,8 +221,10 @@ void Fetcher::record_latency(Path& path, const PullWindow::Request& request, Dur
   Duration reply_delay = measure_delay(path.replies, {.inbound = latency});
   if (path.pending_probe && path.pending_probe->is_ready()) {
     record_probe(path, std::exchange(path.pending_probe, {})->get_value());
+    window_.record_probe(queue_delay_);
     probe_expiry_time_ = now + kProbeLifetime;
   } else if (now >= probe_expiry_time_) {
+    window_.record_probe(std::nullopt);
     // A queue delays every reply, and a late thread only some.
     queue_delay_ = std::min(reply_delay, queue_delay_ + (reply_delay - queue_delay_) / 8);
   }

@@ -13,6 +13,11 @@ constexpr double kQueueFragmentCount = 0.75;
 // The same for a reply's whole delay. It bounds the bursts that reach the link when a late thread catches up.
 constexpr double kReplySeconds = 1e-3;
 constexpr double kReplyFragmentCount = 10;
+// A wait for a CPU delays a reply whatever the window is, so on a busy host that bound would close the window. It is
+// therefore relaxed by up to this time while the probes meet no such burst.
+constexpr double kMaximumSlackSeconds = 16e-3;
+constexpr double kSlackIncreaseSeconds = 100e-6, kSlackDecrease = 0.5;
+constexpr double kBurstPart = 0.5;  // Of the reply target.
 // The parts of the two errors that one round trip corrects.
 constexpr double kQueueGain = 0.5;
 constexpr double kReplyGain = 0.125;
@@ -69,7 +74,8 @@ void PullWindow::record_reply(const Request& request, const Delays& delays) {
   const double scale = std::min(share_ * (rate_ + sibling_rate_) / rate_, kMaximumScale);
   const double queue_target = scale * to_seconds(get_queue_target());
   const double queue_delay = to_seconds(delays.queue_delay);
-  const double reply_error = scale * to_seconds(get_reply_target()) - to_seconds(delays.reply_delay);
+  const double reply_error =
+      scale * to_seconds(get_reply_target()) + slack_seconds_.value_or(0) - to_seconds(delays.reply_delay);
   const bool is_full = get_request_size() == 0;
   // A correction shows after one round trip, and no sooner than the next probe.
   const double period = std::max({latency, to_seconds(kProbeInterval), kProbeIntervalBytes / rate_});
@@ -85,6 +91,14 @@ void PullWindow::record_reply(const Request& request, const Delays& delays) {
   window_bytes_ += byte_count * std::clamp(step, -kMaximumStep, is_full ? kMaximumAcceleration : 0);
   const double minimum = std::max({kMinimumFragmentBytes, get_fragment_size() * share_, starvation_floor_bytes_});
   window_bytes_ = std::min(std::max(window_bytes_, minimum), kMaximumWindowBytes);
+}
+
+void PullWindow::record_probe(std::optional<Duration> queue_delay) {
+  if (!queue_delay) return slack_seconds_.reset();
+  const double slack = slack_seconds_.value_or(kMaximumSlackSeconds);
+  const bool has_met_burst = *queue_delay > get_reply_target() * kBurstPart;
+  slack_seconds_ =
+      std::min(has_met_burst ? slack * kSlackDecrease : slack + kSlackIncreaseSeconds, kMaximumSlackSeconds);
 }
 
 void PullWindow::set_share(double share, std::uint64_t sibling_rate, bool is_starved) {

@@ -31,13 +31,17 @@ class PullWindow {
   // Precedes release_request.
   void record_reply(const Request& request, const Delays& delays);
 
+  // Reports the result of a probe, or nullopt while probes get no replies.
+  void record_probe(std::optional<Duration> queue_delay);
+
   // `share` is this node's part of the host's rate, and `sibling_rate` what the host's other nodes receive. If
   // `is_starved`, tenants leave transfers too little of the link, and the window grows despite the queue.
   void set_share(double share, std::uint64_t sibling_rate, bool is_starved);
   // Forgets the rate, which may change while the link is idle.
   void restart();
 
-  // The values of Delays::queue_delay and Delays::reply_delay above which the window shrinks.
+  // The values of Delays::queue_delay and Delays::reply_delay above which the window shrinks. The second is
+  // a minimum.
   Duration get_queue_target() const;
   Duration get_reply_target() const;
   std::uint64_t get_rate() const { return static_cast<std::uint64_t>(rate_); }  // Bytes per second.
@@ -54,6 +58,7 @@ class PullWindow {
   double window_bytes_ = kInitialWindowBytes;
   double acceleration_ = kMaximumAcceleration;  // Growth per round trip.
   double starvation_floor_bytes_ = 0;
+  std::optional<double> slack_seconds_;  // Added to the reply target. Absent without probes.
   double share_ = 1;
   double rate_ = kInitialRate;
   double sibling_rate_ = 0;

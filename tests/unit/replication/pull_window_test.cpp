@@ -200,6 +200,16 @@ TEST_F(PullWindowTest, DelaysOfTheSourcesThreadsDoNotCloseTheWindow) {
   EXPECT_LT(get_p99_latency() / 1us, 2500);
 }
 
+TEST_F(PullWindowTest, SourcesThatWaitLongForACpuDoNotCloseTheWindow) {
+  create_nodes(10'000 * kMegabit, 200us, 1);
+  for (TestNode& source : sources_) source.max_thread_delay = 12ms;
+  start_tenant(100, 1ms);
+  start_all_flows();
+  simulator_.run_for(500ms);
+  EXPECT_GT(measure_utilization(1s), 0.6);
+  EXPECT_LT(get_p99_latency() / 1us, 3000);
+}
+
 TEST_F(PullWindowTest, JitterAboveTheTargetDoesNotCloseTheWindow) {
   create_nodes(1000 * kMegabit, 3ms, 1, 2ms);
   start_all_flows();
