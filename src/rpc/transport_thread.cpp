@@ -6,6 +6,7 @@
 
 #include "io/background.h"
 #include "io/mailbox.h"
+#include "io/thread_load.h"
 
 namespace fhv {
 namespace {
@@ -18,7 +19,7 @@ class CallingThread final : public TransportThread {
   explicit CallingThread(Transport& transport) : transport_(transport) {}
   void post(Function function) override { function(transport_); }
   void post_reply(std::move_only_function<void()> function) override { function(); }
-  Duration get_cpu_time() override { return {}; }
+  Duration get_runnable_time() override { return {}; }
 
  private:
   Transport& transport_;
@@ -42,18 +43,13 @@ class SeparateThread final : public TransportThread {
       EventLoop loop(std::move(descriptors));
       loop.run(run_functions(factory()));
     });
-    ::pthread_getcpuclockid(thread_.native_handle(), &clock_);
     return true;
   }
 
   void post(Function function) override { mailbox_.push(std::move(function)); }
   void post_reply(std::move_only_function<void()> function) override { parent_loop_.post(std::move(function)); }
 
-  Duration get_cpu_time() override {
-    timespec time{};
-    ::clock_gettime(clock_, &time);
-    return 1s * time.tv_sec + 1ns * time.tv_nsec;
-  }
+  Duration get_runnable_time() override { return get_thread_runnable_time(); }
 
  private:
   Task<> run_functions(std::unique_ptr<Transport> transport) {
@@ -68,7 +64,6 @@ class SeparateThread final : public TransportThread {
   EventLoop& parent_loop_ = EventLoop::get_current();
   Mailbox<Function> mailbox_;  // An empty function ends the thread.
   std::move_only_function<void()> on_stop_;
-  clockid_t clock_{};
   std::jthread thread_;
 };
 

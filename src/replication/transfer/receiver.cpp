@@ -8,7 +8,7 @@ namespace fhv {
 namespace {
 
 // A lane receives 1 to 2 GiB/s.
-constexpr std::size_t kMaxLaneCount = 6;
+constexpr std::size_t kMaxLaneCount = 6;  // Per host.
 constexpr std::size_t kCpusPerLane = 4;
 constexpr Duration kLoadInterval = 20ms;
 // A lane is added above the first mean load, and removed if the others would stay below the second.
@@ -46,7 +46,8 @@ class Receiver::Lane {
 
   std::uint64_t get_pending_bytes() const { return pending_bytes_; }
   std::uint64_t get_rate() const { return rate_; }
-  Duration get_cpu_time() const { return thread_->get_cpu_time(); }
+  // The recent fraction of the time in which the thread had work.
+  double get_load() const { return load_; }
 
  private:
   // Only for the thread.
@@ -54,6 +55,8 @@ class Receiver::Lane {
     explicit State(Transport& transport) : fetcher(transport, window) {}
     PullWindow window;
     Fetcher fetcher;
+    Instant load_time;
+    Duration runnable_time{};  // At load_time.
     TaskScope scope;
   };
 
@@ -61,15 +64,25 @@ class Receiver::Lane {
     Result<FetchedPayload> result = co_await state_->fetcher.fetch_payload(order);
     rate_ = state_->window.get_rate();
     pending_bytes_ -= order->size;
+    measure_load();
     replier_.post_reply([complete = std::move(complete), result = std::move(result),
                          latency = state_->fetcher.get_latency(order->source_name)]() mutable {
       complete(std::move(result), latency);
     });
   }
 
+  void measure_load() {
+    const Instant now = get_time();
+    if (now < state_->load_time + kLoadInterval) return;
+    const Duration runnable_time = replier_.get_runnable_time();
+    load_ = std::chrono::duration<double>(runnable_time - std::exchange(state_->runnable_time, runnable_time)) /
+            (now - std::exchange(state_->load_time, now));
+  }
+
   std::unique_ptr<TransportThread> thread_;
   TransportThread& replier_ = *thread_;
   std::optional<State> state_;
+  std::atomic<double> load_ = 0;
   std::atomic<std::uint64_t> pending_bytes_ = 0;
   std::atomic<std::uint64_t> rate_ = PullWindow().get_rate();
 };
@@ -107,17 +120,19 @@ Receiver::Lane* Receiver::choose_lane() {
   return std::ranges::min_element(lanes_ | std::views::take(active_count_), {}, &Lane::get_pending_bytes)->get();
 }
 
+// On a host without spare CPUs every lane seems saturated. The nodes then share the CPUs as they share the link, so the
+// one with a huge volume does not end last.
 void Receiver::adjust_lane_count() {
-  static const std::size_t max_count = std::clamp<std::size_t>(count_available_cpus() / kCpusPerLane, 1, kMaxLaneCount);
-  Duration cpu_time{};
-  for (const auto& lane : lanes_) cpu_time += lane->get_cpu_time();
-  const Instant now = get_time();
-  const double load = std::chrono::duration<double>(cpu_time - std::exchange(cpu_time_, cpu_time)) /
-                      (now - std::exchange(load_time_, now));
+  static const std::size_t host_count = std::min(count_available_cpus() / kCpusPerLane, kMaxLaneCount);
+  const std::size_t max_count =
+      std::max(static_cast<std::size_t>(share_ * (static_cast<double>(host_count) + 0.5)), 1UZ);
+  load_time_ = get_time();
+  double load = 0;
+  for (const auto& lane : lanes_ | std::views::take(active_count_)) load += lane->get_load();
   const auto count = static_cast<double>(active_count_);
   if (load > kMaxLaneLoad * count && active_count_ < max_count) {
     ++active_count_;
-  } else if (load < kMinLaneLoad * (count - 1)) {
+  } else if (load < kMinLaneLoad * (count - 1) || active_count_ > max_count) {
     --active_count_;
   } else {
     return;

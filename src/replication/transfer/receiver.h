@@ -38,8 +38,7 @@ class Receiver {
   Transport& transport_;
   std::vector<std::unique_ptr<Lane>> lanes_;
   std::size_t active_count_ = 1;  // Only the first lanes get new payloads.
-  Instant load_time_;
-  Duration cpu_time_{};  // Of all lanes, at load_time_.
+  Instant load_time_;             // Of the last adjustment.
   double share_ = 1;
   std::uint64_t sibling_rate_ = 0;
   bool is_starved_ = false;
