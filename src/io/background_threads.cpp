@@ -15,7 +15,7 @@ namespace fhv {
 namespace {
 
 // A thread carries 1 to 3 GiB/s.
-constexpr std::size_t kMaxThreadCount = 4;
+constexpr std::size_t kMaxThreadCount = 6;
 constexpr std::size_t kCpusPerThread = 2;
 
 // The current interval of a background thread, and the load of a step in the previous one.

@@ -41,6 +41,8 @@ Traffic get_thread_foreground_traffic();
 // To be called for each frame that a connection sends or receives.
 inline void report_frame(Channel channel, MessageEvent event) {
   if (is_foreground(channel)) Scheduler::get_current().record_foreground_message(event);
+  // Polling would take the CPUs, or their other hardware threads, from a fast transfer.
+  if (channel == Channel::background) Scheduler::get_current().record_deep_queue();
 }
 
 // Sets header.body_size. Precondition: `body` has at most kMaxFrameBodySize bytes.

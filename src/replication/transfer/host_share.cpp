@@ -8,6 +8,7 @@ namespace {
 constexpr Duration kPollInterval = 100ms;
 // Tenants go first until they receive this many times as much as the transfers.
 constexpr std::uint64_t kStarvationRatio = 4;
+constexpr std::uint64_t kLightLoadDivisor = 128;
 
 std::vector<std::string> list_siblings(const std::vector<NodeEntry>& nodes, const std::string& node_name) {
   std::vector<std::string> names;
@@ -55,10 +56,13 @@ Task<> run_host_share(Transport& transport, std::string node_name, std::function
     states.front() = get_state();
     const std::uint64_t foreground_bytes = siblings.foreground_bytes + states.front().foreground_bytes;
     const std::uint64_t bulk_bytes = (siblings.rate + states.front().rate) / (1s / kPollInterval);
-    const bool is_starved = std::exchange(previous_count, states.size()) == states.size() &&
-                            foreground_bytes > previous_foreground_bytes + kStarvationRatio * bulk_bytes;
+    const bool is_comparable = std::exchange(previous_count, states.size()) == states.size();
+    const std::uint64_t tenant_bytes = foreground_bytes - std::min(foreground_bytes, previous_foreground_bytes);
+    TenantLoad tenant_load = TenantLoad::busy;
+    if (is_comparable && tenant_bytes > kStarvationRatio * bulk_bytes) tenant_load = TenantLoad::starving;
+    if (is_comparable && tenant_bytes * kLightLoadDivisor < bulk_bytes) tenant_load = TenantLoad::light;
     previous_foreground_bytes = foreground_bytes;
-    set_share(compute_share(states), siblings.rate, is_starved);
+    set_share(compute_share(states), siblings.rate, tenant_load);
     // The nodes of a host read one clock, so they poll together.
     co_await sleep_until(start + kPollInterval - start.time_since_epoch() % kPollInterval);
   }

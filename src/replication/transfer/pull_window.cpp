@@ -13,8 +13,8 @@ constexpr double kQueueFragmentCount = 0.75;
 // The same for a reply's whole delay. It bounds the bursts that reach the link when a late thread catches up.
 constexpr double kReplySeconds = 1e-3;
 constexpr double kReplyFragmentCount = 10;
-// A wait for a CPU delays a reply whatever the window is, so on a busy host that bound would close the window. It is
-// therefore relaxed by up to this time while the probes meet no such burst.
+// A wait for a CPU delays a reply whatever the window is, so that bound also makes transfers yield scarce CPUs. Without
+// busy tenants, it is relaxed by up to this time while the probes meet no burst (journal/transfer-streams.md).
 constexpr double kMaximumSlackSeconds = 16e-3;
 constexpr double kSlackIncreaseSeconds = 100e-6, kSlackDecrease = 0.5;
 constexpr double kBurstPart = 0.5;  // Of the reply target.
@@ -74,8 +74,8 @@ void PullWindow::record_reply(const Request& request, const Delays& delays) {
   const double scale = std::min(share_ * (rate_ + sibling_rate_) / rate_, kMaximumScale);
   const double queue_target = scale * to_seconds(get_queue_target());
   const double queue_delay = to_seconds(delays.queue_delay);
-  const double reply_error =
-      scale * to_seconds(get_reply_target()) + slack_seconds_.value_or(0) - to_seconds(delays.reply_delay);
+  const double slack = tenant_load_ == TenantLoad::light ? slack_seconds_.value_or(0) : 0;
+  const double reply_error = scale * to_seconds(get_reply_target()) + slack - to_seconds(delays.reply_delay);
   const bool is_full = get_request_size() == 0;
   // A correction shows after one round trip, and no sooner than the next probe.
   const double period = std::max({latency, to_seconds(kProbeInterval), kProbeIntervalBytes / rate_});
@@ -101,8 +101,9 @@ void PullWindow::record_probe(std::optional<Duration> queue_delay) {
       std::min(has_met_burst ? slack * kSlackDecrease : slack + kSlackIncreaseSeconds, kMaximumSlackSeconds);
 }
 
-void PullWindow::set_share(double share, std::uint64_t sibling_rate, bool is_starved) {
-  const bool needs_floor = is_starved && get_request_size() == 0;
+void PullWindow::set_share(double share, std::uint64_t sibling_rate, TenantLoad tenant_load) {
+  tenant_load_ = tenant_load;
+  const bool needs_floor = tenant_load == TenantLoad::starving && get_request_size() == 0;
   starvation_floor_bytes_ =
       needs_floor ? window_bytes_ * kStarvationFactor : starvation_floor_bytes_ / kStarvationFactor;
   share_ = share;

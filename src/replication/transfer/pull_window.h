@@ -5,6 +5,13 @@
 
 namespace fhv {
 
+// What a host's tenants receive, compared with its transfers.
+enum class TenantLoad : std::uint8_t {
+  light,     // Almost nothing.
+  busy,      // A late reply may mean that they wait for a CPU too.
+  starving,  // They leave transfers too little of the link, so the window grows despite the queue.
+};
+
 // One node's part of the bytes that its host may have requested and not yet received. It holds the queue in front of
 // the host's link at a short target, so bulk data waits in the sources' memory and not in a switch. Performs no I/O.
 class PullWindow {
@@ -34,9 +41,8 @@ class PullWindow {
   // Reports the result of a probe, or nullopt while probes get no replies.
   void record_probe(std::optional<Duration> queue_delay);
 
-  // `share` is this node's part of the host's rate, and `sibling_rate` what the host's other nodes receive. If
-  // `is_starved`, tenants leave transfers too little of the link, and the window grows despite the queue.
-  void set_share(double share, std::uint64_t sibling_rate, bool is_starved);
+  // `share` is this node's part of the host's rate, and `sibling_rate` what the host's other nodes receive.
+  void set_share(double share, std::uint64_t sibling_rate, TenantLoad tenant_load);
   // Forgets the rate, which may change while the link is idle.
   void restart();
 
@@ -59,6 +65,7 @@ class PullWindow {
   double acceleration_ = kMaximumAcceleration;  // Growth per round trip.
   double starvation_floor_bytes_ = 0;
   std::optional<double> slack_seconds_;  // Added to the reply target. Absent without probes.
+  TenantLoad tenant_load_ = TenantLoad::light;
   double share_ = 1;
   double rate_ = kInitialRate;
   double sibling_rate_ = 0;

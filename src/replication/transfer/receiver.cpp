@@ -8,7 +8,7 @@ namespace fhv {
 namespace {
 
 // A lane receives 1 to 2 GiB/s.
-constexpr std::size_t kMaxLaneCount = 6;  // Per host.
+constexpr std::size_t kMaxLaneCount = 8;  // Per host.
 constexpr std::size_t kCpusPerLane = 4;
 constexpr Duration kLoadInterval = 20ms;
 // A lane is added above the first mean load, and removed if the others would stay below the second.
@@ -140,10 +140,10 @@ void Receiver::adjust_lane_count() {
   divide_share();
 }
 
-void Receiver::set_share(double share, std::uint64_t sibling_rate, bool is_starved) {
+void Receiver::set_share(double share, std::uint64_t sibling_rate, TenantLoad tenant_load) {
   share_ = share;
   sibling_rate_ = sibling_rate;
-  is_starved_ = is_starved;
+  tenant_load_ = tenant_load;
   divide_share();
 }
 
@@ -151,9 +151,9 @@ void Receiver::set_share(double share, std::uint64_t sibling_rate, bool is_starv
 void Receiver::divide_share() {
   const std::uint64_t host_rate = get_host_rate();
   for (const auto& lane : lanes_ | std::views::take(active_count_)) {
-    lane->change_window([share = share_ / static_cast<double>(active_count_), is_starved = is_starved_,
+    lane->change_window([share = share_ / static_cast<double>(active_count_), tenant_load = tenant_load_,
                          other_rate = host_rate - std::min(host_rate, lane->get_rate())](PullWindow& window) {
-      window.set_share(share, other_rate, is_starved);
+      window.set_share(share, other_rate, tenant_load);
     });
   }
 }

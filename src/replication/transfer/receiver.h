@@ -19,7 +19,7 @@ class Receiver {
   Duration get_latency(const std::string& source_name) const;
 
   // As in PullWindow, for the whole node.
-  void set_share(double share, std::uint64_t sibling_rate, bool is_starved);
+  void set_share(double share, std::uint64_t sibling_rate, TenantLoad tenant_load);
   void restart();
   std::uint64_t get_rate() const;
   std::uint64_t get_host_rate() const { return get_rate() + sibling_rate_; }
@@ -41,7 +41,7 @@ class Receiver {
   Instant load_time_;             // Of the last adjustment.
   double share_ = 1;
   std::uint64_t sibling_rate_ = 0;
-  bool is_starved_ = false;
+  TenantLoad tenant_load_ = TenantLoad::light;
   std::shared_ptr<Latencies> latencies_ = std::make_shared<Latencies>();
 };
 
