@@ -83,6 +83,12 @@ TEST_P(BulkLinkTest, LackOfDescriptorsFailsOnlyTheConnection) {
   if (!kCanExhaustDescriptors) GTEST_SKIP() << "UBSan needs free descriptors";
   // The threads of an earlier test would free descriptors meanwhile.
   run_until([] { return list_bulk_thread_ids().empty(); });
+  // The server's echo thread must have started, since a new EventLoop raises the limit again.
+  const Future<Done> answered;
+  run_until([&] {
+    transport_->send_echo_request("n0", answered);
+    return answered.is_ready();
+  });
   const EchoRequest request{Bytes::copy_from("data")};
   ASSERT_TRUE(call_echo(*transport_, request, {}));
   rlimit original_limit{};
