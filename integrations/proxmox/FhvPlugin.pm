@@ -25,15 +25,21 @@ my $MAX_DISK_INDEX = 1023;
 my $GROWTH_TIMEOUT_SECONDS = 30;
 my $STATUS_CACHE_SECONDS = 60;    # The status daemon asks every 10 s, and the answer needs every node.
 
+# The server of a device must not stay in the caller's unit, since restarting pvedaemon would kill it. At a shutdown, it
+# stops after the guests and before the network.
+my @SCOPE_COMMAND = (qw(systemd-run --scope --quiet --collect --property=After=network-online.target),
+    '--property=Before=pve-guests.service pve-ha-lrm.service');
+
 my %status_by_storage;
 
 # Returns the JSON document of an `fhv` command, or undef if it fails with the error code $ignored_error.
 sub run_fhv_ignoring ($ignored_error, $scfg, @arguments) {
     my @command = ('fhv', @arguments, '--cluster', get_cluster_directory($scfg), '--json');
+    unshift @command, @SCOPE_COMMAND if $arguments[0] eq 'map' && -d '/run/systemd/system';
     my $pid = open(my $output, '-|') // die "cannot start fhv: $!\n";
     if ($pid == 0) {
         open(STDERR, '>', '/dev/null');    # The document has the error.
-        { exec {'fhv'} @command }
+        { exec {$command[0]} @command }
         POSIX::_exit(127);
     }
     my $text = do { local $/; <$output> };

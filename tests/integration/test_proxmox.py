@@ -12,9 +12,9 @@ DEVICE = "/dev/fhv/store/vm-103-disk-0"
 READ_BLOCK = f"dd if={DEVICE} bs=4k count=1 iflag=direct status=none | tr -d '\\0'"
 
 
-def call_plugin(host, method):
+def call_plugin(host, method, launcher=""):
     configuration = f'{{"fhv-prefix" => "pve", "fhv-cluster" => "{CLUSTER_DIRECTORY}"}}'
-    host.run(f"""{PERL} -MFhvPlugin -e '
+    host.run(f"""{launcher} {PERL} -MFhvPlugin -e '
         PVE::Storage::Custom::FhvPlugin->{method}("store", {configuration}, "vm-103-disk-0")'""")
 
 
@@ -41,3 +41,21 @@ def test_images_snapshots_templates_and_a_migration(cluster):
         assert destination.run(READ_BLOCK) == "destination"
         call_plugin(destination, "free_image")
     assert [volume["name"] for volume in cluster.scan()["volumes"]] == ["other.vm-100-disk-5"]
+
+
+def test_device_outlasts_the_service_that_has_activated_it(cluster):
+    cluster.create_volume("pve.vm-103-disk-0", size="1M")
+    with ClientHost(cluster) as host:
+        init_pid = host.run("""
+            mkdir /run/units; printf '[Unit]\\nDefaultDependencies=no\\n' >/run/units/empty.target
+            mount -t cgroup2 none /sys/fs/cgroup
+            SYSTEMD_UNIT_PATH=/run/units container=test unshare --pid --fork --mount-proc \\
+                /lib/systemd/systemd --unit=empty.target >/dev/null 2>&1 &
+            until [ -e /run/systemd/private ]; do sleep 0.1; done; pgrep --parent $!""")
+        host.run("ip address del 127.0.0.1/8 dev lo")  # systemd has added it, and it hides the cluster.
+        systemd_run = f"nsenter --target {init_pid} --pid --mount --root systemd-run"
+        call_plugin(host, "activate_volume", f"{systemd_run} --unit=daemon --setenv=PATH -p Type=oneshot "
+                                             "-p DefaultDependencies=no")
+        assert '"server_pid":null' not in host.run("fhv device list --json")
+        write_block(host, "content")
+        assert host.run(READ_BLOCK) == "content"
