@@ -35,3 +35,33 @@ both families in one change of the manifest. That is as atomic as the flush, so 
 - RocksDB deletes the tables of a failed ingestion. If only the directory's sync after the new `CURRENT` had failed, the index then lacked them and no longer opened. The file system now keeps every table while that outcome is unknown.
 - An ingestion reads the tables that it may overlap, so a damaged one failed the checkpoint and stopped the node. Such a commit now flushes.
 - The faults of ingestion in RocksDB 7.8 (pull requests 5958 and 10922) need unflushed writes, and the memtable is empty between commits.
+
+## What each change gains
+
+`bench/keys`, three alternating runs at a load average of 85 on 32 cores:
+
+| | bucket, million keys a second | CPU, µs per key | event loops of owner, mirror and destination, µs per key | tree, million keys a second |
+|---|---|---|---|---|
+| Before | 0.57, 0.62, 0.61 | 5.1 | 0.90, 0.70, 1.29 | 0.52, 0.51, 0.57 |
+| Scans, codec and comparison on workers | 0.79, 0.97, 0.85 | 4.5 | 0.06, 0.01, 0.50 | 0.67, 0.67, 0.66 |
+| With ingested checkpoints, and the streams that arrived meanwhile | 1.40, 1.28, 0.78 | 3.8 | 0.05, 0.01, 0.49 | 1.06, 0.91, 0.72 |
+
+Without the streams, one run with ingestion at a load average of 19 gave 1.75 million. The 185,000 objects a second of the problem came from another
+workload, and this benchmark never showed so few.
+
+## What remains
+
+The destination's loop is now busy throughout, so its 0.46 µs per key is a floor of 2.2 million keys a second. Its profile is flat: about a third each
+for the log record with its copies, for the write buffer, and for page faults, the value cache and the freeing of the batch.
+
+That loop is also why the neighbour's p99 misses its target. It rose from 0.5 ms to 1.5, 1.6, 3.7 and 4.6 ms in the four runs with spare CPUs. A write needs several
+passes, and each has a merge step of 0.13 ms. Two designs were not built:
+
+- The write buffer adopts a sorted run that a worker has laid out, and the log takes its bytes. Every lookup would search one more structure, and the value
+  cache would still need a step per key, since it also remembers absent keys.
+- Merges pause for the time of a step while tenants are active. That halves the rate of every real drain of keys.
+
+## Wrong guesses
+
+- The first neighbour wrote at depth 1 and counted from the due time. Its own backlog gave a p99 of 87 ms, and a search for a stall of the loop found none.
+- A file seemed to have three keys. It has four, with its position in the directory.

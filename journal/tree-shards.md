@@ -74,6 +74,9 @@ Each byte is written twice on two copies. `bench/trees links` gives these sustai
 
 One run of `bench/drain --shape skewed --nodes 20 --nodes-per-link 1 --link-rate 400mbit --copies 100 --data-size 3G` took 5.9 times the roofline
 while the bucket was still whole, since its 1.1 GB alone need 22.7 s of one link. With its ranges, the first run took 1.17 times.
+On 10 Gbit/s links with four nodes each, the two runs with spare CPUs took 1.17 and 1.15 times, with the links 95% busy, so the shape leaves no cause of its own there.
+With one node per such link (`--nodes 8 --nodes-per-link 1 --copies 100 --data-size 5G`), the roofline is 0.73 s, and two runs took 3.7 and 8.1 times that. Other work had
+most CPUs in both, so they do not show whether a node's event loop is the limit.
 
 ## Wrong guesses
 
