@@ -314,7 +314,10 @@ Task<Status> DiskClient::spread_attachment() {
   for (std::uint32_t index = 1; index < count_shards(root); ++index)
     fences.push_back(fence_shard(*volume_, get_shard_id(get_volume_id(), root, index), attachment));
   FHV_TRY(co_return, co_await await_first_failure(std::move(fences), kMaxConcurrentShardCount));
-  co_return co_await change_attachment(ConfirmFence{attachment.epoch});
+  FHV_TRY(co_return, co_await change_attachment(ConfirmFence{attachment.epoch}));
+  // The reply has the same epoch, and so is not adopted.
+  if (description_.attachment.unspread_epoch <= attachment.epoch) description_.attachment.unspread_epoch = 0;
+  co_return Status();
 }
 
 Task<Status> DiskClient::share_volume() { return change_attachment(Share{holder_}); }

@@ -35,6 +35,7 @@ Json format_attachment(const AttachmentReport& report) {
           {"second_holder", format_nullable(report.attachment.second_holder)},
           {"fenced_holders", report.attachment.fenced_holders},
           {"epoch", report.attachment.epoch},
+          {"complete", report.attachment.unspread_epoch == 0},
           {"export", format_nullable(report.export_name)}};
 }
 

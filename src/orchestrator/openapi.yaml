@@ -605,13 +605,14 @@ components:
         application/json:
           schema:
             type: object
-            required: [name, holder, second_holder, fenced_holders, epoch, export]
+            required: [name, holder, second_holder, fenced_holders, epoch, complete, export]
             properties:
               name: {type: string}
               holder: {type: [string, "null"]}
               second_holder: {type: [string, "null"]}
               fenced_holders: {$ref: "#/components/schemas/Names"}
               epoch: {type: integer}
+              complete: {type: boolean, description: Whether the latest fence has reached every shard.}
               export: {type: [string, "null"], description: The NBD export name that never opens other content.}
     Export:
       description: The tree's export rules. The first one that matches a client applies.

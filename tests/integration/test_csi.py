@@ -16,6 +16,8 @@ from harness.client_host import ClientHost
 from harness.environment import REPOSITORY
 
 sys.path.append(str(REPOSITORY / "integrations/csi"))
+from fhv_csi.commands import Fhv  # noqa: E402
+from fhv_csi.controller import Controller  # noqa: E402
 from fhv_csi.mounts import prepare_file_system  # noqa: E402
 from fhv_csi.protocol import MESSAGE_CLASSES, METHODS, PACKAGE, AccessMode, CsiError  # noqa: E402
 from fhv_csi.server import CallGuard  # noqa: E402
@@ -179,6 +181,27 @@ def test_invalid_requests_change_nothing(cluster, driver):
     assert sorted(volume["name"] for volume in cluster.scan()["volumes"]) == ["bucket", disk]
     assert cluster.run_json("snapshot", "list", disk)["snapshots"] == []
     assert driver.socket_path.stat().st_mode & 0o077 == 0
+
+
+def test_delayed_publication_does_not_readmit_a_fenced_holder(cluster):
+    class DelayedFhv(Fhv):
+        def run_command(self, *arguments, **options):
+            reply = super().run_command(*arguments, **options)
+            if arguments[:2] == ("attachment", "show"):
+                publish_disk(Fhv, "csi/second")
+            return reply
+
+    def publish_disk(fhv_class, node_id):
+        request = MESSAGE_CLASSES["ControllerPublishVolumeRequest"](volume_id="disk", node_id=node_id,
+                                                                    volume_capability=RAW)
+        controller = Controller(fhv_class(str(cluster.binary), str(cluster.directory)))
+        return controller.controller_publish_volume(request)["publish_context"][0]["value"]
+
+    cluster.run("volume", "create", "disk", "--kind", "block", "--size", "2G", "--shard-size", "1G")
+    first_holder = publish_disk(Fhv, "csi/first")
+    publish_disk(DelayedFhv, "csi/first")
+    attachment = cluster.run_json("attachment", "show", "disk")
+    assert attachment["holder"].startswith("csi/second/") and attachment["fenced_holders"] == [first_holder]
 
 
 def test_publications_of_one_volume_do_not_overlap():

@@ -70,10 +70,11 @@ def test_refused_creation_renames_no_bucket(cluster):
 @pytest.mark.parametrize("command", [("take", "disk", "--holder", "h2"), ("release", "disk")], ids=lambda c: c[0])
 def test_takeover_that_misses_a_shard_fails(cluster, command):
     create_sharded_disk(cluster, SEPARATE_COPIES)
-    cluster.run("attachment", "take", "disk", "--holder", "h1")
+    assert cluster.run_json("attachment", "take", "disk", "--holder", "h1")["complete"]
     detach_second_shard(cluster)
     assert "repeat the command" in cluster.run("attachment", *command, expected_status=FAILED).stderr
-    assert cluster.run_json("attachment", "show", "disk")["fenced_holders"] == ["h1"]
+    attachment = cluster.run_json("attachment", "show", "disk")
+    assert (attachment["fenced_holders"], attachment["complete"]) == (["h1"], False)
 
 
 def test_failed_take_for_the_current_holder_does_not_block_it(cluster):

@@ -131,11 +131,13 @@ class Controller:
         check_capability(kind, request.volume_capability)
         if kind != "block" or is_read_only(request.volume_capability):
             return {}
-        holder = self.fhv.run_command("attachment", "show", request.volume_id)["holder"]
-        if not holder or get_node_id(holder) != request.node_id:
+        attachment = self.fhv.run_command("attachment", "show", request.volume_id)
+        holder = attachment["holder"]
+        # A takeover never names an existing holder, which it would readmit if it were delayed past another one. No
+        # device has the name of an incomplete takeover.
+        if not holder or get_node_id(holder) != request.node_id or not attachment["complete"]:
             holder = f"{request.node_id}/{secrets.token_hex(8)}"
-        # It is repeated for the current holder too, since an interrupted one may not have reached every shard.
-        self.fhv.run_command("attachment", "take", request.volume_id, f"--holder={holder}")
+            self.fhv.run_command("attachment", "take", request.volume_id, f"--holder={holder}")
         return {"publish_context": [{"key": HOLDER_KEY, "value": holder}]}
 
     def controller_unpublish_volume(self, request: Message) -> Reply:
