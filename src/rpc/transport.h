@@ -182,10 +182,11 @@ class Dispatcher {
   // order and without a further check of the credential. So the request must name a short-lived secret.
   template <typename Request, typename Handler>
   void add_bulk_handler(Handler handler) {
-    add_handler<Request>(Identity::Role::administrator,
-                         [handler](Request request, const Identity&) -> Task<Result<typename Request::Reply>> {
-                           co_return handler(std::move(request));
-                         });
+    constexpr auto kCallHandler = [](Handler copy, Request request,
+                                     const Identity&) -> Task<Result<typename Request::Reply>> {
+      co_return copy(std::move(request));
+    };
+    add_handler<Request>(Identity::Role::administrator, std::bind_front(kCallHandler, handler));
     bulk_routes_[static_cast<std::uint16_t>(Request::kMethod)] = [handler](const Bytes& body) -> Result<ByteChain> {
       Result<Request> request = decode<Request>(body);
       if (!request) return std::unexpected(std::move(request.error()));
