@@ -28,7 +28,7 @@ bool InventoryProtocol::has_quorum(const InventoryEditor& editor) const {
 void InventoryProtocol::expand_start(int index) {
   for (std::uint8_t version = 1; version <= kMaxInventoryVersion; ++version) {
     if (version > 1 && state_.published_edits.at(version - 1) == 0) break;
-    for (std::uint8_t ballot = 1; ballot <= options_.inventory_ballot_limit; ++ballot) {
+    for (std::uint8_t ballot = 1; ballot <= static_cast<std::uint8_t>(options_.inventory_ballot_limit); ++ballot) {
       if (has_node(state_.used_ballots, ballot)) continue;
       InventoryState& next = add_transition("editor starts a ballot for version", kNoNode, version);
       next.used_ballots |= 1 << ballot;

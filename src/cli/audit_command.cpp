@@ -47,6 +47,7 @@ Task<Status> run_audit(const Arguments& arguments, Transport& transport) {
     co_return Status();
   }
   std::vector<TableRow> rows;
+  rows.reserve(page.events.size());
   for (const AuditEvent& event : page.events) {
     rows.push_back({fmt::format("{:%FT%T}Z", fmt::gmtime(static_cast<std::time_t>(event.unix_ms / 1000))),
                     describe_actor(event), std::string(get_outcome_name(event)),

@@ -57,6 +57,7 @@ using EntryEdit = std::function<Status(std::vector<NodeEntry>& nodes, std::vecto
 bool is_published(const Arguments& arguments, const Inventory& inventory) {
   if (inventory.is_pinned || inventory.nodes.empty() || LocalCluster::exists(arguments.cluster_directory)) return false;
   std::uint64_t version = inventory.published_version;
+  // NOLINTNEXTLINE(*-capturing-lambda-coroutines): the closure outlives its tasks.
   const auto read_version = [&](Transport& transport) -> Task<Status> {
     version = transport.get_inventory_version();
     co_return Status();
@@ -71,6 +72,7 @@ Status edit_inventory(const Arguments& arguments, std::string_view outcome, cons
     FHV_TRY(return, edit(nodes, std::ranges::find(nodes, name, &NodeEntry::name)));
     return nodes;
   };
+  // NOLINTNEXTLINE(*-capturing-lambda-coroutines): the closure outlives its tasks.
   const auto publish_edit = [&](Transport& transport) -> Task<Status> {
     FHV_TRY_VALUE(co_return, published, co_await publish_inventory(transport, [&](const PublishedInventory& base) {
                     return change_nodes(base.nodes);

@@ -73,6 +73,7 @@ Status run_publish(const Arguments& arguments) {
   FHV_TRY(return, check_cluster_directory(arguments.cluster_directory, Identity::Role::administrator));
   const Result<Inventory> local = load_inventory(arguments.cluster_directory);
   if (!local) return make_failure(local.error());
+  // NOLINTNEXTLINE(*-capturing-lambda-coroutines): the closure outlives its tasks.
   const auto publish = [&](Transport& transport) -> Task<Status> {
     FHV_TRY_VALUE(co_return, published,
                   co_await publish_file(arguments, transport, *local, arguments.has_value("--force")));

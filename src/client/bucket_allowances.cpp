@@ -38,6 +38,7 @@ Task<Result<std::uint64_t>> recall_allowances(VolumeClient& root) {
   FHV_TRY_VALUE(co_return, status, co_await run_operation(root, DescribeRange{}));
   std::uint64_t used_bytes = 0;
   if (!status.is_metered) co_return used_bytes;
+  // NOLINTNEXTLINE(*-capturing-lambda-coroutines): the closure outlives its tasks.
   const RangeVisitor recall_allowance = [&](std::uint32_t, VolumeClient& shard) -> Task<Status> {
     FHV_TRY_VALUE(co_return, shard_bytes, co_await return_allowance(root, shard));
     used_bytes += shard_bytes;

@@ -42,6 +42,7 @@ Task<Status> visit_ranges(VolumeClient& root, const RangeVisitor& visit_range) {
 
 Task<Result<std::map<std::uint32_t, RangeStatus>>> describe_ranges(VolumeClient& root) {
   std::map<std::uint32_t, RangeStatus> statuses;
+  // NOLINTNEXTLINE(*-capturing-lambda-coroutines): the closure outlives its tasks.
   const RangeVisitor describe_range = [&](std::uint32_t index, VolumeClient& range) -> Task<Status> {
     FHV_TRY_VALUE(co_return, status, co_await run_operation(range, DescribeRange{}));
     statuses[index] = std::move(status);
@@ -61,6 +62,7 @@ Task<Result<std::vector<RangeEntry>>> read_range_directory(VolumeClient& root) {
 }
 
 Task<Result<BucketInfo>> add_range_totals(VolumeClient& root, BucketInfo totals) {
+  // NOLINTNEXTLINE(*-capturing-lambda-coroutines): the closure outlives its tasks.
   const RangeVisitor add_totals = [&](std::uint32_t, VolumeClient& shard) -> Task<Status> {
     FHV_TRY_VALUE(co_return, info, co_await run_operation(shard, GetBucket{}));
     totals.object_count += info.object_count;

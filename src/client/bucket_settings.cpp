@@ -6,6 +6,7 @@ namespace {
 // Yields `ok` only if the root is closed.
 Task<Result<Outcome>> finish_closing(VolumeClient& root, KeyId key, SettingsEpoch attempt) {
   bool are_all_prepared = true;
+  // NOLINTNEXTLINE(*-capturing-lambda-coroutines): the closure outlives its tasks.
   const RangeVisitor prepare_shard = [&](std::uint32_t, VolumeClient& shard) -> Task<Status> {
     FHV_TRY_VALUE(co_return, prepared_attempt, co_await copy_settings(root, shard));
     are_all_prepared &= prepared_attempt == attempt;
@@ -33,6 +34,7 @@ Task<Result<std::optional<SettingsEpoch>>> copy_settings(VolumeClient& root, Vol
 
 // The reply to the change has made the map current. A later shard gets the settings before its first slice.
 Task<Status> publish_settings(VolumeClient& root) {
+  // NOLINTNEXTLINE(*-capturing-lambda-coroutines): the closure outlives its tasks.
   const RangeVisitor update_shard = [&](std::uint32_t, VolumeClient& shard) -> Task<Status> {
     FHV_TRY(co_return, co_await copy_settings(root, shard));
     co_return Status();

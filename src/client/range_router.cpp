@@ -76,6 +76,7 @@ Task<Status> RangeRouter::query_directory() {
 }
 
 Task<Status> RangeRouter::query_all_ranges() {
+  // NOLINTNEXTLINE(*-capturing-lambda-coroutines): the closure outlives its tasks.
   const RangeVisitor describe_visited = [this](std::uint32_t index, VolumeClient&) -> Task<Status> {
     FHV_TRY(co_return, co_await describe_range(index));
     co_return Status();

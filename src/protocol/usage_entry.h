@@ -1,7 +1,5 @@
 #pragma once
 
-#include <utility>
-
 // What one node has served to one tenant since its disk was formatted, as an administrative entry. Only that node adds
 // to it, and no move, split or deletion of a volume touches it, so the sum over all nodes counts nothing twice.
 

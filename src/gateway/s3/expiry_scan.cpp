@@ -21,6 +21,7 @@ struct Scan {
 // work.
 Task<Status> check_bucket(Scan& scan, const Configuration& configuration) {
   RoutedVolume probe(scan.routing, {}, configuration);
+  // NOLINTNEXTLINE(*-capturing-lambda-coroutines): the closure outlives its tasks.
   const bucket::RangeVisitor check_range = [&](std::uint32_t index, VolumeClient& probed_range) -> Task<Status> {
     FHV_TRY_VALUE(co_return, state, co_await bucket::execute_operation(probed_range, bucket::GetBucket{}));
     const std::optional<std::uint64_t> lifecycle_delay_ms = state.reply.lifecycle_delay_ms;

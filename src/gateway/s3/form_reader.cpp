@@ -113,7 +113,8 @@ Task<S3Result<Bytes>> FormReader::read_chunk(std::size_t max_length) {
   if (end == std::string::npos && unread_size_ == 0 && buffer_.size() < max_length + delimiter_.size())
     co_return make_s3_error(kMalformedPostRequest, "The form ends within its file.");
   const std::size_t size = std::min(end, max_length);
-  if ((file_size_ += size) > range_.maximum) co_return reject_large_file(range_.maximum);
+  file_size_ += size;
+  if (file_size_ > range_.maximum) co_return reject_large_file(range_.maximum);
   if (size == 0) FHV_TRY(co_return, co_await finish_file());
   Bytes chunk = Bytes::copy_from(std::string_view(buffer_).substr(0, size));
   buffer_.erase(0, size);

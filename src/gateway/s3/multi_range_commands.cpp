@@ -17,12 +17,14 @@ Task<S3Status> run_per_range(BucketHandle& bucket, std::vector<std::string> keys
   for (std::string& key : keys) parts[router.find_range(key)].push_back(std::move(key));
   std::optional<ProofBatch> batch;
   if (parts.size() > 1 && bucket.get_connection() != nullptr) batch.emplace(*bucket.get_connection(), parts.size());
+  // NOLINTNEXTLINE(*-capturing-lambda-coroutines): the closure outlives its tasks.
   const PartFunction run_in_batch = [&](std::vector<std::string> part) -> Task<S3Status> {
     S3Status status = co_await run_part(std::move(part));
     if (batch) batch->record_finished_task();
     co_return status;
   };
   std::vector<Task<S3Status>> tasks;
+  tasks.reserve(parts.size());
   for (auto& [index, part] : parts) tasks.push_back(run_in_batch(std::move(part)));
   S3Status result;
   // SlowDown says that nothing has changed, so any other error takes precedence.
@@ -59,6 +61,7 @@ Task<S3Result<bool>> offer_range_bases(BucketHandle& bucket, CallerConnection& c
   if (keys.size() < 2) co_return false;
   if (!has_range_shards(bucket.get_volume()->get_configuration().properties)) co_return false;
   std::size_t range_count = 0;
+  // NOLINTNEXTLINE(*-capturing-lambda-coroutines): the closure outlives its tasks.
   const PartFunction offer_bases = [&](std::vector<std::string> part) -> Task<S3Status> {
     for (auto key = part.begin(); key != part.end(); ++range_count) {
       const bucket::FindBounds command{*key};
@@ -76,6 +79,7 @@ Task<S3Result<std::vector<bucket::DeleteObjects::Result>>> delete_keys(BucketHan
                                                                        bucket::DeleteObjects command,
                                                                        bool& has_deleted) {
   std::vector<bucket::DeleteObjects::Result> results(command.keys.size());
+  // NOLINTNEXTLINE(*-capturing-lambda-coroutines): the closure outlives its tasks.
   const PartFunction delete_part = [&](std::vector<std::string> keys) -> Task<S3Status> {
     std::vector<std::size_t> indexes;
     for (const std::string& key : keys) {

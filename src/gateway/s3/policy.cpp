@@ -87,7 +87,7 @@ S3Result<std::string> parse_action(const std::string& text) {
 
 S3Result<std::string> parse_resource(std::string_view bucket, const std::string& text) {
   if (text == "*") return text;
-  const std::string pattern = text.starts_with(kResourcePrefix) ? text.substr(kResourcePrefix.size()) : "";
+  std::string pattern = text.starts_with(kResourcePrefix) ? text.substr(kResourcePrefix.size()) : "";
   if (matches_wildcards(pattern.substr(0, pattern.find('/')), bucket)) return pattern;
   return make_s3_error(kMalformedPolicy, "The resource '{}' is not {}{} or its objects.", text, kResourcePrefix,
                        bucket);

@@ -95,6 +95,7 @@ S3Result<Bytes> convert_document(Context& context, std::string_view name, std::s
 // A range that this misses is left to run_expiry_scans.
 Task<> start_lifecycle_passes(Context& context) {
   const std::shared_ptr<VolumeClient> root = context.bucket.get_volume();
+  // NOLINTNEXTLINE(*-capturing-lambda-coroutines): the closure outlives its tasks.
   const bucket::RangeVisitor start_pass = [&](std::uint32_t, VolumeClient& range) -> Task<Status> {
     context.gateway.lifecycle.schedule_pass({root, &range}, 0);
     co_return Status();

@@ -47,7 +47,8 @@ Task<Result<SettingsCache::Settings>> SettingsCache::read_settings(VolumeClient&
   S3Result<BucketSettings> parsed =
       parse_settings(std::move(*reply), get_original_name(root.get_configuration().properties.name));
   if (!parsed) co_return make_error(ErrorCode::unsupported, "{}", parsed.error().message);
-  if ((stored_bytes_ += byte_count) > kMaxStoredBytes) {
+  stored_bytes_ += byte_count;
+  if (stored_bytes_ > kMaxStoredBytes) {
     settings_.clear();
     stored_bytes_ = byte_count;
   }

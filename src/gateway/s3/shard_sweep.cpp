@@ -84,6 +84,7 @@ Task<Status> mark_referenced_blobs(VolumeClient& root, Candidates& candidates) {
 
   std::map<std::uint32_t, bucket::BoundsVersion> listed_versions;
   bool has_listed = true;
+  // NOLINTNEXTLINE(*-capturing-lambda-coroutines): the closure outlives its tasks.
   const bucket::RangeVisitor mark_range = [&](std::uint32_t index, VolumeClient& range) -> Task<Status> {
     FHV_TRY_VALUE(co_return, status, co_await bucket::run_operation(range, bucket::DescribeRange{}));
     if (listed_versions.contains(index) && listed_versions[index] == status.state.version) co_return Status();
