@@ -138,4 +138,4 @@ just before the pause was added, and 3.1, 3.1 and 3.4 s in the end.
 | After 100 ms, the starts are four times as close | A simulated drain of 1,199 idle volumes takes 0.50 s instead of 0.97 |
 | A drain's move of 256 KiB or more is not queued for its handoff | Not measured by itself |
 
-None of this was run on separate hosts.
+On [100 hosts](rack-loss-on-separate-hosts.md#results-of-those-runs), the drain then moved 240 volumes a second instead of 35.

@@ -154,3 +154,15 @@ to each waited for a verdict of its own.
 
 The simulator showed a write of 4.1 s that needed two verdicts. Its owner froze after its vote for a move of the mirror. The old mirror's verdict
 only completed that move, and the new mirror began its own check afterwards. A prepared destination now checks the owner once the handoff is 0.4 s late.
+
+## A saturated peer
+
+Filling 100 hosts at full speed saturated the slowest, and gave two kinds of false verdict.
+
+| verdict | cause | change |
+|---|---|---|
+| By a saturated node, after 60 to 80 s, although the peer answered every echo | The probe had used its four attempts, so none was outstanding when the overload ended | An echo restarts such a probe |
+| Against a saturated node, after 2 to 13 s | Its echoes had a gap of 1.75 s | The gap may be 5 s once the probe has waited for 1.75 s beside echoes |
+
+A host whose packets queue for 1.75 s from the start still looks dead, and the limit of 3 s allows no longer wait. With both changes, the fill and the read-back of
+2,000 nodes still logged about 1,100 such verdicts. The drain and the outage between them logged none.

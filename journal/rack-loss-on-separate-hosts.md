@@ -65,7 +65,29 @@ one by one. Do the changes of the retry timeout, the verdicts and the catch-ups 
 
 In the third, the new slow-host detector caused thousands of failovers, and requests still took 7 s at the return. Do its stricter rules and the failover of idle volumes end both?
 
+## Results of those runs
+
+Each had 46,270 volumes with 112 GiB, written at full speed before the measurement, and about 12 GiB to drain. They used `bench/outage-hosts` with its defaults.
+
+| measure | second | third | fourth |
+|---|---|---|---|
+| Disks that failed during the fill | 12 | 0 | 0 |
+| Longest request to r1's volumes: outage; return, s | 3.9; 9.9 | 10.9; 7.0 | 3.4; 3.1 |
+| Unrelated p99: before; outage, ms | about 110; about 190 | 49; 116 | 54; 52 |
+| Unrelated volumes that changed generation | 433, while 656 moves of the balancer ran | 1,867 | 441 |
+| Drain, s | 59 | 65 | 59 |
+
+- The second run's errors were [a bug of the retry timeout](bug-slow_owner_expires_retry_timeout.md). Its drain had moved 88% of the volumes after 25 s, and the rest waited for r1.
+- In the third, the slow-host detector marked some host every 15 s. One mark fell 2 s before the outage, and left volumes whose only complete copy was in r1. Those took 10.9 s.
+  Its four NFS errors were the load generator's, which rejected the unawaited replies that the gateway sends.
+- In the fourth, 414 of the 441 first changed by a move before the drain and 13 during it, while the balancer ran. 14 were [false verdicts of two hosts](failure-detection.md#a-saturated-peer) that the fill had
+  saturated, also before the drain. No host was marked as slow.
+- The floor of a failover is 2.2 s: 0.4 s until a report, 1.75 s for the verdict, and the ballot. Both requests that exceeded 3 s in the outage had a member in the drained rack,
+  whose hosts the drain kept at 85% CPU. One ballot there took 0.7 s.
+
 ## The question of the full size
 
 One machine runs 1,008 nodes with 15,060 volumes through this scenario. It cannot hold 4,000 nodes, 250,000 volumes and 2,000 gateways. Do they start, does a
 scan take under 15 s with a rack silent, and does one orchestrator keep up with a drain of 37,000 roles? 200 hosts of 20 nodes are the fewest whose disks hold that.
+
+[full-size-run.md](full-size-run.md) has the answer.

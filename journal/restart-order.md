@@ -11,9 +11,9 @@ any during the outage. They were for volumes that had been idle and so had not f
 | option | result |
 |---|---|
 | Queue catch-ups with the node's other admitted work | Not built. Tenants shrink that window to two operations a second, and a member cannot vote before its catch-up |
-| A fixed window of eight, which a client's poll or a member's request bypasses | Chosen. In the simulator, the last of 400 volumes on a slow CPU serves within 1 s. On 100 hosts the longest request fell only to 7.0 s |
+| A fixed window of eight, which a client's poll or a member's request bypasses | Chosen. In the simulator, the last of 400 volumes on a slow CPU serves within 1 s instead of 26 s. On 100 hosts the longest request fell only to 7.0 s |
 | Fail over from a restarted copy that is slow | Not built. The restarted node may win the volume before the client arrives, and the client then waits for its handshake |
-| [Fail idle volumes over during a long outage](failure-detection.md#a-silent-rack) | Chosen too. No request then needs a returning node |
+| [Fail idle volumes over during a long outage](failure-detection.md#a-silent-rack) | Chosen too. The longest request fell to 3.1 s. With 20 nodes on each host it was 13.8 s, and 56 volumes exceeded 3 s. Probably their other nodes had had no request for that rack, and so had never checked it |
 
 The wrong guess was that the node's own catch-ups were the load. A host also accepts about 3,000 connections from the peers and gateways that
 have waited for it, at 1,000 a second. The connection that a waiting client needs is in that queue, and no order on the node can tell it from the others.
