@@ -83,6 +83,7 @@ Task<Status> RangeCoordinator::run_repair() {
   FenceRange fence{.restarts = true};
   std::vector<BoundsClaim> claims;
   std::map<std::uint32_t, std::pair<std::size_t, Generation>> fenced;  // The index of the claim, and the latest loss.
+  // NOLINTNEXTLINE(*-capturing-lambda-coroutines): the closure outlives its tasks.
   const RangeVisitor fence_range = [&](std::uint32_t index, VolumeClient& range) -> Task<Status> {
     FHV_TRY_VALUE(co_return, status, co_await run_operation(range, fence));
     if (index == 0) fence.epoch = status.state.fence;
@@ -96,6 +97,7 @@ Task<Status> RangeCoordinator::run_repair() {
   // This also confirms that the generation, and with it the map, has outlasted the fences.
   FHV_TRY(co_return, co_await publish_settings(root_));
   const std::vector<KeyBounds> bounds = repair_bounds(claims);
+  // NOLINTNEXTLINE(*-capturing-lambda-coroutines): the closure outlives its tasks.
   const RangeVisitor set_bounds = [&](std::uint32_t index, VolumeClient& range) -> Task<Status> {
     const SetBounds command{fence.epoch, fenced.at(index).second, bounds[fenced.at(index).first]};
     FHV_TRY_VALUE(co_return, status, co_await run_operation(range, command));

@@ -236,6 +236,7 @@ Task<std::vector<Status>> create_user_volumes(Transport& transport, std::vector<
   }
   std::vector<Status> results(requests.size());
   std::vector<Task<Status>> admissions;
+  admissions.reserve(creations.size());
   for (auto& [tenant, creation] : creations)
     admissions.push_back(admit_creation(transport, tenant, creation, requests, results));
   std::ignore = co_await await_first_failure(std::move(admissions), kMaxConcurrentTenantCount);

@@ -62,7 +62,8 @@ std::optional<std::vector<std::uint64_t>> hash_parts(const PayloadReader& payloa
         const std::string_view part = bytes.substr(0, sizes[checksums.size()] - hashed_size);
         hasher.add_bytes(part);
         bytes.remove_prefix(part.size());
-        if ((hashed_size += part.size()) < sizes[checksums.size()]) continue;
+        hashed_size += part.size();
+        if (hashed_size < sizes[checksums.size()]) continue;
         checksums.push_back(hasher.take_checksum());
         hashed_size = 0;
       }

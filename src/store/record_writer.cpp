@@ -61,7 +61,8 @@ Status RecordWriter::write_frames(std::uint64_t write_size) {
     do {
       write.vectors.push_back({run->second.mutable_data(), run->second.size()});
       size += run->second.size();
-    } while (++run != runs.end() && layout_.get_file_offset(run->first) == write.offset + size && size < write_size &&
+      ++run;
+    } while (run != runs.end() && layout_.get_file_offset(run->first) == write.offset + size && size < write_size &&
              write.vectors.size() < IOV_MAX);
     const std::int64_t result = write.execute_blocking();
     if (result >= 0) continue;

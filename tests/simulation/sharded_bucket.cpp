@@ -157,6 +157,7 @@ Task<Result<std::vector<bucket::ListEntry>>> list_range(VolumeClient& range, boo
 Task<Status> settle_ranges(VolumeClient& root) {
   std::map<std::uint32_t, bucket::RangeState> states;
   bool has_changed = true;
+  // NOLINTNEXTLINE(*-capturing-lambda-coroutines): the closure outlives its tasks.
   const bucket::RangeVisitor abort_uploads = [&](std::uint32_t index, VolumeClient& range) -> Task<Status> {
     FHV_TRY_VALUE(co_return, status, co_await bucket::run_operation(range, bucket::DescribeRange{}));
     const auto uploads = co_await list_range(range, /*lists_uploads=*/true);
@@ -176,6 +177,7 @@ Task<Status> check_ranges(Transport& transport, VolumeClient& root, bool has_los
   if (!violation.empty()) co_return make_error(ErrorCode::corrupt, "{}", violation);
   bucket::BucketInfo expected;
   bool may_have_unlisted_upload = false;
+  // NOLINTNEXTLINE(*-capturing-lambda-coroutines): the closure outlives its tasks.
   const bucket::RangeVisitor add_objects = [&](std::uint32_t, VolumeClient& range) -> Task<Status> {
     FHV_TRY_VALUE(co_return, objects, co_await list_range(range, /*lists_uploads=*/false));
     expected.object_count += objects.size();
@@ -202,6 +204,7 @@ Task<Status> check_ranges(Transport& transport, VolumeClient& root, bool has_los
 // Yields the number of blobs that the listed objects can have in other shards: one per part, or else per object.
 Task<Result<std::size_t>> count_parts(VolumeClient& root) {
   std::size_t part_count = 0;
+  // NOLINTNEXTLINE(*-capturing-lambda-coroutines): the closure outlives its tasks.
   const bucket::RangeVisitor add_parts = [&](std::uint32_t, VolumeClient& range) -> Task<Status> {
     FHV_TRY_VALUE(co_return, objects, co_await list_range(range, /*lists_uploads=*/false));
     for (const bucket::ListEntry& entry : objects) {
@@ -306,6 +309,7 @@ Task<Result<std::vector<std::uint64_t>>> S3Process::access_object(VolumeClient& 
 
 Task<> S3Process::reclaim_space(std::shared_ptr<VolumeClient> root) {
   bool has_work = true;
+  // NOLINTNEXTLINE(*-capturing-lambda-coroutines): the closure outlives its tasks.
   const bucket::RangeVisitor check_range = [&](std::uint32_t, VolumeClient& range) -> Task<Status> {
     FHV_TRY_VALUE(co_return, state, co_await bucket::execute_operation(range, bucket::GetBucket{}));
     // The delay can still be that of an upload which has ended. One that has not would show in the totals.

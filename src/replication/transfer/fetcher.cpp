@@ -173,7 +173,8 @@ Status Fetcher::accept_fragment(Fetch& fetch, std::size_t index, const FetchFrag
   } else {
     fetch.fragments[index] = std::move(data);
   }
-  if ((order.received_size += request.length) == order.size) fetch.result.set_value({});
+  order.received_size += request.length;
+  if (order.received_size == order.size) fetch.result.set_value({});
   return {};
 }
 

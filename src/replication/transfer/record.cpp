@@ -7,7 +7,7 @@
 namespace fhv {
 
 Result<Bytes> read_record(const PayloadReader& payload, const FetchFragmentRequest& request) {
-  const Bytes record = Bytes::allocate(request.length + kRecordTrailerSize);
+  Bytes record = Bytes::allocate(request.length + kRecordTrailerSize);
   const Bytes data = record.slice(0, request.length);
   if (!payload.read_bytes(request.offset, {data.mutable_data(), data.size()})) {
     return make_error(ErrorCode::corrupt, "the {} bytes at offset {} of pull {:016x} are damaged or were reclaimed",

@@ -101,7 +101,7 @@ class PassStep {
     if (get_table(row.key) == Table::uploads) return expire_upload(key, row);
     auto record = bucket_.parse<ObjectRecord>(row.value);
     if (!record) return false;
-    if (get_table(row.key) == Table::objects) return expire_object(key, std::move(*record));
+    if (get_table(row.key) == Table::objects) return expire_object(key, record);
     const StoredVersion version{row.key, std::move(*record)};
     const bool is_due = version.is_current() ? is_marker_due(key, version.record.info) : is_version_due(key, version);
     return is_due && delete_version(bucket_, version, {now_ms_});

@@ -158,7 +158,7 @@ bool is_in_transit(Bucket& bucket, std::string_view key) {
 }
 
 Handled<RangeStatus> handle_command(Bucket& bucket, DetachSlice& command) {
-  const RangeStatus status = describe_range(bucket);
+  RangeStatus status = describe_range(bucket);
   const KeyBounds& bounds = status.state.bounds;
   if (command.recipient == get_shard_index(bucket.get_transaction().get_properties()))
     return bucket.reject("shard {} cannot be the recipient of its own slice", command.recipient);
