@@ -77,7 +77,13 @@ bool covers_range(const std::vector<AddressRange>& ranges, AddressRange uncovere
   return uncovered.start >= uncovered.end;
 }
 
-enum class Verdict : std::uint8_t { equal, different_index, different_data, unreadable_local_data };
+enum class Verdict : std::uint8_t {
+  equal,
+  different_index,
+  different_data,
+  unreadable_local_data,
+  altered_data,  // Both copies have the same bytes, but not those that the source's checksums describe.
+};
 
 struct Comparison {
   Address next;
@@ -154,7 +160,10 @@ Task<Result<Comparison>> attempt_comparison(RepairSource& source, AddressRange a
 Task<Result<Comparison>> compare_with_source(RepairSource& source, AddressRange addresses, Sequence data_after) {
   FHV_TRY_VALUE(co_return, fast, co_await attempt_comparison(source, addresses, data_after, Attempt::fast));
   if (fast.is_equal() || fast.verdict == Verdict::different_index) co_return fast;
-  co_return co_await attempt_comparison(source, std::move(addresses), data_after, Attempt::thorough);
+  FHV_TRY_VALUE(co_return, thorough,
+                co_await attempt_comparison(source, std::move(addresses), data_after, Attempt::thorough));
+  if (thorough.is_equal() && fast.verdict == Verdict::different_data) thorough.verdict = Verdict::altered_data;
+  co_return thorough;
 }
 
 // Compares several chunks at once if `source` answers quickly, so that the comparison keeps up with a fast transfer.
@@ -185,11 +194,15 @@ Task<Result<Comparison>> compare_chunks(RepairSource& source, AddressRange range
   co_return std::move(results[last]);
 }
 
+void count_difference() {
+  ++get_metric(MetricType::counter, "fhv_transfer_differences_total",
+               "Ranges in which a new copy differed from its source.");
+}
+
 void report_difference(const RepairSource& source, const Address& start) {
   log_message(LogLevel::error, "volume {:016x}: the copy differs from that on {} after {}; fetching the range again",
               source.target.volume.value, source.node_name, describe_address(start));
-  ++get_metric(MetricType::counter, "fhv_transfer_differences_total",
-               "Ranges in which a new copy differed from its source.");
+  count_difference();
 }
 
 std::unexpected<Error> make_difference_error(const RepairSource& source, const Address& start) {
@@ -206,13 +219,28 @@ Task<Result<Address>> repair_difference(std::vector<RepairSource>& sources, Addr
   Error error = make_difference_error(sources.front(), range.start).error();
   for (RepairSource& source : sources) {
     Result<Comparison> comparison = co_await compare_with_source(source, range, data.after);
-    if (comparison && comparison->is_equal()) co_return std::move(comparison->next);
+    if (comparison && (comparison->is_equal() || comparison->verdict == Verdict::altered_data))
+      co_return std::move(comparison->next);
     // The other current copy can have salvaged further sectors since the repair.
     if (comparison && comparison->verdict == Verdict::unreadable_local_data && !data.may_repair)
       co_return make_error(ErrorCode::busy, "the repair after {} is incomplete", describe_address(range.start));
     if (!comparison && &source == &sources.front()) error = std::move(comparison.error());
   }
   co_return std::unexpected(std::move(error));
+}
+
+// The first source has passed on bytes that changed after their write. Takes those of the last if they have the right
+// checksums. Otherwise nothing shows that any copy is better, and the first source's remain.
+Task<Result<Address>> replace_altered_data(std::vector<RepairSource>& sources, AddressRange range,
+                                           DataComparison data) {
+  log_message(LogLevel::error, "volume {:016x}: the data on {} after {} differs from the checksums of its writes",
+              sources.front().target.volume.value, sources.front().node_name, describe_address(range.start));
+  count_difference();
+  if (sources.size() == 1 || !data.may_repair) co_return std::move(range.end);
+  FHV_TRY(co_return, co_await repair_range(sources.back(), range));
+  FHV_TRY_VALUE(co_return, comparison, co_await compare_with_source(sources.front(), range, data.after));
+  if (comparison.is_equal()) co_return std::move(comparison.next);
+  co_return co_await repair_difference(sources, std::move(range), data);
 }
 
 }  // namespace
@@ -284,10 +312,12 @@ Task<Result<Address>> compare_index_chunk(std::vector<RepairSource>& sources, Ad
     Result<Comparison> comparison = co_await compare_chunks(sources.front(), range, data.after);
     if (comparison && comparison->is_equal()) co_return std::move(comparison->next);
     if (comparison) {
+      const AddressRange different{range.start, comparison->next};
+      if (comparison->verdict == Verdict::altered_data)
+        co_return co_await replace_altered_data(sources, different, data);
       if (comparison->verdict == Verdict::different_data && !data.may_repair)
         co_return make_difference_error(sources.front(), range.start);
       if (comparison->verdict != Verdict::unreadable_local_data) report_difference(sources.front(), range.start);
-      const AddressRange different{range.start, comparison->next};
       co_return co_await repair_difference(sources, different, data);
     }
     if (comparison.error().code != ErrorCode::unreachable || attempt_count == sources.size())

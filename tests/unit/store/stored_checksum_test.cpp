@@ -1,20 +1,23 @@
 // The checksum of a write stays with its extent, and spares the source of a comparison its read.
 
 #include "replication/index_comparison.h"
+#include "replication/transfer/source.h"
 #include "store/packed_changes.h"
 #include "store_fixture.h"
 
 namespace fhv {
 namespace {
 
-constexpr VolumeId kSeed{2};
+constexpr VolumeId kSeed{2}, kOtherCopy{3};
 constexpr std::uint64_t kWriteSize = 64 * kKiB, kWriteCount = 12;
 
-// Answers the comparisons of kSeed from kVolume, in the same store.
+// Answers the comparisons and pulls of kSeed from another copy, in the same store.
 class SourceTransport final : public Transport {
  public:
-  explicit SourceTransport(Store& store) : store_(store) {}
-  Future<Result<Bytes>> start_call(const std::string&, std::uint16_t, ByteChain body, CallOptions) override {
+  explicit SourceTransport(Store& store, VolumeId volume = kVolume) : store_(store), volume_(volume) {}
+  Future<Result<Bytes>> start_call(const std::string&, std::uint16_t method, ByteChain body, CallOptions) override {
+    if (method == std::to_underlying(Method::pull_changes))
+      return start_task(scope_, serve_pull(decode<PullChangesRequest>(Bytes::concatenate(body)).value()));
     return start_task(scope_, serve_request(decode<CompareIndexRequest>(Bytes::concatenate(body)).value()));
   }
   void disconnect(const std::string&) override {}
@@ -27,14 +30,22 @@ class SourceTransport final : public Transport {
  private:
   Task<Result<Bytes>> serve_request(CompareIndexRequest request) {
     ++call_count;
-    request.target.volume = kVolume;
+    request.target.volume = volume_;
     request.accepts_stored_checksums &= !is_version_04;
     const Result<CompareIndexReply> reply = co_await serve_comparison(store_, request, [] { return Status(); });
     lost_range_count += reply.value().lost.size();
     co_return encode(*reply);
   }
 
+  Task<Result<Bytes>> serve_pull(PullChangesRequest request) {
+    request.target.volume = volume_;
+    const Result<PullChangesReply> reply = co_await pulls_.serve_pull(request, [](const AddressRange&) {});
+    co_return encode(reply.value());
+  }
+
   Store& store_;
+  VolumeId volume_;
+  TransferSource pulls_{store_};
   TaskScope scope_;
 };
 
@@ -118,6 +129,21 @@ TEST_F(StoredChecksum, ChangedByteInAnyExtentIsADifference) {
     copy_volume([&](std::vector<Change>& changes) { changes[index].operation.data.mutable_data()[9] ^= 1; });
     EXPECT_FALSE(compare_copies()) << index;
   }
+}
+
+TEST_F(StoredChecksum, BytesThatChangedOnTheSourceAreTakenFromTheOtherCopy) {
+  copy_volume();
+  store_->rename_copy(kSeed, kOtherCopy);
+  Change altered = read_changes(kVolume).changes.back();
+  altered.operation.data.mutable_data()[9] ^= 1;
+  wait_for_result(store_->merge(kVolume, {altered}));
+  copy_volume();
+  SourceTransport other(*store_, kOtherCopy);
+  std::vector<RepairSource> sources{{store_.get(), &*source_, {kSeed}, "n1"}, {store_.get(), &other, {kSeed}, "n2"}};
+  for (Address start; start.space != Address::Space::end;)
+    start = loop_.run(compare_index_chunk(sources, start)).value();
+  const std::uint64_t offset = altered.operation.offset;
+  EXPECT_TRUE(read_extent({0, offset, kWriteSize}, kSeed).value() == content_.slice(offset));
 }
 
 TEST_F(StoredChecksum, SwappedExtentsAreADifference) {
