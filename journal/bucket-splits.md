@@ -6,13 +6,13 @@ A root held the whole index and every object up to 128 KiB, so one bucket could 
 
 ## Options
 
-Only the last was built. None has been measured yet.
+Only the last was built.
 
 | option | cost |
 |---|---|
 | Seed a copy under a new id, change the bounds in a generation, and trim both sides | Copies the whole parent, also for an appended range, and an oversized root several times. It cannot merge. No loss can rewind its bounds |
 | Copy half of the keys, catch up, and hand them over at once | Needs change tracking, and interrupts half of the range |
-| Pass slices of up to 512 records between two live shards (R31) | Each slice takes three replicated writes. The bounds are content, so an accepted loss can rewind them, and can take recently moved objects with it |
+| Pass slices of up to 2,048 records between two live shards (R31) | Each slice takes three replicated writes. The bounds are content, so an accepted loss can rewind them, and can take recently moved objects with it |
 
 After a loss, a range therefore serves nothing until a repair has fenced all ranges, and has given each key to the one that had it last (R32).
 
@@ -22,6 +22,20 @@ After a loss, a range therefore serves nothing until a repair has fenced all ran
 - The root still chooses data shards and issues their blob ids, so a data shard keeps one highest freed id.
 - A slice stays charged to the range that stored it first, so no transfer involves the quota.
 - A range does not know the deletions that preceded a slice, so the slice's arrival counts as a write of all its keys (R11).
+
+## The size of a slice
+
+A record costs about 12 µs in all: two scans and a deletion on the donor, and a put on the recipient, each on both copies. The profile is flat:
+`memcmp` 5%, the value cache 5%, the write buffer 3%, and RocksDB's flushes and compactions 31%. These runs had 16-byte objects on a tmpfs, on 32 shared vCPUs.
+
+| slices | under 1,024 connections that put random keys |
+|---|---|
+| 512 records, no pacing by count | Each of a slice's two mutations waits 35 ms behind the clients. The donor moved 7,000 keys a second and took 25,000, and reached 341% |
+| The same, with puts paced at 125% | The fill stayed at 125%, but the donor spent its time on refusals, and kept half of the key space for the whole run |
+| Four records per mutation during the previous slice, from 64 to 2,048; pacing backs off | The fill peaked at 104%, so nothing was paced. The backoff was not measured by itself |
+
+With one client, slices of 512 records raised its p99 from 0.1 to 3.5 ms and its longest put to 10 ms, where a move's were 0.4 ms and 0.7 to 6 ms. That is the reason
+for the lower limit of 64.
 
 ## Wrong guesses
 
@@ -36,3 +50,4 @@ After a loss, a range therefore serves nothing until a repair has fenced all ran
   It now reads every range's position first, and obtains one proof for all. That still failed over 100 ranges, where the deletions
   caused merges and each arrival needed a further proof. The ranges now run concurrently, and wait for each other before a proof.
 - A range that could not split retried for ever, so an idle fleet never became quiet. Idle retries now back off to 15 minutes.
+- Small parts counted as small objects, but no split moves a part. Objects of one small part each filled a shard to four times its size.
