@@ -51,3 +51,18 @@ for the lower limit of 64.
   caused merges and each arrival needed a further proof. The ranges now run concurrently, and wait for each other before a proof.
 - A range that could not split retried for ever, so an idle fleet never became quiet. Idle retries now back off to 15 minutes.
 - Small parts counted as small objects, but no split moves a part. Objects of one small part each filled a shard to four times its size.
+
+## Missed targets
+
+The figures are in [performance.md](../docs/performance.md#buckets-that-split). The causes below come from reading, not from a profile.
+
+- **Median get and put.** One client keeps the two nodes of a small bucket polling, but visits each of twelve nodes too rarely for that, so each request
+  wakes two threads on a busy machine. The floor is the wake-up time. A network's round trip or a disk's sync adds the same to both buckets.
+- **The put rate of new connections.** A connection's first put to each range needs a liveness proof (R11), and 1,024 connections sent about 150 puts each to 33 ranges.
+  A base that the gateway knew before the connection's latest proof would be valid for any range, and would remove these. It is not built.
+- **The interruption.** The longest put is about 10 ms with slices of 64 and of 512 records, so the slices do not cause it. A first split also changes the
+  root's generation, and makes the gateway locate a new shard while a slice is refused. Locating the spare shards in advance is not built. One of the three moves is omitted, since
+  the wall clock jumped by 34 s during it.
+- **Small buckets.** Alternating with 0.4.0 on four nodes, with 64 connections, a million puts cost 63, 64, 66 and 67 s of CPU time against 60, 58, 62 and 62,
+  and gets 40, 40, 41 and 43 against 39, 38, 40 and 40. That is 7% and 5%, for a target of 5%. It includes the usage counters, the space credits and every other change
+  since 0.4.0; the share of splits was not measured.
