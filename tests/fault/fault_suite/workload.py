@@ -124,8 +124,7 @@ class Workload:
         self.has_sharded_disks = any(spec["kind"] == "block" and "shard_size" in spec for spec in specs)
         self.has_sharded_trees = any(spec["kind"] == "file" and "shard_size" in spec for spec in specs)
         self.split_names = [spec["name"] for spec in specs
-                            if spec["kind"] == "bucket" and spec.get("shard_size") == SPLIT_SHARD_SIZE
-                            and not spec["name"].startswith(VERSIONED_PREFIX)]
+                            if spec["kind"] == "bucket" and spec.get("shard_size") == SPLIT_SHARD_SIZE]
         self.final_steps = []  # Each runs during `check`, and returns a part of the report.
         create_volumes(cluster, specs)
         self.clients = {spec["name"]: self.create_clients(spec, retry_timeouts) for spec in specs}
@@ -267,7 +266,8 @@ class Workload:
         self.scan_volumes()
         self.start_thread(self.run_scanner)
         for name in self.split_names:
-            self.start_thread(run_split_load, self, name)
+            if not name.startswith(VERSIONED_PREFIX):
+                self.start_thread(run_split_load, self, name)
         for load in self.version_loads:
             self.start_thread(load.run)
         for name in self.active_names:
