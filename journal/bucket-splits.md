@@ -56,9 +56,11 @@ for the lower limit of 64.
 
 The figures are in [performance.md](../docs/performance.md#buckets-that-split). The causes below come from reading, not from a profile.
 
-- **Median get and put.** One client keeps the two nodes of a small bucket polling, but visits each of twelve nodes too rarely for that, so each request
+- **Median get and put.** An earlier run, of 8 million objects in 33 ranges at a load of 60 to 100, had gets of 152, 142 and 128 µs against a small bucket's 63, 59 and 66,
+  and puts of 258, 231 and 253 against 78, 102 and 73. The documented run, at a load of about 25, is mostly within twice. One client keeps the two nodes of a small bucket polling, but visits each of twelve nodes too rarely for that, so each request
   wakes two threads on a busy machine. The floor is the wake-up time. A network's round trip or a disk's sync adds the same to both buckets.
-- **The put rate of new connections.** A connection's first put to each range needs a liveness proof (R11), and 1,024 connections sent about 150 puts each to 33 ranges.
+- **The put rate of new connections.** That run measured for 4 s instead of 15 s, and got 46,000, 25,000 and 21,000 puts a second against 32,000, 18,000 and 17,000.
+  A connection's first put to each range needs a liveness proof (R11), and 1,024 connections sent about 150 puts each to 33 ranges.
   A base that the gateway knew before the connection's latest proof would be valid for any range, and would remove these. It is not built.
 - **The interruption.** The longest put is about 10 ms with slices of 64 and of 512 records, so the slices do not cause it. A first split also changes the
   root's generation, and makes the gateway locate a new shard while a slice is refused. Locating the spare shards in advance is not built. One of the three moves is omitted, since
