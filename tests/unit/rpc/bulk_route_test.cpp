@@ -54,6 +54,7 @@ TEST_F(BulkRouteTest, TransportThreadCallsByItselfAndLosesItsConnectionsWithItsP
   const std::unique_ptr<TransportThread> thread = transport_->start_thread();
   std::optional<TaskScope> scope;
   std::optional<ErrorCode> error_code;
+  // NOLINTNEXTLINE(*-capturing-lambda-coroutines): the closure outlives its tasks.
   const auto call_slowly = [&](Transport& transport) -> Task<> {
     const EchoRequest request{.delay_ms = 60'000};
     const Result<EchoReply> reply = co_await transport.call("n0", request, {Channel::bulk, 120s});
