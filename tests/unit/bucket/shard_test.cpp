@@ -57,6 +57,10 @@ class BucketShardTest : public testing::Test {
   }
   BlobReply write_blob(const StageBlob& command, char value) {
     const BlobReply staged = stage_blob(command);
+    if (!staged.shard_blob && command.size <= kMaxRootOnlySize) {
+      execute_ok(root_, WriteChunk{staged.blob}, make_data(command.size, value));
+      return staged;
+    }
     const ShardBlob blob = staged.shard_blob.value();
     execute_ok(get_shard(blob), OpenShardBlob{blob.id, command.size});
     execute_ok(get_shard(blob), WriteShardChunk{blob.id}, make_data(command.size, value));
@@ -160,11 +164,8 @@ TEST_F(BucketShardTest, SpreadsTheUploadsPartsOverTheRootAndShards) {
   for (std::uint32_t number = 1; number <= 100; ++number) {
     const char value = static_cast<char>(number);
     const std::size_t size = number % 10 == 0 ? 100 : kBlobSize + number;
-    BlobId blob = 0;
     for (const char written : {'x', value}) {  // The first version of each part is replaced.
-      blob = size > kMaxRootOnlySize ? write_blob({"key", size, upload}, written).blob
-                                     : stage_blob({"key", size, upload}).blob;
-      if (size <= kMaxRootOnlySize) execute_ok(root_, WriteChunk{blob}, make_data(size, written));
+      const BlobId blob = write_blob({"key", size, upload}, written).blob;
       execute_ok(root_, PutPart{"key", upload, blob, number});
     }
     if (number != 7) expected.append(size, value);
