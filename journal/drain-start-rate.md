@@ -124,6 +124,9 @@ scenario above at 17 Mbit/s, with release builds on 32 CPUs that compilers share
 The p99 before the drain was 11 to 14 ms, so twice that is still missed: the drain holds it at 30 to 40 ms, and the two seconds of
 failovers at 100 to 155 ms. With neither, it is about 20 ms during the outage.
 
+With the rack check, one run of an `-O1` build had 3.2 s and 60 ms. The two seconds of failovers had a p99 of 186 and 294 ms. They hold 7% of the outage's
+requests, so they alone put its p99 above the target, whatever the drain does. Meeting it needs cheaper failovers, not slower pacing.
+
 The wrong guess was that a baseline is easy to measure. The first one overlaps the drain's scans, and a later one includes the moves
 that still run, so each allowed more load than the last. On the simulator's slow links the chosen design is still the more aggressive
 one: a drain without a fault takes 13 s instead of 21, with a p99 of 269 ms instead of 165, against 85 to 91 before it.

@@ -83,7 +83,7 @@ Each had 46,270 volumes with 112 GiB, written at full speed before the measureme
 - In the fourth, 414 of the 441 first changed by a move before the drain and 13 during it, while the balancer ran. 14 were [false verdicts of two hosts](failure-detection.md#a-saturated-peer) that the fill had
   saturated, also before the drain. No host was marked as slow.
 - The floor of a failover is 2.2 s: 0.4 s until a report, 1.75 s for the verdict, and the ballot. Both requests that exceeded 3 s in the outage had a member in the drained rack,
-  whose hosts the drain kept at 85% CPU. One ballot there took 0.7 s.
+  whose hosts the drain keeps busiest. One ballot there took 0.7 s.
 
 ## The question of the full size
 
