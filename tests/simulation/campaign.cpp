@@ -14,7 +14,8 @@
 namespace fhv::simulation {
 namespace {
 
-constexpr rlim_t kCpuLimitSeconds = 120;  // A typical run takes 0.1 s; the limit allows for sanitizers.
+// Ends a livelock. Most seeds take under 2 s, but one with an hour of faults takes 20 s, and over 120 s with ASan.
+constexpr rlim_t kCpuLimitSeconds = 600;
 
 struct Child {
   std::uint64_t seed = 0;
