@@ -1,4 +1,4 @@
-// jemalloc's settings; see journal/allocator.md. $MALLOC_CONF overrides them.
+// jemalloc's settings; see journal/decisions/allocator.md. $MALLOC_CONF overrides them.
 //
 // Few arenas keep an idle node small. The background thread returns memory after a burst, when no allocation would
 // trigger that, and sleeps while there is nothing to return. Requests of up to 32 MiB reuse their pages instead of

@@ -1,7 +1,7 @@
 #pragma once
 
 // Carries allowances between a grantor and its holders: a tenant's key volume and its buckets, or a root and its range
-// shards (journal/tenant-quota.md). Any caller may stop at any step, and any number may run at once. The references
+// shards (journal/decisions/tenant-quota.md). Any caller may stop at any step, and any number may run at once. The references
 // must outlive each task.
 
 #include "client/bucket_client.h"

@@ -9,7 +9,7 @@
 namespace fhv {
 namespace {
 
-// After this long without a request, a volume's nodes have probably stopped polling (journal/shards.md).
+// After this long without a request, a volume's nodes have probably stopped polling (journal/decisions/shards.md).
 constexpr Duration kIdleDuration = 1ms;
 // A failover is awaited for at least this long, even without a retry timeout. It exceeds the 3 s that a freeze takes.
 constexpr Duration kMinFailoverTimeout = 5s;

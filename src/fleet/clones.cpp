@@ -1,4 +1,4 @@
-// A clone has its source's shard map, so each of its copies pulls one shard of the snapshot (journal/clones.md).
+// A clone has its source's shard map, so each of its copies pulls one shard of the snapshot (journal/decisions/clones.md).
 // A file tree's data shards have no snapshots. They are copied whole, after the root, and so with all that it refers
 // to.
 

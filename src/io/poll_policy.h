@@ -14,7 +14,7 @@ inline constexpr std::size_t kDeepQueueCount = 24;
 
 // Decides how long an event loop polls before it sleeps. Waking a sleeping thread costs both threads tens of
 // microseconds on a virtual machine, so polling pays while clients' messages follow each other closely and CPUs are
-// spare. See journal/adaptive-polling.md.
+// spare. See journal/decisions/adaptive-polling.md.
 class PollPolicy {
  public:
   // For this machine. $FHV_POLLING=off disables polling.

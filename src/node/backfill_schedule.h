@@ -11,7 +11,7 @@ namespace fhv {
 class Volume;
 
 // Decides when a new mirror copies the old data, and when it waits for the displaced node, which needs only what has
-// changed (journal/repair-start.md). No safety rule depends on it, so its state is in memory.
+// changed (journal/decisions/repair-start.md). No safety rule depends on it, so its state is in memory.
 class BackfillSchedule {
  public:
   explicit BackfillSchedule(Volume& volume) : volume_(volume) {}

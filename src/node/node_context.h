@@ -36,7 +36,7 @@ struct NodeContext {
   Registrar registrar;
   SuccessorSearch successor_search{transport, [this](NodeId node) { return is_banned(node); }};
   Admission admission;
-  // For the catch-ups after a restart. It gets no latencies, so it keeps its window (journal/restart-order.md).
+  // For the catch-ups after a restart. It gets no latencies, so it keeps its window (journal/decisions/restart-order.md).
   Admission catch_up_admission{/*max_window=*/8};
   std::uint64_t failover_count = 0;
   std::size_t mirror_count = 0;  // Of the instances of MirrorCredit.

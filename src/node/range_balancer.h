@@ -6,7 +6,7 @@
 
 namespace fhv::bucket {
 
-// Decides when a range gives keys away, and to whom (journal/bucket-splits.md). It runs on the range's owner.
+// Decides when a range gives keys away, and to whom (journal/decisions/bucket-splits.md). It runs on the range's owner.
 //
 // A full range gives its lowest keys to a spare shard until both hold the same. One that grows at its end gives away
 // the keys after its last object instead. A nearly empty shard gives all its keys to a neighbour, and is then spare.

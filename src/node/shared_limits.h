@@ -1,6 +1,6 @@
 #pragma once
 
-// The limits of a sharded volume are one token bucket, on the owner of its root (journal/shards.md).
+// The limits of a sharded volume are one token bucket, on the owner of its root (journal/decisions/shards.md).
 
 #include "protocol/limit_messages.h"
 #include "replication/owner_pipeline.h"

@@ -1,6 +1,6 @@
 // A host's share of a rack is the bytes of its copies whose other copies are in that rack. When the rack is drained or
 // lost, the host has to send them, so a large share sets the drain's time. Thin volumes grow unevenly after they are
-// placed, and this planner moves copies until the shares are within a bound again (journal/sender-bound.md).
+// placed, and this planner moves copies until the shares are within a bound again (journal/decisions/sender-bound.md).
 
 #include <algorithm>
 

@@ -1,4 +1,4 @@
-// Moves copies off a node before its tenants' growth fills it (journal/placement.md).
+// Moves copies off a node before its tenants' growth fills it (journal/decisions/placement.md).
 
 #include <algorithm>
 

@@ -1,6 +1,6 @@
 #pragma once
 
-// Active measurements of one host, and the rules that compare it with its peers (journal/slow-hosts.md).
+// Active measurements of one host, and the rules that compare it with its peers (journal/decisions/slow-hosts.md).
 
 #include <span>
 

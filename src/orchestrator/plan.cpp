@@ -15,7 +15,7 @@ namespace {
 constexpr Duration kUrgentDestinationTimeout = 1500ms;
 constexpr std::uint64_t kCopiedBytesPerTimeoutSecond = 256 * kMiB;
 // A crashed node gets this multiple of the time that the fleet needs to copy its data again. The factor is above 1
-// because a second copy costs bytes as well as time (journal/drain-outages.md).
+// because a second copy costs bytes as well as time (journal/decisions/drain-outages.md).
 constexpr double kRecopyTimeFactor = 3;
 constexpr std::size_t kMassOutageHostCount = 2;
 constexpr Duration kRebootTimeout = 15min;

@@ -1,5 +1,5 @@
 // Tenants' traffic, backfills and replanned moves make some hosts finish later than the plan expected. Some of
-// their moves start again on hosts that finish sooner (journal/drain-balance.md).
+// their moves start again on hosts that finish sooner (journal/decisions/drain-balance.md).
 
 #include <algorithm>
 #include <numeric>

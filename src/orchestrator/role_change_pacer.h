@@ -9,7 +9,7 @@
 
 namespace fhv {
 
-// Decides when the actions that take roles from a machine start (journal/drain-start-rate.md).
+// Decides when the actions that take roles from a machine start (journal/decisions/drain-start-rate.md).
 //
 // A role change costs several connections and dozens of messages, whatever the volume's size. The pull window paces
 // only the data, so the changes with little data are paced here, by the queueing delay that they add to probes of their

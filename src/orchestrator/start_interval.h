@@ -8,7 +8,7 @@ namespace fhv {
 
 // The interval between the starts of role changes. It follows the share of the probes that take longer than three
 // quarters did without those changes, so neither a path's distance nor its jitter counts as load
-// (journal/drain-start-rate.md).
+// (journal/decisions/drain-start-rate.md).
 class StartInterval {
  public:
   static constexpr std::size_t kBaselineSampleCount = 32;

@@ -1,7 +1,7 @@
 #pragma once
 
 // The shard map. A shard is an ordinary volume with a parent and no name claim; the named volume is the root, and is
-// shard 0. These functions perform no I/O (journal/shards.md).
+// shard 0. These functions perform no I/O (journal/decisions/shards.md).
 
 #include "ownership/configuration.h"
 

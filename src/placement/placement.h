@@ -1,7 +1,7 @@
 #pragma once
 
 // Decides where a member of a volume goes, for creation, drains, repair, rebalancing, witnesses and failovers. Pure:
-// the same nodes and the same calls give the same choices (journal/placement.md).
+// the same nodes and the same calls give the same choices (journal/decisions/placement.md).
 
 #include <array>
 #include <limits>

@@ -1,6 +1,6 @@
 #pragma once
 
-// What every node stores about the fleet: the published inventory and the revocations (journal/inventory.md).
+// What every node stores about the fleet: the published inventory and the revocations (journal/decisions/inventory.md).
 
 #include "protocol/methods.h"
 #include "rpc/crypto.h"

@@ -1,7 +1,7 @@
 #pragma once
 
 // Keeps a volume with a deep queue from delaying its neighbours. They share a node's event loop, log and connections in
-// arrival order, so the excess requests wait at the volume's owner instead. See journal/fair-share.md.
+// arrival order, so the excess requests wait at the volume's owner instead. See journal/decisions/fair-share.md.
 
 #include <algorithm>
 #include <utility>

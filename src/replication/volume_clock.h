@@ -6,7 +6,7 @@ namespace fhv {
 
 class OwnerTransaction;
 
-// The clock of a volume's deadlines (journal/volume-clock.md). It advances with the monotonic clock, and by up to 1%
+// The clock of a volume's deadlines (journal/decisions/volume-clock.md). It advances with the monotonic clock, and by up to 1%
 // more or less in order to approach the owner's wall clock. So it shows the Unix time while the wall clocks are
 // correct, and no wrong one shortens or lengthens an interval by more than 1%.
 //

@@ -35,7 +35,7 @@ class TlsTrafficKey {
 };
 
 // The record layer of a TLS 1.3 connection after its handshake. Unlike OpenSSL's, it decrypts into the caller's buffer,
-// moves many records per system call, and holds no buffer while it is idle. See journal/bulk-network-path.md.
+// moves many records per system call, and holds no buffer while it is idle. See journal/decisions/bulk-network-path.md.
 class TlsRecordLayer {
  public:
   // `stream` must outlive it. The secrets are the first application traffic secrets, under which no record has been

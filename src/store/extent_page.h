@@ -11,7 +11,7 @@
 namespace fhv::store {
 
 // A checkpoint rewrites each changed page whole, so random writes favor small pages. See
-// journal/packed-extent-index.md.
+// journal/decisions/packed-extent-index.md.
 inline constexpr std::size_t kMaxPageExtents = 64;
 
 inline IndexKey make_page_key(CopyId copy, ByteAddress end) {

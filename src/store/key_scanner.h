@@ -6,7 +6,7 @@
 namespace fhv::store {
 
 // Scans long runs of keys on low-priority threads. The event loop only takes an image of the key table, which costs a
-// bounded copy of its latest changes. See journal/key-transfer.md.
+// bounded copy of its latest changes. See journal/decisions/key-transfer.md.
 class KeyScanner {
  public:
   KeyScanner(const Database& database, const Layout& layout, ContentIndex& index, const Catalog& catalog,

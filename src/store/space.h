@@ -1,7 +1,7 @@
 #pragma once
 
 // Divides a store's capacity. From the bottom: live data, room for growth, room for garbage, and the reserve. See
-// journal/full-disks.md.
+// journal/decisions/full-disks.md.
 
 #include <algorithm>
 #include <cstdint>

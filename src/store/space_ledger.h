@@ -11,7 +11,7 @@ namespace fhv {
 class Store;
 struct StoreUsage;
 
-// The space of one store that is promised to volumes and not allocated yet (journal/space-ledger.md). It is not
+// The space of one store that is promised to volumes and not allocated yet (journal/decisions/space-ledger.md). It is not
 // durable, and a promise that is not renewed expires, so a failed requester leaks nothing.
 class SpaceLedger {
  public:

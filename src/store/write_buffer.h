@@ -17,7 +17,7 @@ struct KeyRange {
 // The changes to one column family since a checkpoint, in key order.
 //
 // It is an insert-only B+ tree whose nodes hold the first bytes of each key. A search therefore touches one node per
-// level, where a tree of string views takes a cache miss per comparison. See journal/sustained-writes.md.
+// level, where a tree of string views takes a cache miss per comparison. See journal/decisions/sustained-writes.md.
 class WriteBuffer {
   struct Node;
 

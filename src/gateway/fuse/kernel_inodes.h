@@ -14,7 +14,7 @@ namespace fhv::file {
 // lookup. But a system call reaches a file without a lookup only through a reference that an earlier call has left,
 // such as a descriptor or a bind mount. A stat leaves none, and an open leaves none before it has asked the mount. So
 // while the kernel has received an inode only in such transient lookups, each getattr of it follows a lookup in the
-// same call, whose attributes are recent enough. See journal/file-coherence.md.
+// same call, whose attributes are recent enough. See journal/decisions/file-coherence.md.
 class KernelInodes {
  public:
   // Call it before each reply that gives `inode` to the kernel, and returns the generation for that reply. An inode

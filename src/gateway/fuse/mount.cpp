@@ -19,7 +19,7 @@ namespace {
 constexpr unsigned kMaxBackgroundRequestCount = 65535;
 constexpr unsigned kCongestionThreshold = 256;
 // The commands of a pass leave together at its end. A short pass lets the owner work while the mount reads further
-// messages and wakes their callers (journal/file-throughput.md).
+// messages and wakes their callers (journal/decisions/file-throughput.md).
 constexpr int kMaxMessagesPerPass = 8;
 // FUSE_DIRECT_IO_ALLOW_MMAP, of Linux 6.6, as a bit of fuse_init_out::flags2. Older kernels ignore it.
 constexpr std::uint32_t kAllowSharedMappings = 1U << (36 - 32);

@@ -17,7 +17,7 @@ struct ExportOptions {
   std::string holder;                     // If not empty, writers attach exclusively under this name.
   bool is_read_only = false;
   // Uses ProxiedConnection, which keeps R11 for clients behind a proxy or a tunnel. It is off by default since it ends
-  // multi-conn for writers, and makes them reconnect after a failover (journal/closed-connections.md).
+  // multi-conn for writers, and makes them reconnect after a failover (journal/decisions/closed-connections.md).
   bool is_proxied = false;
   Duration attach_timeout = 1s;    // How long a handshake waits for a volume that is not attached.
   bool waits_if_detached = false;  // As in DiskClient::open_disk.

@@ -11,7 +11,7 @@
 namespace fhv::s3 {
 
 // Recently read small objects. An entry can be out of date, so every get asks the bucket's owner whether its version is
-// the current one (journal/small-objects.md). Thread-safe.
+// the current one (journal/decisions/small-objects.md). Thread-safe.
 class ObjectCache {
  public:
   static constexpr std::size_t kMaxObjectSize = 128 * kKiB;

@@ -10,7 +10,7 @@ namespace fhv::s3 {
 struct BucketSettings;
 
 // One thread's copies of the buckets' settings. A copy can be out of date, so every command states its epoch, and a
-// refusal that rests on a copy needs fetch_settings first (journal/bucket-settings.md).
+// refusal that rests on a copy needs fetch_settings first (journal/decisions/bucket-settings.md).
 class SettingsCache {
  public:
   // Null stands for a bucket that never had a setting.

@@ -1,6 +1,6 @@
 #pragma once
 
-// Finds the quota for a refused command (journal/tenant-quota.md). Any caller may stop at any step, and any number may
+// Finds the quota for a refused command (journal/decisions/tenant-quota.md). Any caller may stop at any step, and any number may
 // run at once. The references must outlive each task.
 
 #include "client/bucket_allowances.h"

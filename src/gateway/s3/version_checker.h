@@ -7,7 +7,7 @@
 namespace fhv::s3 {
 
 // Asks the owners whether cached objects are current. The checks of one pass of the event loop share one command per
-// bucket and Requester, which is sent after the last of them began (P3). See journal/small-objects.md.
+// bucket and Requester, which is sent after the last of them began (P3). See journal/decisions/small-objects.md.
 class VersionChecker {
  public:
   // As in bucket::Command.

@@ -192,7 +192,7 @@ bool GapFill::is_preferred(const JobSource& source) const {
 }
 
 // If the staying copy is a new mirror, the leaving one is the only source of both it and this move. The move then waits
-// and pulls behind the mirror's cursor, so that the source sends each byte once (journal/drain-balance.md).
+// and pulls behind the mirror's cursor, so that the source sends each byte once (journal/decisions/drain-balance.md).
 bool GapFill::may_follow_backfill(const JobSource& source) const {
   const JobSource& leaving = job_.sources.back();
   return source.kind == JobSource::Kind::staying && leaving.kind == JobSource::Kind::leaving && is_usable(leaving);

@@ -9,7 +9,7 @@
 // Once the root holds a shard's size, StageBlob assigns the bytes to a data shard. The root keeps the blob's record and
 // alone decides its state, and it admits each chunk, so it enforces access keys and limits for all shards. The caller
 // runs OpenShardBlob, WriteShardChunk and SealShardBlob before it publishes. Bytes that the root gives up stay in its
-// list of releases until a caller has run FreeShardBlobs and ConfirmReleases (journal/bucket-shards.md).
+// list of releases until a caller has run FreeShardBlobs and ConfirmReleases (journal/decisions/bucket-shards.md).
 //
 // In a split bucket, a command that names an object key goes to the range with that key (range_commands.h), which takes
 // the root's place above. Only the choice of a data shard stays with the root.

@@ -1,5 +1,5 @@
 // Applies the lifecycle rules to one range, in one pass a day. The pass reads only the keys under the rules' prefixes,
-// in bounded steps, and stores its cursor, so any gateway can continue it (journal/bucket-lifecycle.md).
+// in bounded steps, and stores its cursor, so any gateway can continue it (journal/decisions/bucket-lifecycle.md).
 
 #include "volume/bucket/lifecycle_rules.h"
 #include "volume/bucket/versions.h"

@@ -1,7 +1,7 @@
 #pragma once
 
 // The commands that divide a bucket's keys among its root and its range shards, which are both called ranges here
-// (R31, journal/bucket-splits.md). Except for FindBounds, they take no access key.
+// (R31, journal/decisions/bucket-splits.md). Except for FindBounds, they take no access key.
 //
 // Each range is the only authority for its own bounds. Keys change ranges in slices of one page of records, at
 // either end of the bounds. The donor stops serving a slice with DetachSlice. The recipient then decides once, in

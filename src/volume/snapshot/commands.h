@@ -5,7 +5,7 @@
 //
 // The root of a volume holds the catalog. Each shard of a disk, the root included, holds its cuts: the sequence that
 // each snapshot sees there. Users change only the catalog, and the root's owner brings the shards in line with it
-// (journal/snapshot-cut.md).
+// (journal/decisions/snapshot-cut.md).
 
 #include <variant>
 

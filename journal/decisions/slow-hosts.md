@@ -1,0 +1,58 @@
+# Slow hosts
+
+## Problem
+
+Version 0.4.0 knew only live and dead nodes. With 50 ms added to one node's disk, the p99 of its volumes' writes rose from 7 to 101 ms, and with 10% packet
+loss to 683 ms. A link at a 25th of its rate gave 20 s during a drain. The node stayed `active` and gained copies. A move to a disk with 10 ms of added delay
+raised a healthy volume's p99 from 1.3 to 713 ms, since writers waited for the destination's syncs.
+
+## Who decides
+
+| option | verdict |
+|---|---|
+| Swap owner and mirror | Not built. Both copies log every write, and the measured latencies were the same in both roles |
+| Each copy fails over from a slow partner | Not built. One node cannot tell its own slow link from its partner's, nor count how many hosts are given up at once |
+| The orchestrator compares the latencies in the statuses | Only selects the suspects. The partners of a slow host and the hosts of a busy tenant show high latencies too |
+| **The orchestrator measures a suspect beside random peers** | Chosen. A healthy fleet costs no message, and the measurement names the cause |
+
+The mark is part of the node's intent, so it outlasts the orchestrator and a restart. A marked node uses the failovers of a maintenance, so the model needs no new step.
+It gets only the usual grace period, since its disk may be failing.
+
+## Slow or busy
+
+A busy resource has a long queue, like a slow one, so each cause needs a second figure. For a link that is its rate: the traffic plus a burst beside it. For a disk
+or a CPU it is the load, against the node's own usual one and against its peers'. The load excuses a delay only if it exceeds both, since otherwise the busiest hosts
+of an uneven fleet could never be marked.
+
+**Limit:** A load that grows by under a quarter in about 5 s, until it saturates a disk, looks like a disk that slows down. That host is marked, and its copies
+spread over their witnesses. The mark does not follow the tenant, since the load of its next host has risen at once, and at most one host in 33 has a mark.
+
+## Noise
+
+The first version marked every confirmed finding. On one machine neither a tenant that offered 5 Gbit/s nor a fleet with slow links, CPUs or packet loss everywhere marked a host, with one run each.
+On 100 separate VMs with 2 vCPUs, 6 nodes each and 46,270 volumes, it marked a host about every 15 s without any injected fault: durable writes of 4 to 25 ms, CPU waits of 25 to 96%, and links
+at a fifth to a thirtieth. Most marks ended after the least period. That cost about 8,000 failovers in 6 minutes, and left up to 711 volumes with one complete copy. One mark came 2 s before a rack failed,
+and its volumes then stalled for 11 s.
+
+The wrong guess was that four rounds separate a fault from contention. Contention for a CPU lasts longer, and also distorts the measurements of the disk and the link. A mark now needs harm, a gross
+measurement on a host with free CPU time, or a minute. A second kind of mark that only keeps new copies away was not built: it would flap as often, and abort a drain's moves.
+
+A host that runs for 10 of every 200 ms and only owns its volumes was missed with 6 of 40 seeds. Its own measurements cover only the time in which it runs, and the status
+poll, at exactly a second, always arrived then. The poll's interval is now 971 ms.
+
+## A slow destination
+
+A destination now acknowledges forwarded mutations before it syncs them, which is safe because only `prepare` makes it count (R4). Once its disk is 8 MiB or 1 s
+behind, it suspends the stream and pulls the changes later. The fourth time it slows the writers down instead, since the move would otherwise never end.
+An idle slow disk reveals itself only through the move, which can finish before the verdict. So a drain's destination whose syncs take 9 ms and four times one volume's commit
+latency postpones all its handoffs for up to 10 s, once in 10 minutes.
+
+## Results
+
+The first version named the host after 4.2 to 8.0 s, and the p99 afterwards was 0.54 to 2.03 times that before. [performance.md](../../docs/performance.md) has the present figures.
+
+**The slow destination misses its target of twice the p99 before.** With 10 ms added, two runs gave 3.4 and 2.7 times, and with 50 ms one gave 2.5. Alternating runs with a healthy destination gave 4.9 and 2.3
+times, so the floor is the drain itself, which fills the links. With 10 ms, four volumes were still handed to the slow host before its first wait began, and left it at the mark. The drain took 6.2 to 8.4 s
+instead of 1.7 s, which is the wait for the verdict.
+
+The wait first began at 4 ms and applied only to volumes that had been written in their generation, which let six through. Since a disk under 9 ms is not marked within the wait, that only delayed the drain.
