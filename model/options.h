@@ -37,7 +37,7 @@ struct Options {
   int table_bits = 26;             // The table of visited states has 2^table_bits slots.
   int depth_first = 0;             // Needs less memory, but gives no trace.
 
-  // Each switch removes one rule, to show that the search then finds a violation. docs/testing.md lists them.
+  // Each switch removes one rule, to show that the search then finds a violation. docs/internals/testing.md lists them.
   int no_witness = 0;
   int no_seal = 0;
   int no_read_confirmation = 0;

@@ -7,7 +7,7 @@ on each change, which adds two fsyncs to each checkpoint and compaction.
 
 ## Drain
 
-`bench/drain --link-rate 35mbit --data-size 7600M --seed N` ([method](../../docs/drain-benchmark.md)) at `5bcf6ec`: 100 nodes, 800
+`bench/drain --link-rate 35mbit --data-size 7600M --seed N` ([method](../../docs/internals/drain-benchmark.md)) at `5bcf6ec`: 100 nodes, 800
 copies of all three kinds in the rack, a roofline of 20.2 s and a source limit of 182 s. The senders were
 evened out beforehand. Hardware: a 32-vCPU AMD EPYC VM with one virtio disk and no other job. The nodes and
 their emulated links use 19 to 21 cores at 35 Mbit/s, so that VM cannot run 100 nodes at the reference rate of 100 Mbit/s.
@@ -132,7 +132,7 @@ mirror and a flush, with the event loops about half busy: the 32-vCPU VM took 45
 3 s, depending on the minute. Garbage collection, checkpoints and compaction share the same loops and disk.
 
 Garbage collection rewrites a seventh of a byte per byte and copy here, where the disks are less than half full. On a disk
-that is three quarters full it rewrites [a third](../../docs/formats.md#space), and the rate is lower.
+that is three quarters full it rewrites [a third](../../docs/internals/formats.md#space), and the rate is lower.
 
 ### Cores and nodes
 
@@ -347,7 +347,7 @@ At 1,000 nodes, 98% of the volumes had moved after about 60 s, and the last one 
 The network is tunnelled, which uses the VMs' own CPU, and has round trips of about 3 ms.
 
 `bench/drain --cluster DIR --hook HOOK --link-rate 50mbit --data-size 11G --before 8s`
-([method](../../docs/drain-benchmark.md#on-separate-machines)), one run each. The roofline is 21.0 s and the source limit 189 s. A VM's
+([method](../../docs/internals/drain-benchmark.md#on-separate-machines)), one run each. The roofline is 21.0 s and the source limit 189 s. A VM's
 nodes share its link.
 
 | measure | 100 nodes, `--seed 62` | 600 nodes, `--seed 61` | target |
@@ -390,7 +390,7 @@ rack raises the roofline to 67 or 27 minutes.
 
 ## Faults
 
-`bench/faults` ([method](../../docs/fault-tests.md)): 12 nodes with 1 Gbit/s links on an otherwise idle 8-vCPU AMD EPYC VM. One node
+`bench/faults` ([method](../../docs/internals/fault-tests.md)): 12 nodes with 1 Gbit/s links on an otherwise idle 8-vCPU AMD EPYC VM. One node
 owns 200 disks, of which 8 hold 128 MiB and the others 0.2 MiB; each gets 6 requests a second. A time runs from the fault
 to the acknowledgement of a write that is sent after it, and is that of the slowest volume. Three faults of each kind:
 
@@ -418,7 +418,7 @@ The scenarios at their default sizes, one run each, on an 8-vCPU AMD EPYC VM. No
 
 ### Audit
 
-At commit `e8dedf9`, no recorded request through NBD, FUSE, NFS or S3 broke a promise. [fault-tests.md](../../docs/fault-tests.md)
+At commit `e8dedf9`, no recorded request through NBD, FUSE, NFS or S3 broke a promise. [fault-tests.md](../../docs/internals/fault-tests.md)
 defines the checks. `LOAD` stands for `--heavy --idle-volumes 8 --drain-rack r0 --drain-rack r1 --drain-rack r2`.
 
 - **One machine:** four runs of `bench/scenario campaign --rounds 7`, which together injected each of the 17 faults 28 times.
@@ -447,7 +447,7 @@ defines the checks. `LOAD` stands for `--heavy --idle-volumes 8 --drain-rack r0 
 | P5 | Detachments, with no request served | 404 | 100 |
 | P5 | Requests in them through gateways without retries: failed before the attach; held | 3,984; 4 | 445; 0 |
 
-The held requests were NFS changes, which a gateway [must not refuse](../../docs/nfs.md#consistency) if they may have run: two were
+The held requests were NFS changes, which a gateway [must not refuse](../../docs/reference/nfs.md#consistency) if they may have run: two were
 possible resends, and two came during a fault. The answered requests include:
 
 | operation | one machine | separate machines |

@@ -1,7 +1,7 @@
 #pragma once
 
 // A credential is a grant, which states an identity, and the key HMAC(root key, SHA-256(grant)). Administrators hold
-// the root keys, so a node derives any caller's key and needs no list of credentials. See docs/security.md.
+// the root keys, so a node derives any caller's key and needs no list of credentials. See docs/reference/security.md.
 
 #include <filesystem>
 

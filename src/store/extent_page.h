@@ -2,7 +2,7 @@
 
 // The extent index divides a copy's addresses into consecutive ranges, and stores the extents of each as one entry, a
 // page. No extent crosses a page's end. The key holds that end, so one forward seek finds the page of an address.
-// docs/formats.md describes the bytes.
+// docs/internals/formats.md describes the bytes.
 
 #include <span>
 

@@ -1,7 +1,7 @@
 #pragma once
 
 // A stream is a byte sequence stored in checksummed frames, which fill fixed-size segment files. A store has two: the
-// log, and the bulk stream for merged and relocated extent data. docs/formats.md describes the bytes.
+// log, and the bulk stream for merged and relocated extent data. docs/internals/formats.md describes the bytes.
 
 #include <algorithm>
 #include <cstdint>

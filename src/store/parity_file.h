@@ -1,7 +1,7 @@
 #pragma once
 
 // A parity file holds its data unchanged, followed by a checksum for each 4 KiB block and by XOR parity, from which a
-// damaged block is restored. docs/formats.md describes the bytes.
+// damaged block is restored. docs/internals/formats.md describes the bytes.
 
 #include <atomic>
 #include <mutex>

@@ -1,10 +1,10 @@
-"""docs/fault-tests.md has a row for every promise and catalog entry, and names only tests that exist."""
+"""docs/internals/fault-tests.md has a row for every promise and catalog entry, and names only tests that exist."""
 
 import re
 
 from harness import REPOSITORY
 
-DOCUMENT = (REPOSITORY / "docs/fault-tests.md").read_text()
+DOCUMENT = (REPOSITORY / "docs/internals/fault-tests.md").read_text()
 ROWS = dict(re.findall(r"^\| (P\d|F\d\d) \|.*\|(.*)\|$", DOCUMENT, re.MULTILINE))
 
 

@@ -47,7 +47,7 @@ def test_node_waits_for_a_descriptor_when_its_reserved_ones_do_not_help(create_c
 
 @pytest.mark.root
 def test_unprivileged_node_starts_after_root_has_filled_the_file_system_of_the_installation_guide(create_cluster):
-    guide = (REPOSITORY / "docs/install.md").read_text()
+    guide = (REPOSITORY / "docs/runbooks/install.md").read_text()
     cluster = create_cluster(3, user="nobody")
     data_directory = Path(cluster.get_process("n0")["data_directory"])
     cluster.kill("n0")

@@ -1,4 +1,4 @@
-"""The procedures of docs/operations.md and docs/security.md, on volumes of each kind with recorded tenants."""
+"""The procedures of docs/runbooks/operations.md and docs/reference/security.md, on volumes of each kind with recorded tenants."""
 
 import json
 import random
@@ -27,11 +27,11 @@ COMMIT_REPORT_SECONDS = 6
 
 
 def run_runbook(cluster, heading, substitutes):
-    """Runs the lines of that section of docs/operations.md, and returns the output of each by its first three words.
+    """Runs the lines of that section of docs/runbooks/operations.md, and returns the output of each by its first three words.
 
     `substitutes` has a function for each other program than fhv, by the start of its line.
     """
-    section = (REPOSITORY / "docs/operations.md").read_text().split(f"\n## {heading}\n")[1].split("\n## ")[0]
+    section = (REPOSITORY / "docs/runbooks/operations.md").read_text().split(f"\n## {heading}\n")[1].split("\n## ")[0]
     outputs = {}
     for line in "".join(re.findall(r"(?s)```sh\n(.*?)```", section)).splitlines():
         words = shlex.split(line, comments=True)

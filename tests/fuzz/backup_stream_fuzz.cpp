@@ -10,7 +10,7 @@
 namespace fhv::backup {
 namespace {
 
-// The layout of docs/formats.md.
+// The layout of docs/internals/formats.md.
 constexpr std::size_t kFirstRecordOffset = 16;
 constexpr std::uint64_t kInitialChecksum = 1;
 struct RecordPrefix {

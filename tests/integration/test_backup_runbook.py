@@ -1,4 +1,4 @@
-"""The procedures of docs/backup.md, and a database that is cloned while its disk is being drained."""
+"""The procedures of docs/runbooks/backup.md, and a database that is cloned while its disk is being drained."""
 
 import os
 import re
@@ -47,7 +47,7 @@ done
 
 
 def list_scripts(heading):
-    section = (REPOSITORY / "docs/backup.md").read_text().split(f"\n## {heading}\n")[1].split("\n## ")[0]
+    section = (REPOSITORY / "docs/runbooks/backup.md").read_text().split(f"\n## {heading}\n")[1].split("\n## ")[0]
     return re.findall(r"(?s)```sh\n(.*?)```", section)
 
 

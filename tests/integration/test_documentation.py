@@ -8,7 +8,7 @@ import pytest
 
 from harness import BINARY, REPOSITORY
 
-PAGES = [REPOSITORY / "README.md", REPOSITORY / "CHANGELOG.md", *sorted(REPOSITORY.glob("docs/*.md"))]
+PAGES = [REPOSITORY / "README.md", REPOSITORY / "CHANGELOG.md", *sorted(REPOSITORY.glob("docs/**/*.md"))]
 COMMAND_PATTERN = re.compile(r"(?:^|`|\$\()fhv ([a-z]+(?: [a-z][a-z0-9-]*)?)([^`|#;&\n]*)", re.MULTILINE)
 pytestmark = pytest.mark.parametrize("page", PAGES, ids=lambda path: path.name)
 

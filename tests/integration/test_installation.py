@@ -114,7 +114,7 @@ def test_package_installs_upgrades_and_keeps_data_on_purge(package_file, tmp_pat
 
 def test_package_has_documentation_and_completion(package_file):
     listing = subprocess.check_output(["dpkg-deb", "--contents", package_file], text=True)
-    for path in ("man/man1/fhv.1.gz", "bash-completion/completions/fhv", "doc/fhv/docs/install.md",
+    for path in ("man/man1/fhv.1.gz", "bash-completion/completions/fhv", "doc/fhv/docs/runbooks/install.md",
                  "doc/fhv/copyright"):
         assert f"./usr/share/{path}\n" in listing
 

@@ -1,4 +1,4 @@
-"""The QEMU and libvirt recipes of docs/block.md, with a Linux guest that writes throughout."""
+"""The QEMU and libvirt recipes of docs/reference/block.md, with a Linux guest that writes throughout."""
 
 import os
 import pwd
@@ -16,7 +16,7 @@ from harness.gateway import Server
 from harness.guest import Guest, build_initramfs, fetch_kernel
 
 REFRESH_DISKS = REPOSITORY / "packaging/libvirt/fhv-refresh-disks"
-MANUAL = (REPOSITORY / "docs/block.md").read_text()
+MANUAL = (REPOSITORY / "docs/reference/block.md").read_text()
 
 # Writes the round's number to the disk's last block, whatever the size, and reads it back.
 SCRIPT = """
@@ -117,7 +117,7 @@ def prepare_domain(cluster, session):
 
 
 def list_conversion_scripts(heading):
-    section = (REPOSITORY / "docs/shards.md").read_text().split(f"\n### {heading}\n")[1].split("\n##")[0]
+    section = (REPOSITORY / "docs/reference/shards.md").read_text().split(f"\n### {heading}\n")[1].split("\n##")[0]
     return re.findall(r"(?s)```sh\n(.*?)```", section)
 
 

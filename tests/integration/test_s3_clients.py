@@ -76,7 +76,7 @@ def exercise_boto3(workspace):
 
 
 def exercise_rclone(workspace):
-    manual = (Path(__file__).parents[2] / "docs/buckets.md").read_text()
+    manual = (Path(__file__).parents[2] / "docs/reference/buckets.md").read_text()
     remote = re.search(r'rclone ls "(.*):photos"', manual)[1].replace("URL", workspace.endpoint.url) + ":data"
     workspace.client.put_object(Bucket="data", Key="control\x01", Body=b"")
     assert "control" in workspace.run("timeout", "25", "rclone", "ls", remote)

@@ -216,7 +216,7 @@ class StorageDaemon:
 
 
 def test_runbook_converts_a_running_disk(cluster):
-    runbook = (REPOSITORY / "docs/shards.md").read_text().partition("## Converting a whole disk")[2]
+    runbook = (REPOSITORY / "docs/reference/shards.md").read_text().partition("## Converting a whole disk")[2]
     gateway_path = cluster.root / "nbd.socket"
     add_export, add_target, start_mirror, query_jobs, complete_mirror, close_source, close_export = (
         json.loads(text.replace("/run/fhv-nbd/socket", str(gateway_path)))

@@ -1,4 +1,4 @@
-"""`fhv backup run`, and the procedures of docs/standby.md."""
+"""`fhv backup run`, and the procedures of docs/runbooks/standby.md."""
 
 import itertools
 import os
@@ -121,7 +121,7 @@ def test_runbook_survives_the_loss_of_the_source_during_a_transfer(create_cluste
     for name, target in ("primary", primary.directory), ("standby", standby.directory), ("fhv", BINARY):
         (primary.root / name).symlink_to(target)
     schedule, takeover, rewind, copy_back = re.findall(r"(?s)```sh\n(.*?)```",
-                                                       (REPOSITORY / "docs/standby.md").read_text())
+                                                       (REPOSITORY / "docs/runbooks/standby.md").read_text())
 
     def run_script(script, **variables):
         subprocess.run(["bash", "-euo", "pipefail", "-c", script], cwd=primary.root, check=True,

@@ -115,8 +115,8 @@ IS_HEALTHY = """fhv scan --cluster /etc/fhv --json |
 
 
 def read_domain_definition():
-    """Returns a libvirt domain for software emulation, with the disk of docs/block.md."""
-    disk = re.search(r"<disk .*?</disk>", (REPOSITORY / "docs/block.md").read_text(), re.DOTALL)[0]
+    """Returns a libvirt domain for software emulation, with the disk of docs/reference/block.md."""
+    disk = re.search(r"<disk .*?</disk>", (REPOSITORY / "docs/reference/block.md").read_text(), re.DOTALL)[0]
     return ("<domain type='qemu'><name>vm1</name><memory unit='MiB'>512</memory><os><type>hvm</type></os>"
             f"<devices>{disk}</devices></domain>")
 

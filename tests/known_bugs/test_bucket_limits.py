@@ -1,4 +1,4 @@
-"""The limits of modification times (docs/buckets.md), and of a damaged index (docs/formats.md)."""
+"""The limits of modification times (docs/reference/buckets.md), and of a damaged index (docs/internals/formats.md)."""
 
 import os
 import time

@@ -1,4 +1,4 @@
-"""What Linux's FUSE client makes impossible (docs/files.md)."""
+"""What Linux's FUSE client makes impossible (docs/reference/files.md)."""
 
 import concurrent.futures
 import fcntl

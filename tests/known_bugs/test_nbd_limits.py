@@ -1,4 +1,4 @@
-"""What NBD's reconnections make impossible for plain export names (docs/block.md)."""
+"""What NBD's reconnections make impossible for plain export names (docs/reference/block.md)."""
 
 import contextlib
 import subprocess

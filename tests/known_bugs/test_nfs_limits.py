@@ -1,4 +1,4 @@
-"""What NFSv3 and Linux's client make impossible (docs/nfs.md)."""
+"""What NFSv3 and Linux's client make impossible (docs/reference/nfs.md)."""
 
 import re
 

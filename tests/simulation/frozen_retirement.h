@@ -10,7 +10,7 @@ Result<Retirement> run_retirement(SimulatedCluster& cluster, const std::vector<s
                                   bool makes_assertions);
 
 // True if, whichever hosts a volume has, a fourth one survives the failure domain of any member. In other fleets R21
-// does not apply (docs/guarantees.md).
+// does not apply (docs/reference/guarantees.md).
 bool has_recorder_for_any_volume(const std::vector<NodeEntry>& inventory);
 
 // Cuts two members of a volume off from the other nodes, link by link and under load, retires them, and lets them

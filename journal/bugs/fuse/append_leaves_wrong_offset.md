@@ -1,7 +1,7 @@
 # The file offset after an append ignores other mounts' appends
 
 **Status:** fixed, except for concurrent appends, which are a [documented
-limit](../../../docs/files.md#limits-that-come-from-the-kernel).
+limit](../../../docs/reference/files.md#limits-that-come-from-the-kernel).
 
 **Found by:** model-run testing of the FUSE mount.
 

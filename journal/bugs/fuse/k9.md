@@ -1,6 +1,6 @@
 # Locks on a directory or FIFO exclude only one mount's processes
 
-**Status:** a [documented limit](../../../docs/files.md#limits-that-come-from-the-kernel), which no server can remove.
+**Status:** a [documented limit](../../../docs/reference/files.md#limits-that-come-from-the-kernel), which no server can remove.
 
 **Found by:** model-run review of the documented limits.
 

@@ -1,6 +1,6 @@
 # A caller on an unavailable tree outlived SIGKILL
 
-**Status:** fixed in 0.5.0, except for the calls in the [manual's limits](../../../docs/files.md#limits-that-come-from-the-kernel).
+**Status:** fixed in 0.5.0, except for the calls in the [manual's limits](../../../docs/reference/files.md#limits-that-come-from-the-kernel).
 
 **Symptom:** A killed process stayed for the mount's `--retry-timeout`, and without a limit in a large write.
 

@@ -10,7 +10,7 @@
 can then tell a dead pair from a serving one.
 
 **Fix:** The command refuses a lone copy without `--powered-off`. A node also counts the registrars that it knows as
-recorders, even if its file lacks them. What a false assertion can cause is in docs/guarantees.md.
+recorders, even if its file lacks them. What a false assertion can cause is in docs/reference/guarantees.md.
 
 **Failed attempts:** A refused connection is not taken as proof of a stopped node, since a firewall can send one. Requiring
 the flag only where the recorder is optional was unsound (bug-retire_assumes_recorder_forks.md).

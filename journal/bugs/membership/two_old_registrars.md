@@ -1,6 +1,6 @@
 # Two registrars with old disks can give a name twice
 
-**Status:** fixed. Two whole machines that are reverted by under a second remain a [limit](../../../docs/guarantees.md#two-lost-disks).
+**Status:** fixed. Two whole machines that are reverted by under a second remain a [limit](../../../docs/reference/guarantees.md#two-lost-disks).
 
 **Found by:** review of the name index.
 

@@ -1,6 +1,6 @@
 # Some requests wait during a move, even without `--retry-timeout`
 
-**Status:** a [documented limit](../../../docs/files.md#limits-that-come-from-the-kernel), which no server can remove.
+**Status:** a [documented limit](../../../docs/reference/files.md#limits-that-come-from-the-kernel), which no server can remove.
 
 **Found by:** a review of the documented limits.
 

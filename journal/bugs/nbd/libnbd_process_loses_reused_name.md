@@ -12,7 +12,7 @@
 **Fix:** The end of a local process's Unix socket is a close if no request is in progress, incomplete or has an unread
 reply. Only the client can end such a socket, and it then has nothing to resend.
 
-**Cost:** A proxy on a Unix socket now also closes its client's export by ending an idle connection. docs/block.md
+**Cost:** A proxy on a Unix socket now also closes its client's export by ending an idle connection. docs/reference/block.md
 already directed proxies to TCP.
 
 **Test:** `test_idle_socket_that_a_running_process_closes_is_a_close` in `tests/integration/test_nbd_writer_records.py`.

@@ -1,6 +1,6 @@
 # Linux's NFS client reads stale pages of a file that it has open for writing
 
-**Status:** a [documented limit](../../../docs/nfs.md#limits-of-nfsv3-and-of-linuxs-client), which no server can remove.
+**Status:** a [documented limit](../../../docs/reference/nfs.md#limits-of-nfsv3-and-of-linuxs-client), which no server can remove.
 
 **Found by:** a review of the documented limits.
 

@@ -1,6 +1,6 @@
 # A reverted NFS client gets old replies for new calls
 
-**Status:** a [documented limit](../../../docs/nfs.md#limits-of-nfsv3-and-of-linuxs-client), which no server can remove.
+**Status:** a [documented limit](../../../docs/reference/nfs.md#limits-of-nfsv3-and-of-linuxs-client), which no server can remove.
 
 **Found by:** a review of the documented limits.
 

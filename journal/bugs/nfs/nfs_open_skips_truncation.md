@@ -1,6 +1,6 @@
 # Linux 6.1's NFS client skips `O_TRUNC` for a name that it has cached as absent
 
-**Status:** a [documented limit](../../../docs/nfs.md#limits-of-nfsv3-and-of-linuxs-client), which no server can remove.
+**Status:** a [documented limit](../../../docs/reference/nfs.md#limits-of-nfsv3-and-of-linuxs-client), which no server can remove.
 
 **Found by:** model-run testing of NFS.
 

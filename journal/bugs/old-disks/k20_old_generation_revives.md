@@ -1,6 +1,6 @@
 # Two rollbacks revived an old generation or a deleted volume
 
-**Status:** fixed. Two whole machines that are reverted by under a second remain a [limit](../../../docs/guarantees.md#two-lost-disks).
+**Status:** fixed. Two whole machines that are reverted by under a second remain a [limit](../../../docs/reference/guarantees.md#two-lost-disks).
 
 **Found by:** model-run testing of partitions, old disks and retirements.
 

@@ -1,6 +1,6 @@
 # A rollback of both copies was silent if the witness had missed the writes
 
-**Status:** fixed. Two whole machines that are reverted by under a second remain a [limit](../../../docs/guarantees.md#two-lost-disks).
+**Status:** fixed. Two whole machines that are reverted by under a second remain a [limit](../../../docs/reference/guarantees.md#two-lost-disks).
 
 **Found by:** model-run testing of partitions, old disks and retirements.
 

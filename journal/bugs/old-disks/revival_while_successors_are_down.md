@@ -1,6 +1,6 @@
 # Two old disks revive a generation while every node with a later record is down
 
-**Status:** fixed. Two whole machines that are reverted by under a second remain a [limit](../../../docs/guarantees.md#two-lost-disks).
+**Status:** fixed. Two whole machines that are reverted by under a second remain a [limit](../../../docs/reference/guarantees.md#two-lost-disks).
 
 **Found by:** model-run testing of [old generations](k20_old_generation_revives.md).
 

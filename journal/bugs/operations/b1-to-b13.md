@@ -23,7 +23,7 @@
 | B9 | The number of HTTP connections | No server used 4,096. The limits are 256 for the API, 8,192 for S3 and 64 for metrics |
 | B10 | `--owner` keeps the volume whole | A clone of a sharded disk has that owner for every shard, and the help now names that case |
 | B11 | Connections between machines are encrypted | Kept between fhv's own processes. The page now says what S3, NBD and NFS clients get |
-| B12 | Addresses that differ only in the port are one host | Kept for every address that another machine can reach. A loopback node is its own host, as docs/install.md says |
+| B12 | Addresses that differ only in the port are one host | Kept for every address that another machine can reach. A loopback node is its own host, as docs/runbooks/install.md says |
 | B13 | P3 | Kept for every read that reaches a gateway or a mount. The page refers to the kernel's caches, and links [K8](../fuse/k8.md) and [K10](../nfs/k10.md) as known issues |
 
 **Cost:** None.

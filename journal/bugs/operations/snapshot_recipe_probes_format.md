@@ -9,7 +9,7 @@ any host file that the header named.
 
 **Cause:** The command lacked `-f raw`.
 
-**Fix:** Every QEMU command of the manual states its format. docs/block.md gives the rule, and the check that a tenant's
+**Fix:** Every QEMU command of the manual states its format. docs/reference/block.md gives the rule, and the check that a tenant's
 qcow2 image needs before its conversion.
 
 **Cost:** None.

@@ -1,6 +1,6 @@
 # A copy during an upload hides a change of the uploaded file
 
-**Status:** a [documented limit](../../../docs/buckets.md#a-limit-of-sync-tools), which no server can remove.
+**Status:** a [documented limit](../../../docs/reference/buckets.md#a-limit-of-sync-tools), which no server can remove.
 
 **Found by:** a model-run review of the fix for [backdated objects](backdated_object_hides_change.md).
 

@@ -4,7 +4,7 @@
 
 **Found by:** a review of the documented limits.
 
-**Symptom:** `docs/formats.md` said that the process may exit if the manifest meets a full file system. It does not
+**Symptom:** `docs/internals/formats.md` said that the process may exit if the manifest meets a full file system. It does not
 reproduce. Six nodes ran for 90 s under writes and trims, each on a tmpfs of 160 MiB that another program filled and
 emptied every few seconds. They logged 51 failed writes, 18 of them in the index, and none exited.
 

@@ -10,7 +10,7 @@ and a restart of the gateway, `volume delete` succeeded under it.
 **Cause:** Only a write cleared `are_writers_recorded`, and a gateway of 0.4.0 sent `RecordWriter` only once.
 
 **Fix:** The owner clears the flag when an earlier gateway renews its lease. A current gateway repeats the command in each
-generation until an owner decodes it. A client that has no lease at any upgraded owner leaves no trace, as docs/block.md states.
+generation until an owner decodes it. A client that has no lease at any upgraded owner leaves no trace, as docs/reference/block.md states.
 
 **Failed attempts:** None.
 

@@ -8,7 +8,7 @@ from pathlib import Path
 from harness.guest import HOST_ADDRESS, Guest
 
 REPLY_TIMEOUT_SECONDS = 600
-# The options for which docs/nfs.md promises P3. With nosharecache, each mount has its own pages.
+# The options for which docs/reference/nfs.md promises P3. With nosharecache, each mount has its own pages.
 MOUNT_COMMAND = ("mkdir {path}; until mount -t nfs -o vers=3,proto=tcp,port={port},mountport={port},mountproto=tcp,"
                  "nolock,noac,lookupcache=none,nosharecache,addr={host} {host}:/{volume} {path}; do sleep 1; done")
 

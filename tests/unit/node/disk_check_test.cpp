@@ -161,7 +161,7 @@ TEST_F(DiskChecks, KeepersShowTheLossOfTwoRevertedMachines) {
   EXPECT_TRUE(has_expected_data());
 }
 
-// The limit that docs/guarantees.md states.
+// The limit that docs/reference/guarantees.md states.
 TEST_F(DiskChecks, TwoMachinesRevertedBeforeTheNextPublicationLoseAWriteSilently) {
   stop_node("n2");
   ASSERT_TRUE(write_new_data());  // Its position is published at once, and the next one a second later.
