@@ -126,7 +126,7 @@ void RetirementProtocol::expand_survivor(int node) {
   const bool trusts_partial_scan =
       options_.trusts_partial_scan || options_.only_operator_checks || options_.has_unlisted_nodes;
   if (has_node(state_.unresponsive_nodes, node) || (state_.unresponsive_nodes != 0 && !trusts_partial_scan)) return;
-  // As wait_for_power_off_assertion in src/node/proposer_ballots.cpp.
+  // As wait_for_power_off_assertion in src/node/generations/proposer_ballots.cpp.
   if (options_.is_plain_retirement && !options_.survivor_ignores_assertion) return;
   const int number = state_.known_generation[node];
   const RetirementGeneration& generation = state_.generations[number];
@@ -135,7 +135,7 @@ void RetirementProtocol::expand_survivor(int node) {
   if (state_.forked_generation != 0 || (is_witness && !options_.has_unlisted_nodes) ||
       (get_members(generation) & ~state_.retired_nodes) != 1 << node || has_node(generation.voters, node))
     return;
-  // As confirm_last_member in src/node/fleet_query.cpp.
+  // As confirm_last_member in src/node/generations/fleet_query.cpp.
   for (int other = 0; options_.has_unlisted_nodes && !options_.no_last_member_query && other < kMaxNodes; ++other) {
     if (!has_node(state_.retired_nodes, other) && state_.known_generation[other] > number) return;
   }

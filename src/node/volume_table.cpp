@@ -1,6 +1,6 @@
 #include "node/volume_table.h"
 
-#include "node/destination.h"
+#include "node/moves/destination.h"
 #include "node/metadata.h"
 #include "ownership/bucket_names.h"
 #include "placement/placement.h"

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "node/owner_work.h"
+#include "node/roles/owner_work.h"
 #include "protocol/blob_messages.h"
 
 namespace fhv {

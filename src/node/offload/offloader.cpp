@@ -3,7 +3,7 @@
 #include "base/log.h"
 #include "base/metrics.h"
 #include "base/try.h"
-#include "node/owner_role.h"
+#include "node/roles/owner_role.h"
 #include "store/cached_reads.h"
 
 namespace fhv {

@@ -12,7 +12,7 @@
 #include "client/snapshot_client.h"
 #include "io/task_pool.h"
 #include "node/offload/remote_scan.h"
-#include "node/owner_role.h"
+#include "node/roles/owner_role.h"
 
 namespace fhv {
 namespace {

@@ -4,7 +4,7 @@
 #include "client/snapshot_client.h"
 #include "node/offload/generation_task.h"
 #include "node/offload/sweeper.h"
-#include "node/owner_role.h"
+#include "node/roles/owner_role.h"
 #include "ownership/shards.h"
 
 namespace fhv {

@@ -1,7 +1,7 @@
 // The limits and the repair of the audit log.
 
 #include "fleet/audit_log.h"
-#include "node/entry_table.h"
+#include "node/registry/entry_table.h"
 #include "volume_fixture.h"
 
 namespace fhv {

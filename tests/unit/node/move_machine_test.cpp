@@ -1,4 +1,4 @@
-#include "node/move_machine.h"
+#include "node/moves/move_machine.h"
 
 #include <gtest/gtest.h>
 

@@ -1,6 +1,6 @@
 // Failure detection by real nodes on a virtual clock.
 
-#include "node/peer_monitor.h"
+#include "node/health/peer_monitor.h"
 
 #include "continuous_writer_fixture.h"
 #include "protocol/client_messages.h"

@@ -1,0 +1,125 @@
+#include "node/repair/backfill_schedule.h"
+
+#include "node/volume.h"
+#include "protocol/client_messages.h"
+
+namespace fhv {
+namespace {
+
+// Applies to NodeOptions::backfill_delay while moves need the link, so that a brief outage costs a drain no bytes.
+constexpr int kBusyDelayFactor = 5;
+constexpr std::size_t kRackProbeCount = 3;
+constexpr Duration kDelayPollInterval = 250ms;
+constexpr Duration kProbeInterval = 1s;
+constexpr Duration kMaxProbeInterval = 5s;
+
+// Returns one node each of a few other hosts in the rack of `node_name`. Each observer has its own choice.
+std::vector<std::string> choose_rack_neighbours(const NodeContext& observer, const std::string& node_name) {
+  std::vector<NodeEntry> entries = observer.transport.list_nodes();
+  const auto found = std::ranges::find(entries, node_name, &NodeEntry::name);
+  if (found == entries.end()) return {};
+  std::set host_names{get_host_name(*found)};
+  std::erase_if(entries, [rack = found->rack](const NodeEntry& entry) { return entry.rack != rack; });
+  std::vector<std::string> names;
+  for (std::size_t index = 0; index < entries.size() && names.size() < kRackProbeCount; ++index) {
+    const NodeEntry& entry = entries[(observer.self.id.value % entries.size() + index) % entries.size()];
+    if (host_names.insert(get_host_name(entry)).second) names.push_back(entry.name);
+  }
+  return names;
+}
+
+Task<bool> is_rack_silent(NodeContext& node, const std::vector<std::string>& neighbour_names) {
+  std::vector<Future<Result<ProbeReply>>> probes;
+  probes.reserve(neighbour_names.size());
+  for (const std::string& name : neighbour_names) probes.push_back(node.monitor.share_probe(name));
+  for (const Future<Result<ProbeReply>>& probe : probes) {
+    co_await probe.wait_until(Instant::max());
+    if (probe.get_value()) co_return false;
+  }
+  co_return !probes.empty();
+}
+
+}  // namespace
+
+void BackfillSchedule::observe_successor(const Configuration& next) {
+  const Configuration& current = volume_.get_configuration();
+  if (next.displacement != current.displacement) absence_ = {};
+  absence_.has_lost_witness_role |= is_displaced(current, current.witness.id) &&
+                                    is_displaced(next, current.witness.id) && next.witness.id != current.witness.id;
+}
+
+void BackfillSchedule::end_grace() {
+  absence_.is_backfill_urgent = true;
+  volume_.get_change_signal().notify_all();
+}
+
+// Once both copies have been complete, the displaced node is no backfill source, and has no data to wait for.
+const Member* BackfillSchedule::find_awaited_node() const {
+  const Configuration& configuration = volume_.get_configuration();
+  const std::optional<Displacement>& displacement = configuration.displacement;
+  if (!displacement || absence_.is_backfill_urgent || volume_.get_node().is_banned(displacement->node)) return nullptr;
+  const auto source = std::ranges::find(configuration.backfill_sources, displacement->node, &Member::id);
+  return source == configuration.backfill_sources.end() ? nullptr : &*source;
+}
+
+Instant BackfillSchedule::get_grace_end() const {
+  if (absence_.has_lost_witness_role) return absence_.start_time;
+  const int factor = volume_.get_configuration().displacement->is_planned ? kMaintenanceGraceFactor : 1;
+  return absence_.start_time + volume_.get_node().options.backfill_grace * factor;
+}
+
+// A node that answers can still fail to take its role back, so it gets one grace period for that.
+Task<bool> BackfillSchedule::is_node_returning(const Member& displaced) {
+  NodeContext& node = volume_.get_node();
+  if (absence_.return_time && get_time() >= *absence_.return_time + node.options.backfill_grace) co_return false;
+  const Future<Result<ProbeReply>> probe = node.monitor.share_probe(displaced.name);
+  co_await probe.wait_until(Instant::max());
+  const Result<ProbeReply>& reply = probe.get_value();
+  if (!reply || reply->node.id != displaced.id || reply->sync_stall_ms >= kHungDiskStallMs) co_return false;
+  if (!absence_.return_time) absence_.return_time = get_time();
+  co_return true;
+}
+
+// A backfill beside that move would make the owner send everything twice.
+Task<bool> BackfillSchedule::is_mirror_being_replaced() const {
+  if (volume_.get_record().started_moves.empty()) co_return false;
+  const Configuration& configuration = volume_.get_configuration();
+  const Result<VolumeStatus> owner = co_await volume_.get_node().transport.call(
+      configuration.owner.name, LocateRequest{.volume = configuration.volume}, {.timeout = kProbeInterval});
+  co_return owner && owner->move && owner->move->plan.hands_off_when_ready &&
+      owner->move->plan.source != configuration.owner.id;
+}
+
+Task<> BackfillSchedule::wait_for_start() {
+  NodeContext& node = volume_.get_node();
+  std::optional<std::vector<std::string>> neighbour_names;
+  for (Backoff backoff(kProbeInterval, kMaxProbeInterval); const Member* displaced = find_awaited_node();) {
+    Instant check_time = get_grace_end();
+    if (get_time() >= check_time) co_return;
+    if (!volume_.get_configuration().displacement->is_planned) {
+      const Instant idle_time = absence_.start_time + node.options.backfill_delay;
+      const Instant busy_time = absence_.start_time + node.options.backfill_delay * kBusyDelayFactor;
+      if (get_time() < (node.seeded_volumes.empty() ? idle_time : busy_time)) {
+        check_time = std::min(check_time, std::max(idle_time, get_time() + kDelayPollInterval));
+      } else {
+        if (!neighbour_names) neighbour_names = choose_rack_neighbours(node, displaced->name);
+        bool must_wait = co_await is_rack_silent(node, *neighbour_names);
+        if (!must_wait) must_wait = co_await is_node_returning(*displaced);
+        if (!must_wait) must_wait = co_await is_mirror_being_replaced();
+        if (!must_wait) co_return;
+        check_time = std::min(check_time, get_time() + backoff.draw_delay());
+      }
+    }
+    co_await volume_.get_change_signal().wait_until(check_time);
+  }
+}
+
+Task<> BackfillSchedule::follow_displaced_node(bool& is_paused) {
+  while (const Member* displaced = find_awaited_node()) {
+    is_paused = co_await is_node_returning(*displaced);
+    co_await volume_.get_change_signal().wait_for(kProbeInterval);
+  }
+  is_paused = false;
+}
+
+}  // namespace fhv
