@@ -30,4 +30,4 @@ threads closes `/dev/fuse`, which ends that wait.
 **Cost.** A short-lived thread and two round trips for the first call that sees such a change. That call also waits for a
 truncation, `fallocate` or `copy_file_range` that is resizing the file on the same mount. The next such call waits
 for the probe in its getxattr; without that, a loop of `fallocate` starved `fstat`. Mounts without `CAP_DAC_READ_SEARCH`
-reach the inode only through a caller's descriptor: [bug-stale_attributes_without_probe.md](../bugs/fuse/stale_attributes_without_probe.md).
+reach the inode only through a caller's descriptor: [stale_attributes_without_probe.md](../bugs/fuse/stale_attributes_without_probe.md).

@@ -2,7 +2,7 @@
 
 ## The problem
 
-Since [bug-k11.md](../bugs/bad-sectors/k11.md), a move read its data three times: to send it, and on both nodes to compare it. The comparison always used the copy that leaves, so the disks of a drained rack
+Since [k11.md](../bugs/bad-sectors/k11.md), a move read its data three times: to send it, and on both nodes to compare it. The comparison always used the copy that leaves, so the disks of a drained rack
 read all of its bytes, although the whole fleet could send them. Frame checksums cannot replace that read, since they depend on a position and each node computes them anew.
 
 ## Options

@@ -14,7 +14,7 @@ no request. So no reply can correct the offset.
 **Fix:** With [capabilities](../../decisions/file-capabilities.md), the kernel has the new size when the other client's call returns. Calls
 that overlap in time still get a wrong offset.
 
-**Attempts for 0.4:** Refusing an append at a stale size, as in [bug-k1.md](k1.md), was built and removed. With `EINTR`, two
+**Attempts for 0.4:** Refusing an append at a stale size, as in [k1.md](k1.md), was built and removed. With `EINTR`, two
 shells that appended to one log through two mounts kept 1,100 of 2,000 records, since stdio does not retry. The kernel cannot repeat
 the call itself: `fuse_dev_do_write` rejects a reply with `ERESTARTSYS`.
 

@@ -12,6 +12,6 @@ kernel's size, and relied on replies that the kernel could ignore.
 **Fix:** A [probe](../../decisions/file-attribute-probe.md) confirms the mode, after which `fstat` raises the size again.
 
 **Cost:** That of the probe. For mounts without one, see
-[bug-stale_attributes_without_probe.md](stale_attributes_without_probe.md).
+[stale_attributes_without_probe.md](stale_attributes_without_probe.md).
 
 **Test:** `tests/integration/test_file_attribute_refresh.py`: `test_kernel_has_the_size_from_each_fstat_after_a_chmod`.

@@ -1,6 +1,6 @@
 # A failed asynchronous write truncated the file
 
-**Status:** fixed. [bug-uninspectable_rollback_truncates_file.md](uninspectable_rollback_truncates_file.md) has the last case.
+**Status:** fixed. [uninspectable_rollback_truncates_file.md](uninspectable_rollback_truncates_file.md) has the last case.
 
 **Found by:** model-run testing of the FUSE mount.
 

@@ -12,6 +12,6 @@
 unless it uses `..`.
 
 **Cost:** Other calls get the old parent again:
-[bug-parent_of_moved_directory_is_stale.md](parent_of_moved_directory_is_stale.md).
+[parent_of_moved_directory_is_stale.md](parent_of_moved_directory_is_stale.md).
 
 **Test:** `tests/integration/test_file_races.py`: `test_former_parent_of_a_moved_directory_stays_usable`.

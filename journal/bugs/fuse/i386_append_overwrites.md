@@ -10,7 +10,7 @@
 positional write.
 
 **Fix:** A call whose arguments and stack pointer all fit 32 bits is translated from i386, for `sendfile` and `splice` too.
-Only listed calls count as positional; any other is handled as in [bug-k1.md](k1.md).
+Only listed calls count as positional; any other is handled as in [k1.md](k1.md).
 
 **Cost:** None.
 

@@ -14,7 +14,7 @@ another mount's data.
 then appends at the new end, or is no longer ambiguous. `EINTR` was chosen over `EAGAIN` because most runtimes repeat the
 call by themselves. If the file is shorter (`Write::must_not_leave_hole`), a [probe](../../decisions/file-attribute-probe.md) lowers the
 kernel's size before the same refusal. For mounts without one, see
-[bug-stale_attributes_without_probe.md](stale_attributes_without_probe.md).
+[stale_attributes_without_probe.md](stale_attributes_without_probe.md).
 
 **Cost:** An unidentified positional write at exactly the stale size is refused once. An unidentified `RWF_APPEND` can be
 refused for as long as another client appends without pause. An owner of version 0.3 ignores the new fields.

@@ -17,11 +17,11 @@ mount's own writes cause no error. A conflict beyond 256 MiB already failed visi
 from a read-only one of the same descriptor, so readers would block writers.
 
 **Cost:** Mounts that store to different bytes of one page get `EIO` too, although all bytes are kept, unless they lock the
-file ([bug-shared_page_fails_writeback.md](shared_page_fails_writeback.md)).
+file ([shared_page_fails_writeback.md](shared_page_fails_writeback.md)).
 No writeback can avoid that. Let a page show `ab` while another client writes `X` over `a`. One program stores `Y` over
 `b`; another stores `aY`. Both cause the same requests, but the file must become `XY` for the first and `aY` for the second,
 so success is wrong for one of them. Only dropping the page before the other write is acknowledged would separate them, and
-the owner cannot call mounts ([bug-k8.md](k8.md)). A regular file's record grows by about 12 bytes.
+the owner cannot call mounts ([k8.md](k8.md)). A regular file's record grows by about 12 bytes.
 
 **Test:** `tests/integration/test_file_mappings.py`:
 `test_store_of_a_stale_pages_own_value_fails_until_fstat_refreshes_the_page`.

@@ -17,7 +17,7 @@ size and no old page. `sendfile` and `splice` therefore need no `EINVAL`, on whi
 so the owner does not know who has a file open: every extending write would have to await every mount, and one paused mount
 would stop all appends for its session timeout. Its kernel would then still use the old size, without a request.
 Raising it in every read and copy was built and removed:
-[bug-seek_end_misses_truncation.md](seek_end_misses_truncation.md).
+[seek_end_misses_truncation.md](seek_end_misses_truncation.md).
 
 **Test:** `tests/integration/test_file_recalls.py`: `test_sendfile_and_copy_file_range_return_each_content` and
 `test_asynchronous_read_returns_another_mounts_append`.

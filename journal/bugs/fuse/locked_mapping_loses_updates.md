@@ -8,7 +8,7 @@
 
 **Cause:** Only the kernel dropped the pages, and it ignores a reply during which a write has completed.
 
-**Fix:** A lock of the file drops them explicitly ([bug-sqlite_mmap_loses_rows.md](sqlite_mmap_loses_rows.md)). So does
+**Fix:** A lock of the file drops them explicitly ([sqlite_mmap_loses_rows.md](sqlite_mmap_loses_rows.md)). So does
 `fstat`, unless the file has shrunk: a notification would make the kernel ignore that.
 
 **Cost:** One more round trip for a `stat` of a mapped file that has changed.

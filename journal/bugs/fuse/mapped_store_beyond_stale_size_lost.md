@@ -9,7 +9,7 @@
 **Cause:** The kernel cuts a writeback at its own size.
 
 **Fix:** A page read first raises that size. If the append follows the read, the writeback fails with `EIO`
-([bug-k6.md](k6.md)).
+([k6.md](k6.md)).
 
 **Cost:** That error also occurs if the program stored only to the older bytes of the page. Those stores are written.
 

@@ -14,7 +14,7 @@ did not show it.
 **Failed attempts:** Letting those replies apply in place of the notifications would again zero mapped data.
 
 **Cost:** That of the probe. For mounts without one, see
-[bug-stale_attributes_without_probe.md](stale_attributes_without_probe.md).
+[stale_attributes_without_probe.md](stale_attributes_without_probe.md).
 
 **Test:** `tests/integration/test_file_attribute_refresh.py`: `test_access_follows_each_chmod_of_a_growing_mapped_file` and
 `test_fstat_passes_on_the_mode_and_the_size_of_a_mapped_file_after_an_ignored_reply`.

@@ -13,6 +13,6 @@ only refused common calls with `ESTALE`, and a rename to `../file` replaced the 
 
 **Attempts for 0.4:** Only a lookup of the new path moves the kernel's entry. Making it from the mount's own process would not
 correct `getcwd`, which reads those entries without a request, and so gives the mount no occasion for it. Refusing every call failed correct ones:
-[bug-fstat_of_former_parent_is_stale.md](fstat_of_former_parent_is_stale.md).
+[fstat_of_former_parent_is_stale.md](fstat_of_former_parent_is_stale.md).
 
 **Test:** `tests/integration/test_file_recalls.py`: `test_working_directory_follows_another_mounts_renames`.

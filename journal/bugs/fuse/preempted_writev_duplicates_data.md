@@ -12,7 +12,7 @@ the second for the first.
 **Fix:** The mount no longer reads a caller's memory. It waits without a timeout for the caller of a synchronous request to
 sleep.
 
-**Cost:** [bug-small_writev_not_atomic.md](small_writev_not_atomic.md) is open again.
+**Cost:** [small_writev_not_atomic.md](small_writev_not_atomic.md) is open again.
 
 **Test:** `tests/integration/test_file_writes.py`: `test_split_writev_is_written_from_its_requests_alone`, which fails if the
 mount reads the caller's buffers.

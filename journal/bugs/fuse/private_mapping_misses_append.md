@@ -10,6 +10,6 @@
 
 **Fix:** Opens, stats and writes raise the kernel's size with `raise_kernel_size` (`src/gateway/fuse/size_refresh.cpp`).
 
-**Cost:** See [bug-seek_end_returns_stale_size.md](seek_end_returns_stale_size.md).
+**Cost:** See [seek_end_returns_stale_size.md](seek_end_returns_stale_size.md).
 
 **Test:** `tests/integration/test_file_mappings.py`: `test_new_private_mapping_shows_an_append_beside_overwrites`.

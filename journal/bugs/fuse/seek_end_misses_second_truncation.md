@@ -12,7 +12,7 @@ After any earlier truncation, that raise cancelled all replies in progress, incl
 
 **Fix:** A raise cancels no reply if the file was truncated after the last size that the kernel may have applied
 (`follows_truncation` in `src/gateway/fuse/size_refresh.cpp`). `may_have_shrunk` alone stays true after a truncation, and
-would undo the fix of [bug-seek_end_misses_rewrite.md](seek_end_misses_rewrite.md).
+would undo the fix of [seek_end_misses_rewrite.md](seek_end_misses_rewrite.md).
 
 **Cost:** By reading: after another client's `chmod`, a reply that stays unapplied during both a growth and a further
 truncation is not cancelled.

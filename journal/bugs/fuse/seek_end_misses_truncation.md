@@ -17,8 +17,8 @@ no raise of a size that is already too large. If the kernel's size may exceed th
 **Failed attempts:** No notification lowers the size. A refusal was rejected: the mount cannot see whether the kernel has
 applied a reply, so it would have to fail `lseek` after every truncation by another client.
 
-**Cost:** The partial fix of [bug-k8.md](k8.md) is undone. For mounts without a probe, see
-[bug-stale_attributes_without_probe.md](stale_attributes_without_probe.md).
+**Cost:** The partial fix of [k8.md](k8.md) is undone. For mounts without a probe, see
+[stale_attributes_without_probe.md](stale_attributes_without_probe.md).
 
 **Test:** `tests/integration/test_file_writes.py`: the two `test_seek_end_follows_a_truncation_` tests.
 `tests/integration/test_file_attribute_refresh.py`: `test_seek_end_follows_each_truncation_beside_stats`.

@@ -13,9 +13,9 @@ own size.
 kernel's size before it answers, with `raise_kernel_size` (`src/gateway/fuse/size_refresh.cpp`). That sends
 `FUSE_NOTIFY_STORE` for the last byte with an unreadable buffer: `fuse_notify_store` sets the size before it copies, and so
 changes no page. No notification lowers the size:
-[bug-seek_end_misses_truncation.md](seek_end_misses_truncation.md).
+[seek_end_misses_truncation.md](seek_end_misses_truncation.md).
 
 **Cost:** One short-lived thread whenever a mount finds that another client has extended an open file. That thread can wait
-for a mapped page's lock: [bug-sigterm_deadlocks_mount.md](sigterm_deadlocks_mount.md).
+for a mapped page's lock: [sigterm_deadlocks_mount.md](sigterm_deadlocks_mount.md).
 
 **Test:** `tests/integration/test_file_writes.py`: `test_seek_end_is_current_beside_asynchronous_overwrites`.

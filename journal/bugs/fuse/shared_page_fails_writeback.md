@@ -7,7 +7,7 @@
 **Symptom:** `msync`, `fsync` or `close` fails with `EIO` after another client has written to other bytes of a dirty mapped
 page, or has appended to it. The bytes of both writers are kept. 0.3.0 promised and returned success here.
 
-**Cause:** The fix of [bug-k6.md](k6.md). The kernel sends whole pages, so a store of the value that the stale page
+**Cause:** The fix of [k6.md](k6.md). The kernel sends whole pages, so a store of the value that the stale page
 already shows is invisible. A page shows `ab`, and another client writes `X` over `a`. A program that stores `Y` over `b` and
 one that stores `aY` cause the same requests, but the file must become `XY` for the first and `aY` for the second. The success
 of 0.3.0 lost the second program's store.

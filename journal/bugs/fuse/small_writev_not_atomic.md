@@ -13,8 +13,8 @@ lock, which a call holds for all its parts.
 
 **Attempts for 0.4:** Acknowledging parts before writing them was rejected: the last part's error would become a short count.
 Completing the first part from the caller's memory was built and removed: no request says that it is a call's first. It
-corrupted files ([bug-preempted_writev_duplicates_data.md](preempted_writev_duplicates_data.md)) and deadlocked
-([bug-writev_from_mapping_deadlocks_mount.md](writev_from_mapping_deadlocks_mount.md)).
+corrupted files ([preempted_writev_duplicates_data.md](preempted_writev_duplicates_data.md)) and deadlocked
+([writev_from_mapping_deadlocks_mount.md](writev_from_mapping_deadlocks_mount.md)).
 Refusing an identified `writev` of over 256 buffers with `EINVAL` was built and removed: a Node.js stream of 1,000 lines then failed,
 with no other writer. Not tried: larger requests, which need the machine-wide setting `fs.fuse.max_pages_limit`.
 

@@ -6,10 +6,10 @@
 
 **Symptom:** On a mount without `CAP_DAC_READ_SEARCH`, such as an ordinary user's, or one whose mount point no longer leads
 to it, these bugs remain if neither the caller nor an opener has a descriptor of the file that the mount may inspect:
-[bug-k1.md](k1.md), [bug-seek_end_misses_truncation.md](seek_end_misses_truncation.md),
-[bug-open_misses_chmod_of_mapped_file.md](open_misses_chmod_of_mapped_file.md) and
-[bug-chmod_breaks_later_mappings.md](chmod_breaks_later_mappings.md). On any mount, the rollback of
-[bug-uninspectable_rollback_truncates_file.md](uninspectable_rollback_truncates_file.md) extends a file that another client
+[k1.md](k1.md), [seek_end_misses_truncation.md](seek_end_misses_truncation.md),
+[open_misses_chmod_of_mapped_file.md](open_misses_chmod_of_mapped_file.md) and
+[chmod_breaks_later_mappings.md](chmod_breaks_later_mappings.md). On any mount, the rollback of
+[uninspectable_rollback_truncates_file.md](uninspectable_rollback_truncates_file.md) extends a file that another client
 has truncated with zeros. No data is lost.
 
 **Cause:** The [probe](../../decisions/file-attribute-probe.md) needs `open_by_handle_at`. During a rollback the kernel ignores all other

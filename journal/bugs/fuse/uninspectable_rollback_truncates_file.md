@@ -12,7 +12,7 @@ inside the kernel. The kernel's rollback then truncates other clients' appends.
 **Fix:** A rollback sets exactly the kernel's size. An unidentified truncation to such a size has
 `SetAttributes::must_not_shrink`. If the file is longer, the mount raises the kernel's size and returns `EINTR`, which a
 rollback ignores. A repeated `ftruncate` is then no longer ambiguous. For a file that is shorter, see
-[bug-stale_attributes_without_probe.md](stale_attributes_without_probe.md).
+[stale_attributes_without_probe.md](stale_attributes_without_probe.md).
 
 **Failed attempts:** Without `FUSE_CAP_ASYNC_DIO`, `fuse_direct_IO` still rolls back. Recent kernels call it for every
 asynchronous write, whatever the open flags are.

@@ -10,7 +10,7 @@
 
 **Fix:** The mount no longer reads a caller's memory.
 
-**Cost:** [bug-small_writev_not_atomic.md](small_writev_not_atomic.md) is open again.
+**Cost:** [small_writev_not_atomic.md](small_writev_not_atomic.md) is open again.
 
 **Test:** `tests/integration/test_file_writes.py`: `test_split_writev_is_written_from_its_requests_alone`, which fails if the
 mount reads the caller's buffers.

@@ -9,7 +9,7 @@
 **Cause:** The listing of a snapshot was bounded only for ranges above 40 MiB, and the executor asks for 16 MiB.
 
 **Fix:** It is bounded above 1 MiB, and block status returns the examined prefix. The time slice of
-bug-fragmented_reads_block_node.md bounds the queue, and the steps of a read shrink with the number of layers.
+fragmented_reads_block_node.md bounds the queue, and the steps of a read shrink with the number of layers.
 
 **Cost:** More requests to map a fragmented snapshot.
 

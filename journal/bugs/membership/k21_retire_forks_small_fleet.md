@@ -13,7 +13,7 @@ can then tell a dead pair from a serving one.
 recorders, even if its file lacks them. What a false assertion can cause is in docs/reference/guarantees.md.
 
 **Failed attempts:** A refused connection is not taken as proof of a stopped node, since a firewall can send one. Requiring
-the flag only where the recorder is optional was unsound (bug-retire_assumes_recorder_forks.md).
+the flag only where the recorder is optional was unsound (retire_assumes_recorder_forks.md).
 
 **Cost:** A lone copy needs the flag. In a fleet of three hosts, a fourth registrar that was removed with `--force` holds up
 failovers until it is retired.

@@ -15,6 +15,6 @@ of them stores its drain.
 **Failed attempts:** None.
 
 **Cost:** One durable write at a start that finds such a drain. For two nodes that miss the drain and do not restart, see
-bug-partitioned_owner_misses_drain.md.
+partitioned_owner_misses_drain.md.
 
 **Test:** The two `FailoverSkipsIt` tests in tests/unit/node/drained_destination_test.cpp.

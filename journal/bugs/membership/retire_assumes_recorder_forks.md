@@ -12,7 +12,7 @@ decided by those that they knew.
 
 **Fix:** That inference is deleted: a lone copy always needs `--powered-off`.
 
-**Cost:** As in bug-retire_with_recorder_forks.md.
+**Cost:** As in retire_with_recorder_forks.md.
 
 **Test:** `RetirementEvidence.GrowthOfTheFleetIsNoEvidenceOfARecorder`. The original case's `retire` stays refused in
 both modes.

@@ -10,7 +10,7 @@
 them.
 
 **Fix:** A gateway runs one creation or deletion per tenant and name, and 64 per tenant. The others wait, and then find
-the bucket without a claim. `bug-k22.md` limits the rate of sequential reuse.
+the bucket without a claim. `k22.md` limits the rate of sequential reuse.
 
 **Cost:** A creation still reads one record per earlier bucket of its name, so that cost grows by one record per 10 s at
 most, after the burst.

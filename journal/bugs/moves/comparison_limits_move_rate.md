@@ -6,7 +6,7 @@
 
 **Symptom:** A move of 1 GiB took 1.7 to 2.7 times as long as its transfer, on a loaded machine. No release had it.
 
-**Cause:** The comparison of bug-k11.md ran one step of 2 MiB at a time.
+**Cause:** The comparison of k11.md ran one step of 2 MiB at a time.
 
 **Fix:** Up to eight steps run at once.
 

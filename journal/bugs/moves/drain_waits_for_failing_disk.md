@@ -6,7 +6,7 @@
 
 **Symptom:** With 4 MiB of bad sectors, a drain took 283 s instead of 1.3 s. No release had it.
 
-**Cause:** The comparison of bug-k11.md read every byte of the copy that leaves.
+**Cause:** The comparison of k11.md read every byte of the copy that leaves.
 
 **Fix:** A slow source yields to the other copy.
 

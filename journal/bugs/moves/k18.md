@@ -11,7 +11,7 @@ Possible NFS resends wait up to 30 s, and later chunks of an S3 put 15 s; those 
 ([file-coherence.md](../../decisions/file-coherence.md)). The refusal of an NFS resend could make its call run twice.
 
 **Fix:** None is safe: a refusal there would lose or repeat a write. The wait of the put could
-be removed, but a handoff of milliseconds would then fail a whole upload. bug-nbd_handshake_waits_for_move.md is fixed.
+be removed, but a handoff of milliseconds would then fail a whole upload. nbd_handshake_waits_for_move.md is fixed.
 
 **Failed attempts:** The mount passed the refusal of a page's read or writeback to the kernel. In
 `test_mapping_waits_for_a_detached_tree`, a detach of 0.5 s then ended the program with `SIGBUS`, or lost its mapped store.

@@ -10,7 +10,7 @@ did not fence it.
 **Cause:** Any end of the stream removed the writer's record.
 
 **Fix:** Only `NBD_CMD_DISC` is a close, and on a Unix socket the exit of the process, or its end of an idle
-connection (bug-libnbd_process_loses_reused_name.md).
+connection (libnbd_process_loses_reused_name.md).
 
 **Cost:** A TCP client that ends without `NBD_CMD_DISC` needs `attachment reset`. The exit of a proxy on a Unix socket
 cannot be told from that of a client.

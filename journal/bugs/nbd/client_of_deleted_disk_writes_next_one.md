@@ -17,7 +17,7 @@ that the clients have stopped.
 
 **Failed attempts:** A process's age is no substitute for the link, since a new disk can be added to a running guest. A new field
 in `VerbRequest` lengthened every verb by one byte. In the schedule that resulted, `DrainOutages` with failovers sent
-1.112 bytes per byte instead of 1.062, above its limit of 1.1. That was bug-slow_chunk_holds_cursor.md.
+1.112 bytes per byte instead of 1.062, above its limit of 1.1. That was slow_chunk_holds_cursor.md.
 
 **Cost:** The directory `SOCKET.clients`, which the systemd unit preserves. One `attachment reset` before such a name is
 reused. Such a deletion needs a majority of the registrars, and a program of 0.4. A reservation is lost with a majority

@@ -6,7 +6,7 @@
 
 **Symptom:** During a restore that lacked space, the deletion of a snapshot that had just been read was refused as open.
 
-**Cause:** The fix of bug-tcp_reader_reads_next_disk.md kept a reader's lease until its record was removed, for up to
+**Cause:** The fix of tcp_reader_reads_next_disk.md kept a reader's lease until its record was removed, for up to
 5 s, and renewed it meanwhile. The restore blocks that removal, and any renewal refuses a deletion.
 
 **Fix:** A closed reader's lease is no longer renewed. A deletion waits until the record is removed or the lease expires.

@@ -9,7 +9,7 @@
 **Cause:** A reconnection followed by a close is the same sequence of messages as the visit of a second client with that
 address.
 
-**Fix:** With an id, the latest connection of an address takes over the record. With a plain name, none is possible over TCP without bug-second_client_removes_writer_record.md. docs/reference/block.md states the rule. A
+**Fix:** With an id, the latest connection of an address takes over the record. With a plain name, none is possible over TCP without second_client_removes_writer_record.md. docs/reference/block.md states the rule. A
 Unix socket is not affected.
 
 **Failed attempts:** The latest connection of an address took over the record, so that its close removed it. The deletion then

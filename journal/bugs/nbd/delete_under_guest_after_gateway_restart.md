@@ -6,7 +6,7 @@
 
 **Symptom:** `volume delete` without `--force` exited 0, and the guest then read the next volume of that name.
 
-**Cause:** As in bug-restore_under_guest_after_gateway_restart.md.
+**Cause:** As in restore_under_guest_after_gateway_restart.md.
 
 **Fix:** The deletion checks the same records of writers.
 

@@ -6,7 +6,7 @@
 
 **Symptom:** Without `--retry-timeout`, the start of a VM could fail during a drain.
 
-**Cause:** The fix of bug-nbd_handshake_waits_for_move.md refused the state `moving` as well as `detached`.
+**Cause:** The fix of nbd_handshake_waits_for_move.md refused the state `moving` as well as `detached`.
 
 **Fix:** A handshake awaits a live handoff for up to 1 s. It transfers no data, so P5 holds. A detached volume still fails at once.
 

@@ -10,7 +10,7 @@
 
 **Fix:** Without `--retry-timeout`, the handshake fails as soon as the owner reports that the volume is detached.
 
-**Failed attempts:** Refusing a live handoff too caused bug-handshake_fails_during_handoff.md.
+**Failed attempts:** Refusing a live handoff too caused handshake_fails_during_handoff.md.
 
 **Cost:** Without that option, a client that starts in the last second of an offline move fails.
 

@@ -8,7 +8,7 @@
 
 **Cause:** The whole reply backlog had 60 s to drain, whatever the progress. So had the payload of a large write.
 
-**Fix:** Both fail only after 60 s with under 64 KiB of progress, measured as in `bug-s3_slow_reader_disconnect.md`.
+**Fix:** Both fail only after 60 s with under 64 KiB of progress, measured as in `s3_slow_reader_disconnect.md`.
 
 **Cost:** A slow client holds its share of the buffers for longer.
 

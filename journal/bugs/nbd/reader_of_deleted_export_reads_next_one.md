@@ -1,6 +1,6 @@
 # A local reader of a deleted snapshot or disk continued in the next one of that name
 
-**Status:** fixed. bug-tcp_reader_reads_next_export.md has the case of TCP.
+**Status:** fixed. tcp_reader_reads_next_export.md has the case of TCP.
 
 **Found by:** model-run testing of the fixes in 0.4.0.
 

@@ -12,7 +12,7 @@ first.
 **Fix:** A record names the group of overlapping connections that created it. The owner clears that name when another
 group of the address arrives, and only the named group removes the record, if none of its connections was interrupted.
 
-**Cost:** See bug-closed_writer_stays_recorded.md.
+**Cost:** See closed_writer_stays_recorded.md.
 
 **Test:** `test_writer_is_remembered_across_a_gateway_restart_until_it_closes` and
 `test_client_of_the_same_address_does_not_replace_an_interrupted_connection` in

@@ -1,6 +1,6 @@
 # A TCP reader of a deleted snapshot continued in the same disk's next snapshot of that name
 
-**Status:** fixed. bug-tcp_reader_reads_next_disk.md has the case of another disk.
+**Status:** fixed. tcp_reader_reads_next_disk.md has the case of another disk.
 
 **Found by:** model-run testing of the fixes in 0.4.0.
 

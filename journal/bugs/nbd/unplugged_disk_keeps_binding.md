@@ -10,7 +10,7 @@ disk is deleted. A new disk of that name is plugged into the same QEMU, and each
 **Cause:** QEMU reconnects in order to close only a writable disk, which it flushes. Otherwise the gateway receives
 nothing, and the link in `SOCKET.clients` stays.
 
-**Fix:** The new disk's name with an id has no link yet. For a plain name, none is possible without bug-client_of_deleted_disk_writes_next_one.md: the same process sends the same
+**Fix:** The new disk's name with an id has no link yet. For a plain name, none is possible without client_of_deleted_disk_writes_next_one.md: the same process sends the same
 handshake as for a reconnection of the old disk, which must fail. In both cases it has closed the old socket before.
 
 **Failed attempts:** A handshake replaced a link that named another disk. The new disk was then readable, but a process that had not

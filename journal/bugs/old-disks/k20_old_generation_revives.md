@@ -21,7 +21,7 @@ A second variant let the deletion succeed, and repeated the search for a spare, 
 that returned a second later then prevented the revival. It cannot help three nodes, and was not kept: the added record failed
 `RetirementEvidence.NameIndexRefutesACopyWhoseDeletionRecordsAreLost`, whose setup needs only two. So a larger fleet is exposed too
 if no spare answers during the deletion, until an orchestrator runs or the witness learns of it. See also
-bug-revival_while_successors_are_down.md.
+revival_while_successors_are_down.md.
 
 **Test:** `test_two_old_disks_do_not_serve_a_volume_whose_deletion_the_witness_missed`,
 `RolledBackCopies.LearnTheGenerationThatTheWitnessMissed` and `LearnTheDeletionThatTheWitnessMissed`.

@@ -10,7 +10,7 @@ went to the local disk.
 **Cause:** The unit had no ordering.
 
 **Fix:** `Before=remote-fs.target`. A service without that dependency now gets an error
-(bug-mount_unit_exposes_local_directory.md).
+(mount_unit_exposes_local_directory.md).
 
 **Cost:** A boot waits for the unit's first start attempt.
 

@@ -7,7 +7,7 @@
 **Symptom:** `If-Modified-Since` answered 304 for new content after a deletion. A sync from bucket to bucket during a
 multipart upload of the same size never copied the new object. 0.3.0 had neither.
 
-**Cause:** The fix of bug-sync_skips_file_changed_during_upload.md dates an object before it becomes visible.
+**Cause:** The fix of sync_skips_file_changed_during_upload.md dates an object before it becomes visible.
 
 **Fix:** Date conditions also compare the time of publication. A copy records its time in its source, and the object that
 replaces the source is dated after that. [One order of events](copy_hides_changed_file.md) remains.

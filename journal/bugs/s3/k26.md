@@ -10,7 +10,7 @@ request used it.
 **Cause:** Only a write frees a bucket's expired data, and only a gateway that had used the bucket sent one for that purpose.
 
 **Fix:** Each gateway reads the state of every bucket a minute after its start, and then hourly. K26's other part,
-tombstones under repeated failovers, is in bug-failovers_keep_tombstones.md.
+tombstones under repeated failovers, is in failovers_keep_tombstones.md.
 
 **Failed attempts:** None.
 

@@ -8,7 +8,7 @@
 
 **Cause:** A listing held its page and two copies of its document, outside every budget, until the client had read it.
 
-**Fix:** Listings, part lists and other responses use the budget of `bug-xml_bodies_unbounded_memory.md`, and hold one
+**Fix:** Listings, part lists and other responses use the budget of `xml_bodies_unbounded_memory.md`, and hold one
 copy. A listing of keys that does not fit becomes a shorter, truncated page.
 
 **Cost:** Shorter pages for a tenant that has spent its share.

@@ -9,7 +9,7 @@
 **Cause:** That owner accepts `erase`, and looked for snapshots in its incomplete copy.
 
 **Fix:** The command first needs the confirmation of an attached or detached owner, whose copy is complete
-(bug-restore_assumes_unreachable_is_unused.md).
+(restore_assumes_unreachable_is_unused.md).
 
 **Cost:** Such a deletion fails until the merge has ended.
 

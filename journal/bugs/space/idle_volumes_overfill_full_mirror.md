@@ -14,7 +14,7 @@ refuse a write.
 
 **Failed attempts:** With 2 s, the write in
 `test_write_that_a_suddenly_full_mirror_cannot_hold_succeeds_on_another_node` was refused instead of replacing the
-mirror. A mirror that fills up within 10 s remains exposed, as in bug-failover_overfills_nearly_full_witness.md.
+mirror. A mirror that fills up within 10 s remains exposed, as in failover_overfills_nearly_full_witness.md.
 
 **Cost:** One round trip for the first large write after an idle time. An idle volume can still allocate 128 KiB on a
 full mirror, from its room for garbage.

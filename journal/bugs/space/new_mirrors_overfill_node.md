@@ -10,7 +10,7 @@ own volume failed with `ENOSPC`, and ten writes hung.
 **Cause:** Each new mirror offered its owner all of the room that the node lends, and a mirror cannot refuse a write.
 
 **Fix:** A node divides that room equally among its new mirrors. For its free bytes, see
-bug-failover_overfills_nearly_full_witness.md.
+failover_overfills_nearly_full_witness.md.
 
 **Failed attempts:** None.
 

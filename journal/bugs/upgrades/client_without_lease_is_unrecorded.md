@@ -1,6 +1,6 @@
 # A client of a 0.2.0 gateway was undetected until its first write
 
-**Status:** fixed. bug-idle_client_predates_upgrade.md has the client that sends nothing.
+**Status:** fixed. idle_client_predates_upgrade.md has the client that sends nothing.
 
 **Found by:** a model-run review of the fixes in 0.4.0.
 

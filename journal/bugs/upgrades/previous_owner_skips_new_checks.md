@@ -13,6 +13,6 @@
 `must_not_overwrite`, which protects every append that was acknowledged before the call.
 
 **Cost:** With such an owner, a mount's own concurrent write can count as a conflict, and an unidentified append costs
-another round trip. Only an upgraded owner makes that comparison atomic ([bug-k1.md](../fuse/k1.md)).
+another round trip. Only an upgraded owner makes that comparison atomic ([k1.md](../fuse/k1.md)).
 
 **Test:** `FileProtocolTest.RepliesOfVersion03ClaimNoNewCheck`.
