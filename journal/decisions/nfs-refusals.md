@@ -14,7 +14,7 @@ equal new call have the same bytes, and a second gateway has no alias.
 
 | option | result |
 |---|---|
-| More rules for aliases | Each fixed one history and broke another; see the `bug-*alias*` files |
+| More rules for aliases | Each fixed one history and broke another; see the `*alias*` files of `bugs/nfs/` |
 | Keep every change in the gateway until the tree is attached | Correct, but that is the queue which P5 forbids. `--retry-timeout` offers it |
 | Discard the change and send nothing | Correct, but Linux resends only after its timeout of 60 s |
 | Discard it and close the connection at once | During a long detach the client reconnects in a loop. Linux then waits 3 s before each connection, which stalls its other trees |

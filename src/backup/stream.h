@@ -1,8 +1,8 @@
 #pragma once
 
-// The backup stream of a disk or a file tree (docs/internals/formats.md): a header, extents in ascending order, and an end
-// record. The checksum of each record covers all bytes before it, so a stream is valid only whole and in order. This
-// file performs no I/O.
+// The backup stream of a disk or a file tree (docs/internals/formats.md): a header, extents in ascending order, and an
+// end record. The checksum of each record covers all bytes before it, so a stream is valid only whole and in order.
+// This file performs no I/O.
 
 #include <functional>
 #include <optional>

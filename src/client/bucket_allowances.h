@@ -1,8 +1,8 @@
 #pragma once
 
 // Carries allowances between a grantor and its holders: a tenant's key volume and its buckets, or a root and its range
-// shards (journal/decisions/tenant-quota.md). Any caller may stop at any step, and any number may run at once. The references
-// must outlive each task.
+// shards (journal/decisions/tenant-quota.md). Any caller may stop at any step, and any number may run at once. The
+// references must outlive each task.
 
 #include "client/bucket_client.h"
 

@@ -1,6 +1,6 @@
-// A clone has its source's shard map, so each of its copies pulls one shard of the snapshot (journal/decisions/clones.md).
-// A file tree's data shards have no snapshots. They are copied whole, after the root, and so with all that it refers
-// to.
+// A clone has its source's shard map, so each of its copies pulls one shard of the snapshot
+// (journal/decisions/clones.md). A file tree's data shards have no snapshots. They are copied whole, after the root,
+// and so with all that it refers to.
 
 #include "fleet/clones.h"
 

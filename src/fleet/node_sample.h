@@ -1,6 +1,7 @@
 #pragma once
 
-// Lets a creator place volumes and decide their names without contacting every node (journal/decisions/sampled-creation.md).
+// Lets a creator place volumes and decide their names without contacting every node
+// (journal/decisions/sampled-creation.md).
 
 #include "fleet/scan.h"
 #include "naming/name_index.h"

@@ -11,7 +11,8 @@ inline constexpr std::size_t kHintHolderCount = 16;
 inline constexpr std::size_t kHintCopyCount = 3;
 
 // Returns how long a process keeps asking holders and members before it asks all `node_count` nodes. Those few are most
-// often silent because they are overloaded, and every process would then ask every node (journal/decisions/full-size-run.md).
+// often silent because they are overloaded, and every process would then ask every node
+// (journal/decisions/full-size-run.md).
 constexpr Duration compute_sweep_delay(std::size_t node_count) {
   constexpr std::size_t kSmallFleetSize = 100;
   return static_cast<std::int64_t>(node_count - std::min(node_count, kSmallFleetSize)) * 20ms;

@@ -3,8 +3,8 @@
 // The node's values in the store's metadata.
 
 #include "node/identity/disk_check.h"
-#include "node/registry/entry_table.h"
 #include "node/identity/keeper.h"
+#include "node/registry/entry_table.h"
 #include "protocol/inventory_messages.h"
 #include "protocol/name_index_messages.h"
 #include "protocol/peer_messages.h"

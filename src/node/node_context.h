@@ -4,16 +4,16 @@
 #include <set>
 
 #include "node/admission.h"
+#include "node/generations/successor_search.h"
+#include "node/health/health_meter.h"
+#include "node/health/peer_monitor.h"
 #include "node/identity/ban_fetcher.h"
 #include "node/identity/disk_check.h"
-#include "node/health/health_meter.h"
 #include "node/identity/keeper.h"
 #include "node/metadata.h"
 #include "node/node.h"
-#include "node/health/peer_monitor.h"
-#include "node/roles/position_signer.h"
 #include "node/registry/registrar.h"
-#include "node/generations/successor_search.h"
+#include "node/roles/position_signer.h"
 #include "replication/fair_share.h"
 #include "replication/transfer/engine.h"
 #include "replication/write_queue.h"
@@ -36,7 +36,8 @@ struct NodeContext {
   Registrar registrar;
   SuccessorSearch successor_search{transport, [this](NodeId node) { return is_banned(node); }};
   Admission admission;
-  // For the catch-ups after a restart. It gets no latencies, so it keeps its window (journal/decisions/restart-order.md).
+  // For the catch-ups after a restart. It gets no latencies, so it keeps its window
+  // (journal/decisions/restart-order.md).
   Admission catch_up_admission{/*max_window=*/8};
   std::uint64_t failover_count = 0;
   std::size_t mirror_count = 0;  // Of the instances of MirrorCredit.

@@ -1,10 +1,10 @@
 #pragma once
 
+#include "node/generations/interruption_log.h"
+#include "node/generations/volume_exchange.h"
+#include "node/node_context.h"
 #include "node/repair/backfill.h"
 #include "node/roles/commit_reports.h"
-#include "node/generations/interruption_log.h"
-#include "node/node_context.h"
-#include "node/generations/volume_exchange.h"
 #include "ownership/acceptor.h"
 #include "ownership/shards.h"
 #include "protocol/admin_messages.h"

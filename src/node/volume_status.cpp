@@ -1,9 +1,9 @@
 // What a volume reports about itself: its status, and the refusals that carry it.
 
+#include "node/generations/proposer.h"
 #include "node/moves/destination.h"
 #include "node/roles/mirror_role.h"
 #include "node/roles/owner_role.h"
-#include "node/generations/proposer.h"
 #include "node/volume.h"
 #include "ownership/recorder.h"
 #include "replication/quarantine.h"

@@ -1,7 +1,7 @@
 #include "node/volume_table.h"
 
-#include "node/moves/destination.h"
 #include "node/metadata.h"
+#include "node/moves/destination.h"
 #include "ownership/bucket_names.h"
 #include "placement/placement.h"
 

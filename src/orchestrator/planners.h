@@ -32,8 +32,8 @@ void plan_evictions(Planner& planner, const std::set<VolumeId>& skipped);
 bool may_need_eviction(const NodeStatus& scanned, const NodeStatus& current);
 
 // Bounds the bytes that each host shares with each rack, which it has to send when that rack is drained or lost
-// (journal/decisions/sender-bound.md). Plans at most one move for each host, and none for a host that has a transfer or for a
-// volume in `skipped`. Returns true if one of its moves is new or in progress.
+// (journal/decisions/sender-bound.md). Plans at most one move for each host, and none for a host that has a transfer or
+// for a volume in `skipped`. Returns true if one of its moves is new or in progress.
 bool plan_sender_balance(Planner& planner, const std::set<VolumeId>& skipped);
 // True if a node has grown so much since the status `scanned` that plan_sender_balance needs a new view.
 bool may_need_sender_balance(const NodeStatus& scanned, const NodeStatus& current);

@@ -13,7 +13,8 @@ constexpr int kMaxRunningCount = 16;
 constexpr Duration kReplyTimeout = 2s;
 
 // All of a node's changes at once would occupy its event loop, and delay its tenants, for over 100 ms
-// (journal/decisions/handoff-interruption.md). Beyond a burst they are therefore spread, over at most kMaxSpreadDuration.
+// (journal/decisions/handoff-interruption.md). Beyond a burst they are therefore spread, over at most
+// kMaxSpreadDuration.
 constexpr Duration kNodeSpacing = 10ms;
 constexpr Duration kBurstDuration = 5 * kNodeSpacing;
 constexpr Duration kMaxSpreadDuration = 1s;

@@ -1,7 +1,8 @@
 #pragma once
 
 // Requests with which a creator gives both copies of a claim their initial content, as a clone or an import. A claim
-// never serves, and every failure of a member cancels it, so partial content is never seen (journal/decisions/clones.md).
+// never serves, and every failure of a member cancels it, so partial content is never seen
+// (journal/decisions/clones.md).
 
 #include "ownership/configuration.h"
 #include "protocol/methods.h"

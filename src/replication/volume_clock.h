@@ -6,9 +6,9 @@ namespace fhv {
 
 class OwnerTransaction;
 
-// The clock of a volume's deadlines (journal/decisions/volume-clock.md). It advances with the monotonic clock, and by up to 1%
-// more or less in order to approach the owner's wall clock. So it shows the Unix time while the wall clocks are
-// correct, and no wrong one shortens or lengthens an interval by more than 1%.
+// The clock of a volume's deadlines (journal/decisions/volume-clock.md). It advances with the monotonic clock, and by
+// up to 1% more or less in order to approach the owner's wall clock. So it shows the Unix time while the wall clocks
+// are correct, and no wrong one shortens or lengthens an interval by more than 1%.
 //
 // Both copies keep it in memory and pass it on to the next owner. Mutations also store it, and it resumes from there
 // if neither copy has it. It then lags by the time since, which only postpones deadlines.

@@ -1,6 +1,7 @@
 #pragma once
 
-// cluster.secret, from which S3 secret keys, API tokens and the tags of NFS file handles derive. See docs/reference/security.md.
+// cluster.secret, from which S3 secret keys, API tokens and the tags of NFS file handles derive. See
+// docs/reference/security.md.
 
 #include <filesystem>
 #include <map>

@@ -1,6 +1,7 @@
 #pragma once
 
-// An index key is a KeyKind, then big-endian 64-bit numbers, then optional text. docs/internals/formats.md lists the values.
+// An index key is a KeyKind, then big-endian 64-bit numbers, then optional text. docs/internals/formats.md lists the
+// values.
 
 #include <algorithm>
 #include <bit>

@@ -1,7 +1,8 @@
 #pragma once
 
 // The extent data of a batch of changes, which a transfer handles in records, off the event loops. One thread takes a
-// record through every pass at its end, while it is in the processor's cache. See journal/decisions/transfer-streams.md.
+// record through every pass at its end, while it is in the processor's cache. See
+// journal/decisions/transfer-streams.md.
 
 #include <span>
 

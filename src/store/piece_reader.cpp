@@ -55,7 +55,8 @@ class BlockingReader {
     bool is_intact = true;
     while (!reads.empty() || (is_intact && !pieces.empty())) {
       while (is_intact && !pieces.empty() && reads.size() < limits.read_count && pending_bytes < limits.read_bytes) {
-        // Whole blocks are a third more bytes for aged data, and still faster (journal/decisions/background-disk-io.md).
+        // Whole blocks are a third more bytes for aged data, and still faster
+        // (journal/decisions/background-disk-io.md).
         const ReadRequest request = ReadRequest::select_prefix(pieces, directory_, limits.read_bytes, kBlockSize);
         pieces = pieces.subspan(request.pieces.size());
         const Bytes buffer = Bytes::allocate(request.size, kBlockSize);

@@ -11,8 +11,8 @@ namespace fhv {
 class Store;
 struct StoreUsage;
 
-// The space of one store that is promised to volumes and not allocated yet (journal/decisions/space-ledger.md). It is not
-// durable, and a promise that is not renewed expires, so a failed requester leaks nothing.
+// The space of one store that is promised to volumes and not allocated yet (journal/decisions/space-ledger.md). It is
+// not durable, and a promise that is not renewed expires, so a failed requester leaks nothing.
 class SpaceLedger {
  public:
   static constexpr Duration kLifetime = 30s;

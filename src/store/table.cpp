@@ -15,7 +15,8 @@ constexpr std::size_t kMaxMissCount = 1024;
 constexpr std::uint64_t kReadAheadFactor = 4;
 constexpr std::uint64_t kMaxReadAheadBytes = 8 * kMiB;
 // Deleted keys stay in the buffers and the database until a compaction. In ReadMode::cached, a cursor remembers each
-// gap of kMinGapLength of them, and fails after kMaxGapStepCount steps in other such gaps (journal/decisions/deleted-keys.md).
+// gap of kMinGapLength of them, and fails after kMaxGapStepCount steps in other such gaps
+// (journal/decisions/deleted-keys.md).
 constexpr std::size_t kMaxDatabaseSkipCount = 128;
 constexpr std::size_t kMinGapLength = 32;
 constexpr std::size_t kMaxGapStepCount = 2048;

@@ -4,7 +4,8 @@
 
 namespace fhv {
 
-// Only `data` counts towards a volume's limits, or waits for them. See journal/bugs/limits/limit_expires_live_sessions.md.
+// Only `data` counts towards a volume's limits, or waits for them. See
+// journal/bugs/limits/limit_expires_live_sessions.md.
 enum class RequestClass : std::uint8_t {
   data,
   control,  // Admits or fences a client, or releases what it holds.

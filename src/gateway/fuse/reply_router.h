@@ -11,9 +11,9 @@
 namespace fhv::file {
 
 // Chooses the thread that writes each reply to /dev/fuse. The write wakes the caller, which on a virtual machine costs
-// more than all other work on the request (journal/decisions/file-request-cost.md). To the kernel, a reply that another thread
-// writes later is the same as one whose caller is scheduled late. Those threads poll, so they are used only while
-// `poll_policy` allows it.
+// more than all other work on the request (journal/decisions/file-request-cost.md). To the kernel, a reply that another
+// thread writes later is the same as one whose caller is scheduled late. Those threads poll, so they are used only
+// while `poll_policy` allows it.
 class ReplyRouter {
  public:
   // `descriptor` must stay open until stop returns.

@@ -6,7 +6,8 @@ namespace fhv::nbd {
 
 // A connection whose peer is a proxy, which stays open and acknowledges bytes after its own client has closed. Only the
 // handshake proves anything, since a client sends requests after it has received the last reply. A write that needs a
-// later base fails, which ends the connection, and only a running client resends it (journal/decisions/closed-connections.md).
+// later base fails, which ends the connection, and only a running client resends it
+// (journal/decisions/closed-connections.md).
 class ProxiedConnection final : public CallerConnection {
  public:
   // `watch` must outlive this. Precondition: the next output is the last reply of the handshake.

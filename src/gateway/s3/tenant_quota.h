@@ -1,7 +1,7 @@
 #pragma once
 
-// Finds the quota for a refused command (journal/decisions/tenant-quota.md). Any caller may stop at any step, and any number may
-// run at once. The references must outlive each task.
+// Finds the quota for a refused command (journal/decisions/tenant-quota.md). Any caller may stop at any step, and any
+// number may run at once. The references must outlive each task.
 
 #include "client/bucket_allowances.h"
 

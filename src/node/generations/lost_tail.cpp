@@ -3,8 +3,8 @@
 #include <ranges>
 
 #include "base/log.h"
-#include "node/roles/mirror_role.h"
 #include "node/generations/proposer.h"
+#include "node/roles/mirror_role.h"
 #include "replication/copy.h"
 #include "replication/quarantine.h"
 

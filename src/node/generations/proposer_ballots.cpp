@@ -3,9 +3,9 @@
 #include "base/log.h"
 #include "node/generations/fleet_query.h"
 #include "node/generations/lost_tail.h"
-#include "node/roles/owner_role.h"
 #include "node/generations/proposer.h"
 #include "node/generations/spare.h"
+#include "node/roles/owner_role.h"
 #include "placement/topology.h"
 #include "replication/copy.h"
 

@@ -1,9 +1,9 @@
 // Requests that give a claim its initial content. Until that is complete, the copy has the gap (0, sequence].
 
 #include "base/try.h"
+#include "node/generations/proposer.h"
 #include "node/handlers/handlers.h"
 #include "node/offload/remote_scan.h"
-#include "node/generations/proposer.h"
 #include "ownership/shards.h"
 #include "protocol/claim_messages.h"
 #include "store/cached_reads.h"

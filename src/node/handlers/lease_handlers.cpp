@@ -3,9 +3,9 @@
 #include "base/try.h"
 #include "node/handlers/client_access.h"
 #include "node/leases/open_leases.h"
-#include "node/roles/owner_role.h"
 #include "node/leases/reader_recorder.h"
 #include "node/leases/stored_clients.h"
+#include "node/roles/owner_role.h"
 
 namespace fhv {
 namespace {

@@ -1,10 +1,10 @@
 // Requests from the other members of a volume, and between an owner and a destination.
 
 #include "base/try.h"
-#include "node/moves/destination.h"
+#include "node/generations/lost_tail.h"
 #include "node/handlers/handlers.h"
 #include "node/health/indirect_probe.h"
-#include "node/generations/lost_tail.h"
+#include "node/moves/destination.h"
 #include "node/roles/mirror_role.h"
 #include "node/roles/owner_role.h"
 #include "replication/copy.h"

@@ -1,12 +1,12 @@
 // The verbs of a move. Each is refused, with no effect, at a stale generation, in a wrong state, or if repeated (R5).
 
 #include "base/try.h"
-#include "node/moves/destination.h"
-#include "node/handlers/handlers.h"
 #include "node/generations/lost_tail.h"
-#include "node/roles/owner_role.h"
 #include "node/generations/proposer.h"
 #include "node/generations/spare.h"
+#include "node/handlers/handlers.h"
+#include "node/moves/destination.h"
+#include "node/roles/owner_role.h"
 #include "ownership/shards.h"
 #include "ownership/successor.h"
 #include "placement/topology.h"

@@ -6,9 +6,9 @@
 
 #include "base/log.h"
 #include "naming/hint_holders.h"
-#include "node/moves/copy_release.h"
 #include "node/generations/fleet_query.h"
 #include "node/generations/lost_tail.h"
+#include "node/moves/copy_release.h"
 #include "node/moves/move_machine.h"
 #include "protocol/peer_drain.h"
 #include "replication/change_checksum.h"

@@ -1,8 +1,8 @@
 #pragma once
 
 #include "client/bucket_reclaimer.h"
-#include "node/roles/owner_work.h"
 #include "node/ranges/slice_transfer.h"
+#include "node/roles/owner_work.h"
 
 namespace fhv::bucket {
 

@@ -1,8 +1,8 @@
 #include "node/ranges/range_work.h"
 
-#include "node/roles/owner_role.h"
 #include "node/ranges/range_balancer.h"
 #include "node/ranges/range_coordinator.h"
+#include "node/roles/owner_role.h"
 
 namespace fhv {
 namespace {

@@ -1,11 +1,11 @@
 #include "node/roles/owner_role.h"
 
 #include "base/log.h"
-#include "node/moves/evacuation.h"
-#include "node/roles/former_copies.h"
 #include "node/generations/lost_tail.h"
 #include "node/generations/proposer.h"
 #include "node/generations/recorder.h"
+#include "node/moves/evacuation.h"
+#include "node/roles/former_copies.h"
 
 namespace fhv {
 

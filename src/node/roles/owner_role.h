@@ -1,8 +1,8 @@
 #pragma once
 
 #include "node/offload/tree_offload.h"
-#include "node/roles/owner_verbs.h"
 #include "node/ranges/range_work.h"
+#include "node/roles/owner_verbs.h"
 #include "node/roles/shared_limits.h"
 #include "node/snapshots/snapshot_work.h"
 

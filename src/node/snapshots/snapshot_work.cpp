@@ -1,10 +1,10 @@
 #include "node/snapshots/snapshot_work.h"
 
 #include "fleet/restore_space.h"
+#include "node/repair/scrubber.h"
 #include "node/roles/former_copies.h"
 #include "node/roles/owner_role.h"
 #include "node/roles/owner_work.h"
-#include "node/repair/scrubber.h"
 #include "node/snapshots/snapshot_coordinator.h"
 #include "ownership/shards.h"
 #include "replication/intact_changes.h"

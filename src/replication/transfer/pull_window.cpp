@@ -14,7 +14,8 @@ constexpr double kQueueFragmentCount = 0.75;
 constexpr double kReplySeconds = 1e-3;
 constexpr double kReplyFragmentCount = 10;
 // A wait for a CPU delays a reply whatever the window is, so that bound also makes transfers yield scarce CPUs. Without
-// busy tenants, it is relaxed by up to this time while the probes meet no burst (journal/decisions/transfer-streams.md).
+// busy tenants, it is relaxed by up to this time while the probes meet no burst
+// (journal/decisions/transfer-streams.md).
 constexpr double kMaximumSlackSeconds = 16e-3;
 constexpr double kSlackIncreaseSeconds = 100e-6, kSlackDecrease = 0.5;
 constexpr double kBurstPart = 0.5;  // Of the reply target.

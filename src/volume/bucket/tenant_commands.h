@@ -1,7 +1,7 @@
 #pragma once
 
-// The commands on a key volume that keep its tenant's total quota (journal/decisions/tenants.md). Disks and trees count with
-// their sizes, and the buckets' quota is what those leave. An owner of release 0.4 rejects them as malformed.
+// The commands on a key volume that keep its tenant's total quota (journal/decisions/tenants.md). Disks and trees count
+// with their sizes, and the buckets' quota is what those leave. An owner of release 0.4 rejects them as malformed.
 
 #include <optional>
 
