@@ -48,6 +48,15 @@ Task<Result<ExchangeReply>> VolumeExchange::notify_peer(const Member& peer) {
   return exchange(peer, make_exchange(peer, Action::notify), kNotifyTimeout);
 }
 
+Task<> VolumeExchange::find_later_generation() {
+  const Configuration& configuration = volume_.get_configuration();
+  TaskScope queries;
+  for (const Member& member : {configuration.owner, configuration.mirror, configuration.witness}) {
+    if (member.id != node_.self.id) std::ignore = start_task(queries, notify_peer(member));
+  }
+  co_await queries.join();
+}
+
 void VolumeExchange::start_announcement(const Member& peer) { volume_.spawn(announce_to(peer, false)); }
 
 void VolumeExchange::announce_generation() {

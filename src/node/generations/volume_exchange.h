@@ -17,6 +17,8 @@ class VolumeExchange {
   // For spawned tasks. Never resumes if the peer knows a later generation.
   Task<Result<ExchangeReply>> exchange(Member peer, ExchangeRequest request, Duration timeout);
   Task<Result<ExchangeReply>> notify_peer(const Member& peer);
+  // For spawned tasks: asks every other member, and resumes only if none answers with a later generation.
+  Task<> find_later_generation();
   Task<Result<ExchangeReply>> handle_exchange(ExchangeRequest request);
 
   // The next generation to be installed is sent to these members.

@@ -1,12 +1,17 @@
 #pragma once
 
+#include "node/moves/destination_machine.h"
+#include "node/moves/move_errors.h"
+#include "node/moves/move_limits.h"
+#include "node/moves/role_return.h"
+#include "node/moves/superseded_copy.h"
 #include "node/volume.h"
-#include "replication/index_comparison.h"
 
 namespace fhv {
 
-// What a node does with a volume of which it is not a copy: it builds a seed for a move, takes back a role that it lost
-// to a failover, and deletes data that is no longer needed. It outlives generations; its tasks do not.
+// What a node does with a volume of which it is not a copy: it builds a seed for a move, which may be its own return to
+// a role, and deletes the data when no move is left. DestinationMachine makes a move's decisions, and this class
+// performs their effects. It outlives generations; its tasks do not.
 class Destination {
  public:
   explicit Destination(Volume& volume) : volume_(volume), node_(volume.get_node()) {}
@@ -27,86 +32,52 @@ class Destination {
   std::uint64_t get_reserved_bytes() const;
 
  private:
-  // The first failed attempt since the cursor last advanced.
-  struct TransferFailure {
-    std::vector<Gap> gaps;
-    Instant last_progress;
-  };
+  using StreamState = DestinationMachine::StreamState;
   struct HandoffAdmission {
     Future<Done> granted;
     TaskScope scope;  // Empty unless the handoff waits or counts as running.
   };
-  // A busy volume's stream is suspended once per move, until the old data has arrived. Its overwrites are then sent
-  // once, and paced with the other bulk data, which costs less than forwarding each of them. It is also suspended while
-  // the disk is far behind.
-  enum class StreamState : std::uint8_t { absent, live, suspended, restarting };
 
+  // Precondition: the volume has an incoming move.
+  const MovePlan& get_plan() const { return *volume_.get_record().incoming_move; }
+  bool is_ready() const { return machine_.is_ready(volume_.get_copy()); }
+  bool can_hand_off() const { return is_ready() && !node_.refuses_copies(); }
+
+  // destination.cpp: the lifetime of a move, and its subscriptions and verbs.
   void begin_move(const MovePlan& plan, std::uint64_t total_bytes);
   void clear_move();
-  StreamAction get_stream_action() const;
-  SubscribeRequest make_subscription() const;
-  bool is_ready() const;
-  bool can_hand_off() const { return is_ready() && !node_.refuses_copies(); }
-  bool must_abort_move() const;
-  void apply_limits(const ProbeReply& source);
-  void follow_stream();
-  void count_forwarded_bytes(std::size_t byte_count);
-  void suspend_stream();
-  bool must_delay_stream();
-  Task<> sync_forwarded_bytes();
-
   Task<> run_tasks();
   Task<> run_move();
+  SubscribeRequest make_subscription() const;
   Task<Result<SubscribeReply>> send_subscription(SubscribeRequest request);
-  Task<> run_transfer();
-  Task<> fill_gaps(const MovePlan& plan);
-  DataComparison select_compared_data() const;
-  Task<> compare_behind_cursor();
-  Task<> compare_with_sources();
-  void record_error(const Error& error);
-  bool is_error_obsolete() const;
-  void record_transfer_failure(const Error& error);
-  bool is_failure_current() const;
-  Duration get_idle_time() const;
-  Task<> run_limit_updates();
-  Task<> fetch_limits(bool claims_share);
-  Task<bool> wait_for_admission(HandoffAdmission& admission);
+  void record_subscription(const SubscribeRequest& request, const Result<SubscribeReply>& reply);
+  Task<> search_for_owner(Instant& next_search_time);
+  Task<bool> wait_for_handoff(HandoffAdmission& admission, Duration commit_latency);
   Task<> request_handoff();
   Task<> send_verb(Verb verb);
-  Task<> find_later_generation();
-  bool can_reclaim_role() const;
-  Task<> reclaim_role(TaskScope& admitted_return);
-  Task<> run_displacement_watch();
-  Task<> retain_partial_seed();
-  Task<> delete_superseded_copy();
+
+  // destination_stream.cpp: the forwarded mutations.
+  Status store_mutations(std::vector<Mutation> mutations);
+  Status check_final_sequence(Sequence final_sequence) const;
+  void handle_suspension();
+  Task<> sync_forwarded_bytes();
+
+  // destination_transfer.cpp: the pull of the old data, and its comparison.
+  void start_transfer();
+  Task<> run_transfer();
+  Task<> fill_gaps(const MovePlan& plan);
+  Task<> compare_behind_cursor();
+  Task<> compare_with_sources();
 
   Volume& volume_;
   NodeContext& node_;
+  DestinationMachine machine_;
+  MoveErrors errors_;
   TransferJob job_;
-  std::string subscription_error_;  // Empty if the last subscription succeeded.
-  std::string last_error_;          // Of the transfer, the comparison or a verb.
-  Instant last_error_time_;
-  std::optional<Instant> disconnection_time_;  // Since then, the owner has not answered or its stream has not arrived.
-  std::optional<TransferFailure> failure_;
-  Address compared_end_;                          // Up to here, the seed is known to equal a source.
-  DataComparison earlier_comparison_{.end = {}};  // The data that was compared before the stream was last suspended.
-  // Data up to this stamp is from when the node was a copy, so its comparison reads only the index. Absent counts as 0.
-  std::optional<Sequence> retained_sequence_;
-  bool has_restarted_seed_ = false;  // After a difference. It happens at most once per move.
-  bool has_disk_stalled_ = false;    // At any subscription of the current move.
-  bool has_return_failed_ = false;   // For lack of space, during the current displacement.
-  bool has_started_return_ = false;
-  int stalled_return_count_ = 0;  // The returns of the current displacement that ended while the disk stalled.
-  std::optional<MovePlan> last_plan_;
-  std::optional<Instant> retention_end_;  // Of the seed that last_plan_ left.
-  bool has_limits_from_owner_ = false;    // The last subscription brought them. An owner of version 0.1 never does.
-  bool is_source_in_service_ = false;     // It has answered, and is not cordoned.
-  StreamState stream_state_ = StreamState::absent;
-  std::uint64_t forwarded_bytes_ = 0;
-  std::size_t unsynced_bytes_ = 0;  // Forwarded since the last sync started.
-  std::size_t syncing_bytes_ = 0;
-  int disk_suspension_count_ = 0;  // Of the current move's stream, because the disk fell behind.
-  Duration sync_latency_{};        // At the move's start, or at the seed's end.
+  MoveLimits limits_{volume_, job_};
+  RoleReturn role_return_{volume_};
+  SupersededCopy superseded_copy_{volume_};
+  Duration sync_latency_{};  // At the move's start, or at the seed's end.
   Signal changed_;
   TaskScope sync_scope_;
   TaskScope transfer_scope_;

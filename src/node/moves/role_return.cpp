@@ -1,0 +1,131 @@
+#include "node/moves/role_return.h"
+
+#include <ranges>
+
+#include "placement/topology.h"
+#include "replication/copy.h"
+
+namespace fhv {
+namespace {
+
+// A returning node stays in contact for this long, doubled for each recent failover, before it takes its role back.
+constexpr Duration kInitialHoldDown = 500ms;
+constexpr int kMaxHoldDownDoublings = 9;
+// Each attempt to hand off to a slow disk stalls the tenant. This is doubled for each return that has failed so.
+constexpr Duration kStalledReturnHoldDown = 15s;
+constexpr std::uint64_t kFailoverMemoryMs = 3600 * 1000;
+// How long a displaced node waits for garbage collection to make room for the changes that it missed.
+constexpr Duration kReturnSpaceTimeout = 30s;
+
+}  // namespace
+
+void RoleReturn::reset() {
+  has_failed_ = has_started_ = false;
+  stalled_count_ = 0;
+}
+
+void RoleReturn::record_transfer_failure(const Error& error, Duration idle_time) {
+  has_failed_ |= is_displaced(volume_.get_configuration(), node_.self.id) && error.code == ErrorCode::no_space &&
+                 idle_time > kReturnSpaceTimeout;
+}
+
+Sequence RoleReturn::find_retained_sequence() const {
+  const Configuration& configuration = volume_.get_configuration();
+  if (!configuration.displacement || configuration.displacement->node != node_.self.id) return 0;
+  Sequence sequence = std::min(volume_.get_copy().applied, get_copy_report(volume_.get_copy()).complete_through);
+  for (const HistoryEntry& entry : configuration.history | std::views::reverse) {
+    if (entry.owner == node_.self.name || entry.mirror == node_.self.name) return sequence;
+    sequence = std::min(sequence, entry.start_sequence);
+  }
+  return 0;
+}
+
+bool RoleReturn::can_reclaim_role() const {
+  const Configuration& configuration = volume_.get_configuration();
+  // A node that still stores its copy receives only the changes.
+  const bool has_space = !has_failed_ && (volume_.get_copy().get_last_sequence() > 0 || node_.has_space_for_copy());
+  // The owner can have moved to this node's host since.
+  return has_space && !Topology(node_.transport.list_nodes(), configuration, {node_.self.name})
+                           .is_same_host(node_.self.name, configuration.owner.name);
+}
+
+Task<> RoleReturn::run_displacement_watch() {
+  const Configuration& configuration = volume_.get_configuration();
+  const VerbRequest request{.target = {configuration.volume, configuration.owner.id, configuration.generation},
+                            .verb = Verb::end_displacement,
+                            .initiator = node_.self.name};
+  const bool is_planned = configuration.displacement->is_planned;
+  // A volume has one displacement at a time, so a node that stays slow must not keep it.
+  const Instant slowness_deadline = get_time() + kMaintenanceGraceFactor * node_.options.backfill_grace;
+  for (Backoff backoff(kInitialHoldDown, 5s);;) {
+    co_await sleep_for(backoff.draw_delay());
+    const bool is_only_cordoned = node_.intent.is_cordoned && !node_.intent.is_in_maintenance;
+    // The long grace period of a planned displacement must not outlast the maintenance.
+    bool must_end = node_.intent.is_draining || !can_reclaim_role() || (is_only_cordoned && is_planned);
+    must_end |= is_slow(node_.intent) && get_time() >= slowness_deadline;
+    // Until the backfill has ended, the end of a cordon would save it.
+    if (!must_end && is_only_cordoned) {
+      const Result<ExchangeReply> mirror = co_await volume_.get_peers().notify_peer(configuration.mirror);
+      must_end = mirror && mirror->is_complete;
+    }
+    if (!must_end) continue;
+    co_await node_.transport.call(configuration.owner.name, request);
+    co_await volume_.get_peers().find_later_generation();
+  }
+}
+
+Duration RoleReturn::compute_hold_down() const {
+  const Configuration& configuration = volume_.get_configuration();
+  const std::uint64_t now_ms = get_unix_milliseconds();
+  const int failover_count =
+      count_failovers(configuration, node_.self.name, now_ms - std::min(now_ms, kFailoverMemoryMs));
+  Duration hold_down = configuration.displacement->is_planned
+                           ? 0ms
+                           : kInitialHoldDown * (1 << std::clamp(failover_count - 1, 0, kMaxHoldDownDoublings));
+  if (stalled_count_ > 0)
+    hold_down += kStalledReturnHoldDown * (1 << std::min(stalled_count_ - 1, kMaxHoldDownDoublings));
+  return hold_down;
+}
+
+// Yields false if the node refuses copies. The end of a maintenance or of a slowness restarts the caller.
+Task<bool> RoleReturn::wait_for_stable_contact(Duration hold_down) {
+  Backoff backoff(100ms, 5s);
+  for (Instant contact_start = get_time(); !node_.refuses_copies();) {
+    // A disk that has stalled for less than the limit must not get a copy either.
+    co_await node_.store.sync();
+    Result<ExchangeReply> owner = make_error(ErrorCode::wrong_state, "this node cannot host the copy");
+    if (!node_.has_hung_disk() && can_reclaim_role())
+      owner = co_await volume_.get_peers().notify_peer(volume_.get_configuration().owner);
+    if (!owner) {
+      co_await sleep_for(backoff.draw_delay());
+      contact_start = get_time();
+    } else if (get_time() < contact_start + hold_down) {
+      co_await sleep_for(kInitialHoldDown);
+    } else {
+      if (owner->copy.last_sequence > volume_.get_copy().get_last_sequence()) node_.admission.expect_tenants();
+      co_return true;
+    }
+  }
+  co_return false;
+}
+
+Task<std::optional<MovePlan>> RoleReturn::wait_for_turn(TaskScope& admitted_return, bool has_disk_stalled) {
+  const Configuration& configuration = volume_.get_configuration();
+  if (!is_displaced(configuration, node_.self.id)) co_return std::nullopt;
+  if (std::exchange(has_started_, false) && has_disk_stalled) ++stalled_count_;
+  if (!co_await wait_for_stable_contact(compute_hold_down())) co_return std::nullopt;
+  co_await node_.admission.admit_operation(WorkClass::role_return, admitted_return);
+  if (node_.refuses_copies()) co_return std::nullopt;
+  has_started_ = true;
+  co_return MovePlan{.id = draw_id<MoveId>(),
+                     .source = configuration.mirror.id,
+                     .source_name = configuration.mirror.name,
+                     .destination_name = node_.self.name,
+                     .hands_off_when_ready = true,
+                     .makes_owner = configuration.displacement->role == Role::owner,
+                     .is_repair = true,
+                     .initiator = node_.self.name,
+                     .keeps_detached = true};
+}
+
+}  // namespace fhv
