@@ -3,6 +3,7 @@
 // The binary encoding of all wire messages and stored records, derived from the types' fields.
 //
 //   integer, enum, bool   LEB128 (zigzag if signed)     string, Bytes   LEB128 length, contents
+//   Counter               LEB128
 //   StrongId              8 bytes, little endian        vector          LEB128 count, elements
 //   optional              0, or 1 and the value         variant         LEB128 index, value
 //   aggregate             32-bit length, fields in declaration order
@@ -59,6 +60,10 @@ class Encoder {
   template <typename Tag>
   void write(const StrongId<Tag>& id) {
     buffer_.append(reinterpret_cast<const char*>(&id.value), sizeof id.value);
+  }
+  template <typename Tag>
+  void write(const Counter<Tag>& counter) {
+    write_varint(counter);
   }
   template <typename T>
   void write(const std::vector<T>& elements) {
@@ -148,6 +153,10 @@ class Decoder {
   template <typename Tag>
   void read(StrongId<Tag>& id) {
     id.value = read_fixed<std::uint64_t>();
+  }
+  template <typename Tag>
+  void read(Counter<Tag>& counter) {
+    counter = read_varint();
   }
   template <typename T>
   void read(std::vector<T>& elements) {

@@ -51,7 +51,7 @@ void Volume::install(const Configuration& next) {
   if (get_limits(next.properties) != get_limits(get_configuration().properties)) limit_debt_ = {};
   if (owner_) clock_.set_time_ms(owner_->get_pipeline()->get_clock().get_time_ms());
   if (!is_copy(get_role()) || next.generation != get_configuration().generation + 1) clock_ = {};
-  const Sequence confirmed_sequence = mirror_ ? mirror_->get_confirmed_sequence() : 0;
+  const Sequence confirmed_sequence = mirror_ ? mirror_->get_confirmed_sequence() : Sequence{};
   owner_.reset();
   mirror_.reset();
   copy_watch_.reset();
@@ -68,7 +68,7 @@ void Volume::install(const Configuration& next) {
   apply_confirmed_tail(node_.store, get_configuration(), next, confirmed_sequence);
   const Sequence last_valid = std::min({next.start_sequence, find_divergence_limit(get_configuration(), next),
                                         find_discard_limit(get_configuration().generation, next)});
-  restrict_quarantined_copies(node_.store, next.volume, next.is_deleted ? 0 : last_valid);
+  restrict_quarantined_copies(node_.store, next.volume, next.is_deleted ? Sequence{} : last_valid);
   backfill_.get_schedule().observe_successor(next);
   const bool is_consecutive = next.generation == get_configuration().generation + 1;
   const bool is_expected = expects_successor(record_, node_.self.id) && is_consecutive;
@@ -203,7 +203,7 @@ bool Volume::can_archive() const {
 Sequence Volume::get_committed_sequence() const {
   // Up to the start sequence, a node also applies a tail that was decided but never committed.
   const Sequence applied = get_copy().applied;
-  return std::max(record_.committed_sequence, applied > get_configuration().start_sequence ? applied : 0);
+  return std::max(record_.committed_sequence, applied > get_configuration().start_sequence ? applied : Sequence{});
 }
 
 void Volume::learn_commit(Sequence committed) {

@@ -68,7 +68,8 @@ Sequence find_decided_sequence(const Configuration& previous, const Configuratio
 
 Sequence find_divergence_limit(const Configuration& previous, const Configuration& next) {
   const bool is_summarized = next.branch_points.empty() || next.branch_points.front().generation > previous.generation;
-  Sequence limit = is_summarized ? find_decided_sequence(previous, next) : std::numeric_limits<Sequence>::max();
+  Sequence limit =
+      is_summarized ? find_decided_sequence(previous, next) : Sequence{std::numeric_limits<Sequence>::max()};
   for (const BranchPoint& point : next.branch_points | std::views::drop(1)) {
     // All three members can return to an earlier generation at once, and then reuse the numbers of its successors.
     const bool is_on_other_branch =

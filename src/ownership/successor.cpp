@@ -189,7 +189,8 @@ void apply_move(Configuration& successor, const MovePlan& plan, const Member& de
 
 Sequence get_final_sequence(const Configuration& current, const RecoveryInput& input) {
   return std::max({current.start_sequence, input.proposer.copy.last_sequence, input.adopted_sequence,
-                   get_credible_commit(current, input), input.other_copy ? input.other_copy->copy.last_sequence : 0});
+                   get_credible_commit(current, input),
+                   input.other_copy ? input.other_copy->copy.last_sequence : Sequence{}});
 }
 
 std::optional<Configuration> draft_recovery_successor(const Record& record, const RecoveryInput& input) {
@@ -209,7 +210,7 @@ std::optional<Configuration> draft_recovery_successor(const Record& record, cons
   }
   const std::optional<Member>& new_mirror = input.spare ? input.spare : input.witness;
   const CopyReport& own = input.proposer.copy;
-  const Sequence base_sequence = input.base_holder ? input.base_holder->copy.complete_through : 0;
+  const Sequence base_sequence = input.base_holder ? input.base_holder->copy.complete_through : Sequence{};
   const bool can_merge = input.base_holder && std::max(own.last_sequence, base_sequence) >= final_sequence;
   const bool is_best_holder = input.is_other_copy_retired && own.complete_through >= base_sequence;
   if (!input.other_copy && input.was_mirror_complete) successor.displacement.reset();

@@ -242,7 +242,7 @@ Task<std::optional<Result<IoReply>>> OwnerPipeline::execute_mutation(const IoReq
   // The reply waits for the store's background work, so that a client cannot send punches faster than they complete.
   while (has_punch && is_active() && get_copy().is_punching) co_await sleep_for(kPunchPollInterval);
   co_return IoReply{.result = std::move(*result),
-                    .next_base = request.base ? recent_writes_.advance_base(*request.base, committed_) : 0,
+                    .next_base = request.base ? recent_writes_.advance_base(*request.base, committed_) : Sequence{},
                     .is_repeat = is_repeat};
 }
 

@@ -109,7 +109,7 @@ void RecentWrites::add_reservation(const WriteBase& base, const Footprint& footp
 }
 
 Sequence RecentWrites::advance_base(const WriteBase& base, Sequence committed) const {
-  return resolve_base(base) >= all_.get_last_foreign(base.connection) ? committed : 0;
+  return resolve_base(base) >= all_.get_last_foreign(base.connection) ? committed : Sequence{};
 }
 
 // Returns the base as a sequence of this generation. Sequences beyond a generation's end are used again by the next.

@@ -33,7 +33,7 @@ struct Demand {
 Sequence find_newest_snapshot(const CopyState& copy) {
   const auto pending = std::find_if(copy.tail.rbegin(), copy.tail.rend(), std::mem_fn(&Mutation::changes_snapshots));
   if (pending != copy.tail.rend()) return pending->sequence;
-  return copy.snapshots.sequences.empty() ? 0 : copy.snapshots.sequences.back();
+  return copy.snapshots.sequences.empty() ? Sequence{} : copy.snapshots.sequences.back();
 }
 
 // Returns a lower bound on the bytes that `operation` replaces and that `snapshot`, the newest, does not keep.

@@ -14,7 +14,7 @@ constexpr int kResubscriptionDivisor = 20;
 // Returns the start of the last generation that is older than `retention`. A full history no longer has the entry that
 // will reach that age, so its oldest entry counts as expired.
 Sequence find_expired_sequence(const std::vector<HistoryEntry>& history, Duration retention, std::uint64_t unix_ms) {
-  Sequence sequence = history.size() >= kHistoryLimit ? history.front().start_sequence : 0;
+  Sequence sequence = history.size() >= kHistoryLimit ? history.front().start_sequence : Sequence{};
   for (const HistoryEntry& entry : history) {
     if (entry.unix_ms + retention / 1ms > unix_ms) break;
     sequence = entry.start_sequence;

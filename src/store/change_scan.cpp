@@ -289,8 +289,8 @@ Result<LayeredBatch> scan_layers(ContentIndex& index, const ContentSummary& copy
     return {};
   };
   FHV_TRY(return, scan_source(kHead, copy));
-  Sequence newest_snapshot = layers.get_snapshots().empty() ? 0 : layers.get_snapshots().back();
-  if (range.is_flattened) newest_snapshot = range.through == kHead ? 0 : range.through;
+  Sequence newest_snapshot = layers.get_snapshots().empty() ? Sequence{} : layers.get_snapshots().back();
+  if (range.is_flattened) newest_snapshot = range.through == kHead ? Sequence{} : range.through;
   for (const Layer& layer : layers.get_all() | std::views::reverse) {
     if (layer.snapshot <= newest_snapshot && layer.content.highest_stamp > range.after)
       FHV_TRY(return, scan_source(layer.snapshot, layer.content));

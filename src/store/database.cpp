@@ -87,7 +87,7 @@ class StampCollector final : public rocksdb::TablePropertiesCollector {
     if (type != rocksdb::kEntryPut || !is_stamped(key.ToStringView())) return {};
     const CopyId copy = get_key_number(key.ToStringView(), 0);
     if (stamps_.empty() || stamps_.back().copy != copy) stamps_.push_back({copy, 0});
-    stamps_.back().stamp = std::max(stamps_.back().stamp, get_stamp(value.ToStringView()));
+    stamps_.back().stamp = std::max<Sequence>(stamps_.back().stamp, get_stamp(value.ToStringView()));
     return {};
   }
   rocksdb::Status Finish(rocksdb::UserCollectedProperties* properties) override {

@@ -141,7 +141,7 @@ ExtentList Layers::find_visible_extents(ExtentIndex& index, CopyId head, Sequenc
     visible.back() = intersect_extents(visible.back(), {range});
     truncate_extents(visible, range, max_count);
     // The older layers hold no stamp above their snapshots.
-    const Sequence older_snapshot = &layer == layers_.data() ? 0 : std::prev(&layer)->snapshot;
+    const Sequence older_snapshot = &layer == layers_.data() ? Sequence{} : std::prev(&layer)->snapshot;
     if (sum_lengths(visible, range, older_snapshot) == sum_lengths(head_extents, range, 0)) break;
   }
   return visible;

@@ -17,7 +17,7 @@ class CommandGenerator {
   void fill(T& value) {
     if constexpr (std::is_same_v<T, bool>) {
       value = input_.ConsumeBool();
-    } else if constexpr (std::is_enum_v<T> || std::is_integral_v<T>) {
+    } else if constexpr (std::is_enum_v<T> || std::is_convertible_v<T, std::uint64_t>) {
       value = static_cast<T>(draw_number());
     } else {
       for_each_field(value, [this](auto& field) { this->fill(field); });

@@ -83,7 +83,7 @@ MUTATIONS = [
                 "!is_reserved && has_conflict(*base, footprint)"),
     force_false("R11-forgotten-writes-ignored", "replication/recent_writes.cpp",
                 "known < forgotten_.get_last_foreign(base.connection)", "replication_test"),
-    Mutation("R11-base-passes-foreign-write", "replication/recent_writes.cpp", "? committed : 0;",
+    Mutation("R11-base-passes-foreign-write", "replication/recent_writes.cpp", "? committed : Sequence{};",
              "? committed : committed;"),
     Mutation("R11-closed-connection-resends", "client/routed_volume.cpp", "co_await connection.confirm_open();",
              "true;"),

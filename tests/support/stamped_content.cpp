@@ -5,7 +5,7 @@ namespace {
 
 // The version stamp, and the offload stamp or 0.
 std::pair<Sequence, Sequence> get_rank(const Change& change) {
-  return {get_version_stamp(change), is_remote_extent(change.operation) ? change.sequence : 0};
+  return {get_version_stamp(change), is_remote_extent(change.operation) ? change.sequence : Sequence{}};
 }
 
 }  // namespace

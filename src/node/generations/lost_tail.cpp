@@ -249,7 +249,7 @@ void keep_committed_damaged_tail(Store& store, const Configuration& previous, co
   const auto is_new = [&](const DiscardedRange& range) { return range.generation > previous.generation; };
   const bool is_proven = next.stopped_since == 0 && std::ranges::none_of(next.discarded_ranges, is_new) &&
                          through <= find_divergence_limit(previous, next);
-  store.apply_damaged_tail(next.volume, is_proven ? through : 0);
+  store.apply_damaged_tail(next.volume, is_proven ? through : Sequence{});
 }
 
 bool remove_discarded_mutations(Store& store, Generation previous, const Configuration& next) {

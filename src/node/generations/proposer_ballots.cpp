@@ -174,7 +174,7 @@ Task<std::optional<Configuration>> Proposer::choose_successor(const Round& round
     // No member need know how many mutations those disks have lost, so at least one counts as lost (R18, R28).
     const Sequence held_sequence =
         std::max({current.start_sequence, input.proposer.copy.last_sequence, adopted_sequence_,
-                  round.copy_reply ? round.copy_reply->copy.last_sequence : 0});
+                  round.copy_reply ? round.copy_reply->copy.last_sequence : Sequence{}});
     input.committed_sequence = std::max(input.committed_sequence, held_sequence + 1);
   }
   if (round.witness_reply) input.witness = round.witness_reply->node;
@@ -241,7 +241,7 @@ Task<std::optional<RecoveryCandidate>> Proposer::find_base_holder() {
   }
   std::optional<RecoveryCandidate> best;
   for (const Result<ExchangeReply>& reply : co_await await_all(std::move(queries))) {
-    if (reply && reply->copy.complete_through > (best ? best->copy.complete_through : 0))
+    if (reply && reply->copy.complete_through > (best ? best->copy.complete_through : Sequence{}))
       best = {reply->node, reply->copy};
   }
   co_return best;

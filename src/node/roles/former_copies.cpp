@@ -32,7 +32,7 @@ std::optional<FormerCopies> decode_former_copies(const std::optional<Bytes>& val
 FormerCopies list_former_copies(const std::vector<HistoryEntry>& history, std::optional<FormerCopies> stored = {}) {
   auto oldest = history.rbegin();
   while (oldest + 1 != history.rend() && oldest[1].generation + 1 == oldest->generation) ++oldest;
-  FormerCopies copies{.first_stamp = history.size() < kHistoryLimit ? 0 : oldest->start_sequence + 1};
+  FormerCopies copies{.first_stamp = history.size() < kHistoryLimit ? Sequence{} : oldest->start_sequence + 1};
   if (stored && stored->last_generation + 1 >= oldest->generation && stored->names.size() < kMaxNameCount)
     copies = std::move(*stored);
   copies.last_generation = history.back().generation;

@@ -9,7 +9,7 @@ namespace {
 
 // Each guess costs a request, so 64 bits suffice.
 PositionMac compute_position_mac(const Block256& root_key, VolumeId volume, HistoryPosition position) {
-  const std::array message{volume.value, position.generation, position.sequence};
+  const std::array<std::uint64_t, 3> message{volume.value, position.generation, position.sequence};
   PositionMac mac;
   std::memcpy(&mac.value, compute_mac(root_key, "fhv position", view_as_bytes(message)).data(), sizeof mac.value);
   return mac;

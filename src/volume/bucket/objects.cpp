@@ -284,7 +284,7 @@ Handled<StoredReply> handle_command(Bucket& bucket, PutObject& command) {
   } else {
     const bool is_root = !has_parent(bucket.get_transaction().get_properties());
     record.info.blob =
-        is_root ? bucket.get_transaction().get_sequence() : make_range_shard_id(bucket.get_transaction());
+        is_root ? BlobId{bucket.get_transaction().get_sequence()} : make_range_shard_id(bucket.get_transaction());
     if (!is_root) record.extent_object = make_local_id(bucket);
     bucket.get_transaction().write_extent(record.get_extent().object, 0, data);
   }

@@ -76,7 +76,7 @@ RangeStatus describe_range(Bucket& bucket) {
   RangeStatus status{
       .state = bucket.get_range(),
       .position = {transaction.get_generation(), transaction.get_sequence()},
-      .loss_generation = is_split(properties) ? transaction.get_loss_generation() : 0,
+      .loss_generation = is_split(properties) ? transaction.get_loss_generation() : Generation{},
       .object_count = state.object_count,
       .fill_percent = std::max(100 * state.movable_bytes.value_or(0) / get_split_size(bucket),
                                100 * state.object_count / get_split_object_count(get_shard_size(properties))),

@@ -13,7 +13,7 @@ constexpr std::size_t kMaxUpdatedUploadCount = 8;
 void queue_reclamation(Bucket& bucket, State state, ExtentRange range) {
   BlobRecord blob{.state = state, .range = range};
   const bool is_root = !has_parent(bucket.get_transaction().get_properties());
-  store_blob(bucket, is_root ? bucket.get_transaction().get_sequence() : make_local_id(bucket), blob,
+  store_blob(bucket, is_root ? BlobId{bucket.get_transaction().get_sequence()} : make_local_id(bucket), blob,
              bucket.get_time_ms());
 }
 

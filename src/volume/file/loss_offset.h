@@ -18,7 +18,7 @@ struct LossOffset {
   // Returns the offset that applies to `transaction`, if this one is stored.
   LossOffset get_current(const Transaction& transaction) const {
     const VolumeId id = transaction.get_volume_id();
-    return {id, inherited + (volume != id ? own : 0), transaction.get_loss_generation()};
+    return {id, inherited + (volume != id ? own : Generation{}), transaction.get_loss_generation()};
   }
   Sequence get_unique_sequence(const Transaction& transaction) const {
     return transaction.get_sequence() + (inherited + own) * kSequenceGapPerGeneration;

@@ -172,7 +172,8 @@ std::uint64_t estimate_entry_bytes(const Operation& operation) {
 Result<RestoreDemand> run_command(Transaction& transaction, const MeasureRestore& command) {
   FHV_TRY_VALUE(return, source, command.source_cut != 0 ? load_cut_sequence(transaction, command.source_cut) : 0);
   FHV_TRY_VALUE(return, cuts, list_records<CutRecord>(transaction, KeyType::cut));
-  const Sequence newest_snapshot = cuts.empty() ? 0 : std::ranges::max(cuts, {}, &CutRecord::sequence).sequence;
+  const Sequence newest_snapshot =
+      cuts.empty() ? Sequence{} : std::ranges::max(cuts, {}, &CutRecord::sequence).sequence;
   const ChangeBatch batch = transaction.list_changes(source, command.start, kMaxListedKeyBytes);
   const Difference difference = build_difference(transaction, source, command.start, batch, kMaxObjectSize);
   RestoreDemand demand{difference.next};
@@ -218,7 +219,7 @@ Result<EmptyReply> run_command(Transaction& transaction, const BeginRestore& com
   transaction.put_value(make_key(KeyType::shard_state), encode(state));
   FHV_TRY_VALUE(return, previous, find_record<ShardRestore>(transaction, make_key(KeyType::restore)));
   const bool is_rollback = previous && previous->is_import && previous->number == command.aborted_import;
-  const Sequence inherited_sequence = is_rollback ? previous->start_sequence : 0;
+  const Sequence inherited_sequence = is_rollback ? previous->start_sequence : Sequence{};
   store_restore(transaction, {.number = command.number,
                               .source_cut = command.source_cut,
                               .cursor = {command.is_import ? Address::Space::end : Address::Space::keys},

@@ -38,7 +38,7 @@ class MovedData : public DamageFixture {
     Operation operation{.type = type, .offset = index * kBlockSize};
     if (type == Operation::Type::write_extent) operation.data = Bytes::allocate_zeroed(kBlockSize);
     if (type == Operation::Type::punch_extent) operation.length = kBlockSize;
-    std::ignore = host.get_store().merge(configuration.volume, {{stamp != 0 ? stamp : index + 1, operation}});
+    std::ignore = host.get_store().merge(configuration.volume, {{stamp != 0 ? stamp : Sequence{index + 1}, operation}});
   }
 
   // Calls `alter` when `node` receives its first block.

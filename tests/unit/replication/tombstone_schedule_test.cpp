@@ -14,8 +14,8 @@ Duration measure_horizon_age(Duration generation_length, Cause cause) {
   TombstoneSchedule schedule(kRetention);
   Sequence horizon = 0;
   for (Sequence sequence = 0; sequence < kLastSequence; ++sequence) {
-    const Instant now(sequence * 1s);
-    if (sequence * 1s % generation_length == 0s) {
+    const Instant now{std::chrono::seconds(sequence)};
+    if (std::chrono::seconds(sequence) % generation_length == 0s) {
       if (configuration.history.size() == kHistoryLimit) configuration.history.erase(configuration.history.begin());
       configuration.history.push_back({.start_sequence = sequence, .unix_ms = sequence * 1000, .cause = cause});
       schedule.start_generation(configuration, sequence, horizon, now, sequence * 1000);

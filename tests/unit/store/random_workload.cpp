@@ -189,8 +189,8 @@ std::size_t RandomWorkloadTest::hash_positions(Store& store, bool includes_tails
   for (const auto& [key, value] : store.load_metadata()) parts.push_back(encode(KeyValue{key, value}));
   for (VolumeId volume{1}; volume.value <= kVolumeCount; ++volume.value) {
     const CopyState& copy = store.get_copy(volume);
-    parts.push_back(
-        encode(std::vector{copy.applied, copy.tombstone_horizon, copy.allocated_bytes - copy.snapshot_bytes}));
+    parts.push_back(encode(
+        std::vector<Sequence>{copy.applied, copy.tombstone_horizon, copy.allocated_bytes - copy.snapshot_bytes}));
     parts.push_back(encode(copy.snapshots));
     parts.push_back(encode(copy.gaps));
     if (!includes_tails) continue;
