@@ -1,5 +1,5 @@
 # Alert rules for the metrics of the orchestrator and the nodes. Several orchestrators report the same fleet, so each
-# rule aggregates over them. The runbooks are in docs/runbooks/operations.md.
+# rule aggregates over them. The runbooks are in docs/runbooks/faults.md.
 groups:
   - name: fhv
     rules:

@@ -1,4 +1,4 @@
-"""The procedures of docs/runbooks/operations.md and docs/reference/security.md, on volumes of each kind with recorded tenants."""
+"""The procedures of docs/runbooks/ and docs/reference/security.md, on volumes of each kind with recorded tenants."""
 
 import json
 import random
@@ -26,12 +26,12 @@ pytestmark = pytest.mark.root
 COMMIT_REPORT_SECONDS = 6
 
 
-def run_runbook(cluster, heading, substitutes):
-    """Runs the lines of that section of docs/runbooks/operations.md, and returns the output of each by its first three words.
+def run_runbook(cluster, page, heading, substitutes):
+    """Runs the lines of that section of a runbook, and returns the output of each by its first three words.
 
     `substitutes` has a function for each other program than fhv, by the start of its line.
     """
-    section = (REPOSITORY / "docs/runbooks/operations.md").read_text().split(f"\n## {heading}\n")[1].split("\n## ")[0]
+    section = (REPOSITORY / "docs/runbooks" / page).read_text().split(f"\n## {heading}\n")[1].split("\n## ")[0]
     outputs = {}
     for line in "".join(re.findall(r"(?s)```sh\n(.*?)```", section)).splitlines():
         words = shlex.split(line, comments=True)
@@ -58,7 +58,7 @@ def test_disk_is_replaced_under_load(create_cluster, is_dead):
         assert old_node["owner_count"] + old_node["mirror_count"] > 0
         if is_dead:
             machines.kill("n3")
-        run_runbook(cluster, "Replace a disk", {
+        run_runbook(cluster, "drain.md", "Replace a disk", {
             "systemctl stop": lambda: is_dead or machines.kill("n3"), "umount": workload.wait_for_progress,
             "mkfs.ext4": lambda: cluster.erase("n3"), "systemctl start": lambda: machines.start("n3")})
         new_node = get_node()
@@ -83,7 +83,7 @@ def test_migration_fences_the_old_hypervisor(cluster):
         guest.wait_for_progress()
 
     with guest:
-        run_runbook(cluster, "Migrate a running VM", {"virsh migrate": migrate_guest})
+        run_runbook(cluster, "operations.md", "Migrate a running VM", {"virsh migrate": migrate_guest})
         with pytest.raises(nbd.Error, match="not permitted"):
             old_handle.pwrite(b"x" * 4096, 0)
 
@@ -93,7 +93,7 @@ def test_new_tenant_reaches_only_its_own_volumes(cluster):
     endpoint = S3Endpoint(cluster)
     endpoint.create_bucket("other-bucket")
     host_directory = cluster.root / "etc-fhv"
-    outputs = run_runbook(cluster, "Onboard a tenant",
+    outputs = run_runbook(cluster, "operations.md", "Onboard a tenant",
                           {"rsync": lambda: shutil.copytree(cluster.root / "acme-hv1", host_directory)})
     gateway = cluster.start_gateway("nbd", "--cluster", host_directory)
     client = endpoint.create_client(json.loads(outputs["fhv key create"]))
