@@ -172,20 +172,16 @@ Task<Status> settle_ranges(VolumeClient& root) {
   co_return Status();
 }
 
-Task<Status> check_ranges(Transport& transport, VolumeClient& root, bool has_lost_writes, Report& report) {
+Task<Status> check_ranges(Transport& transport, VolumeClient& root, Report& report) {
   FHV_TRY_VALUE(co_return, violation, co_await find_bounds_violation(transport, root.get_configuration()));
   if (!violation.empty()) co_return make_error(ErrorCode::corrupt, "{}", violation);
   bucket::BucketInfo expected;
-  bool may_have_unlisted_upload = false;
   // NOLINTNEXTLINE(*-capturing-lambda-coroutines): the closure outlives its tasks.
   const bucket::RangeVisitor add_objects = [&](std::uint32_t, VolumeClient& range) -> Task<Status> {
     FHV_TRY_VALUE(co_return, objects, co_await list_range(range, /*lists_uploads=*/false));
     expected.object_count += objects.size();
     for (const bucket::ListEntry& entry : objects) expected.used_bytes += std::max(entry.size, bucket::kMinimumCharge);
     FHV_TRY_VALUE(co_return, status, co_await bucket::run_operation(range, bucket::DescribeRange{}));
-    // A loss can keep an upload's blob without its row. That stays charged until it expires.
-    FHV_TRY_VALUE(co_return, state, co_await bucket::execute_operation(range, bucket::GetBucket{}));
-    may_have_unlisted_upload |= has_lost_writes && status.loss_generation != 0 && state.reclaim_delay_ms;
     if (status.state.version.count != 0)
       report.increment_counter(status.state.bounds.is_empty() ? "ranges.merged" : "ranges.split");
     if (status.state.version.epoch != HistoryPosition()) report.increment_counter("ranges.repaired");
@@ -194,9 +190,7 @@ Task<Status> check_ranges(Transport& transport, VolumeClient& root, bool has_los
   FHV_TRY(co_return, co_await bucket::visit_ranges(root, add_objects));
   FHV_TRY_VALUE(co_return, own, co_await bucket::run_operation(root, bucket::GetBucket{}));
   FHV_TRY_VALUE(co_return, totals, co_await bucket::add_range_totals(root, own));
-  if (totals.object_count == expected.object_count &&
-      (may_have_unlisted_upload ? totals.used_bytes >= expected.used_bytes : totals.used_bytes == expected.used_bytes))
-    co_return Status();
+  if (totals.object_count == expected.object_count && totals.used_bytes == expected.used_bytes) co_return Status();
   co_return make_error(ErrorCode::corrupt, "the totals are {} objects and {} bytes, but the listing has {} and {}",
                        totals.object_count, totals.used_bytes, expected.object_count, expected.used_bytes);
 }
@@ -236,7 +230,7 @@ Task<Status> compare_blobs(Transport& transport, VolumeId root_id, bool has_lost
   };
   FHV_TRY(co_return, co_await bucket::visit_ranges(*root, add_locations));
   if (has_range_shards(root->get_configuration().properties))
-    FHV_TRY(co_return, co_await check_ranges(transport, *root, has_lost_writes, report));
+    FHV_TRY(co_return, co_await check_ranges(transport, *root, report));
   FHV_TRY_VALUE(co_return, stored, co_await list_stored_blobs(*root));
   // A postponed split can have pinned further blobs meanwhile.
   const auto is_lost = [&](const auto& blob) { return !initially_stored.contains(blob) && !stored.contains(blob); };

@@ -107,8 +107,8 @@ Result<Bytes> execute_operation(Bucket& bucket, const Command& command, Operatio
   if (handled ? Operation::kIsMutation || kIsOneOf<Operation, GetBucket> : is_quota_refusal(result.outcome)) {
     const std::uint64_t expiry_ms = bucket.get_state().next_expiry_ms;
     if (expiry_ms != 0) result.reclaim_delay_ms = expiry_ms - std::min(expiry_ms, bucket.get_time_ms());
-    if (result.reclaim_delay_ms && !bucket.are_bounds_confirmed()) result.reclaim_delay_ms = kUnconfirmedReclaimDelayMs;
     if (needs_recount(bucket)) result.reclaim_delay_ms = 0;
+    if (result.reclaim_delay_ms && !bucket.are_bounds_confirmed()) result.reclaim_delay_ms = kUnconfirmedReclaimDelayMs;
     result.has_releases = bucket.get_state().release_count != 0;
   }
   if (bucket.get_error()) return std::unexpected(*bucket.get_error());

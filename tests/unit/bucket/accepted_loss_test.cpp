@@ -92,6 +92,30 @@ TEST_F(BucketLoss, RecountIsExactBesideWritesOnBothSidesOfItsCursor) {
   EXPECT_EQ(info.used_bytes, 598 * kMinimumCharge + kChunkSize);
 }
 
+TEST_F(BucketLoss, RecountEndsAnUploadWhoseCreationIsLost) {
+  const BlobId upload = execute_ok(CreateUpload{"key"}).reply.blob;
+  put_part(upload, 1, kChunkSize, 'a');
+  for (const Table table : {Table::uploads, Table::expirations}) {
+    for (const KeyValue& row : bucket_.list_rows(make_key(table), get_prefix_end(make_key(table))))
+      bucket_.apply_operation({.type = Operation::Type::delete_key, .key = row.key});
+  }
+  Configuration& configuration = bucket_.edit_configuration();
+  configuration.reported_loss.accepted_generation = ++configuration.generation;
+  reclaim_after(0);
+  expect_empty();
+}
+
+TEST_F(BucketLoss, RecountRemovesTheRowOfAnUploadWhoseAbortIsLost) {
+  const BlobId upload = execute_ok(CreateUpload{"key"}).reply.blob;
+  execute_ok(AbortUpload{"key", upload});
+  bucket_.apply_operation(
+      {.type = Operation::Type::put_key, .key = make_upload_key("key", upload), .data = encode(UploadRecord{})});
+  Configuration& configuration = bucket_.edit_configuration();
+  configuration.reported_loss.accepted_generation = ++configuration.generation;
+  reclaim_after(0);
+  EXPECT_TRUE(execute_ok(ListEntries{.lists_uploads = true}).reply.entries.empty());
+}
+
 TEST_F(BucketLoss, RecountReturnsTheQuotaThatAnEarlierReleaseHasKept) {
   bucket_.apply_operation({.type = Operation::Type::put_key,
                            .key = make_key(Table::state),
