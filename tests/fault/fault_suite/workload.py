@@ -165,7 +165,8 @@ class Workload:
             elif kind == "bucket":
                 clients.append(BucketClient(*identity, self.get_endpoint(kind, retry_timeout).create_client(key)))
                 clients[-1].has_shards = "shard_size" in spec
-                if clients[-1].has_shards and name not in self.split_names and not self.has_large_keys:
+                has_small_objects = name in self.split_names and not name.startswith(VERSIONED_PREFIX)
+                if clients[-1].has_shards and not has_small_objects and not self.has_large_keys:
                     clients[-1].value_padding = MAX_ROOT_OBJECT_SIZE
             else:
                 self.servers.append(self.cluster.start_mount(name, "--retry-timeout", retry_timeout))
