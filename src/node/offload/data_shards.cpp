@@ -19,8 +19,8 @@ constexpr Duration kRetryDelay = 2s;
 // Outlasts the mirror's retries at a data shard.
 constexpr CallOptions kSendOptions{Channel::data, 30s};
 constexpr std::size_t kMaxDescriptionCount = 32;
-// Consecutive blobs then go to as many shards, so even one file is read over several links.
-constexpr std::uint32_t kMinGrowthCount = 3;
+// Consecutive blobs go to this many shards in turn. It bounds the links that serve data which was written at one time.
+constexpr std::uint32_t kMinGrowthCount = 6;
 // Each growth adds a group to the root's configuration, so the shard count grows geometrically, by this fraction.
 constexpr std::uint32_t kGrowthDivisor = 8;
 // If this many shards are unavailable or on full nodes, further ones would be too. A growth step's worth is tolerated.
