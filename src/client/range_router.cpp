@@ -1,5 +1,7 @@
 #include "client/range_router.h"
 
+#include <ranges>
+
 namespace fhv::bucket {
 namespace {
 
@@ -10,6 +12,7 @@ constexpr int kPollIntervalDivisor = 8;  // Of the time for which a request has 
 constexpr int kDirectoryAttemptCount = 2;
 // An unavailable range must not delay the keys of the others, whose answers count at once.
 constexpr Duration kSurveyWait = 100ms;
+constexpr std::size_t kMaxNewRangeCount = 16;
 
 template <typename Key, typename T>
 Future<T> join_or_start(std::map<Key, Future<T>>& queries, Key key, TaskScope& scope, Task<T> query) {
@@ -39,6 +42,16 @@ Task<Status> RangeRouter::locate_key(std::string key, std::uint32_t index, Insta
   }
   co_return make_error(ErrorCode::busy, "the key is moving between shards of bucket '{}'",
                        root_->get_configuration().properties.name);
+}
+
+void RangeRouter::connect_new_ranges() {
+  const VolumeProperties& properties = root_->get_configuration().properties;
+  const std::uint32_t first_index = std::exchange(connected_shard_count_, count_shards(properties));
+  if (first_index == connected_shard_count_) return;
+  const std::vector<std::uint32_t> indexes = list_shard_indexes(properties, ShardType::range);
+  for (const std::uint32_t index : indexes | std::views::reverse | std::views::take(kMaxNewRangeCount)) {
+    if (index >= first_index) std::ignore = join_or_start(descriptions_, index, scope_, query_range(index));
+  }
 }
 
 void RangeRouter::assign_bounds(const KeyBounds& bounds, std::uint32_t index) {

@@ -16,6 +16,9 @@ class RangeRouter {
   // Call it after range `index` has refused `key`. Yields once find_range names a range that has served the key since.
   // Fails with `busy` if the key is still between two ranges at `deadline`.
   Task<Status> locate_key(std::string key, std::uint32_t index, Instant deadline);
+  // Starts to locate the newest range shards and to connect to their owners, so that no request waits for that when
+  // they receive their first keys.
+  void connect_new_ranges();
 
  private:
   void assign_bounds(const KeyBounds& bounds, std::uint32_t index);
@@ -29,6 +32,7 @@ class RangeRouter {
   const std::shared_ptr<VolumeClient> root_;
   // Each key belongs to the last entry at or below it.
   std::map<std::string, std::uint32_t, std::less<>> ranges_{{"", 0}};
+  std::uint32_t connected_shard_count_ = 0;
   std::map<std::uint32_t, Future<Result<RangeStatus>>> descriptions_;
   std::map<bool, Future<Status>> refreshes_;
   TaskScope scope_;

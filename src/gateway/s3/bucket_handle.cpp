@@ -149,8 +149,9 @@ Task<S3Status> BucketHandle::close_bucket() {
 
 Task<S3Status> BucketHandle::route_key(const std::string& object_key, Attempts& attempts) {
   while (true) {
-    const std::uint32_t index = gateway_.routers.get_router(volume_).find_range(object_key);
-    const auto range = co_await bucket::open_bucket_shard(*volume_, index);
+    bucket::RangeRouter& router = gateway_.routers.get_router(volume_);
+    router.connect_new_ranges();
+    const auto range = co_await bucket::open_bucket_shard(*volume_, router.find_range(object_key));
     if (range) {
       attempts.range = range->get();
       co_return S3Status();

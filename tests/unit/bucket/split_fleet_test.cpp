@@ -54,6 +54,20 @@ TEST_F(SplitFleet, ScanListsTheOwnersOfOverlappingRanges) {
   EXPECT_TRUE(volume.damage.starts_with("shards 1 and 0 both serve the key")) << volume.damage;
 }
 
+TEST_F(SplitFleet, RouterLocatesANewRangeBeforeARequestNeedsIt) {
+  split_root();
+  GatewayProcess other(*cluster, "other");
+  const ProcessContext context(other.caller->get_process());
+  const std::shared_ptr<VolumeClient> other_root = other.caller->run_task(other.client->open_volume("data")).value();
+  bucket::RangeRouter router(other_root);
+  router.connect_new_ranges();
+  cluster->simulator.run_for(1s);
+  EXPECT_EQ(router.find_range("a"), 1U);
+  const Instant start_time = cluster->simulator.get_time();
+  EXPECT_TRUE(other.caller->run_task(bucket::open_bucket_shard(*other_root, 1)));
+  EXPECT_EQ(cluster->simulator.get_time(), start_time);
+}
+
 TEST_F(SplitFleet, ClosingOneRangeByForceDeletesTheBucket) {
   split_root();
   execute(1, bucket::CloseBucket{.is_forced = true});
