@@ -143,6 +143,19 @@ def test_increasing_keys_with_expiry_reuse_their_shards(endpoint):
     bucket.verify_objects(bucket.client)
 
 
+def test_random_overwrites_that_grow_and_shrink_overfill_no_shard(endpoint):
+    bucket = SplittingBucket(endpoint, "overwritten")
+    keys = [f"{index:03}" for index in range(96)]
+    for max_size in (1 << 10, 16 << 10, 128 << 10, 128 << 10, 1 << 10):
+        random.shuffle(keys)
+        for start in range(0, len(keys), 32):
+            run_concurrently(lambda key: bucket.put_object(key, random.randrange(max_size)), keys[start:start + 32])
+            assert max(bucket.list_shard_sizes()) < 2 * SHARD_SIZE
+    assert len(bucket.list_shard_sizes()) > 3
+    wait_until(lambda: sum(bucket.list_shard_sizes()) < SHARD_SIZE / 2, "the space of the overwritten objects")
+    bucket.verify_objects(bucket.client)
+
+
 @pytest.mark.large
 def test_bucket_of_small_objects_grows_to_five_times_a_node(create_cluster):
     capacity, shard_size, object_size = 256 << 20, 16 << 20, 128 << 10
