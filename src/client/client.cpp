@@ -10,7 +10,7 @@ class CachingClient final : public Client {
   CachingClient(Transport& transport, ClientOptions options) : context_{transport}, options_(options) {}
 
   Task<Result<std::shared_ptr<VolumeClient>>> open_volume(std::string name) override {
-    if (auto cached = find_live_handle(name); cached && !cached->is_access_denied()) co_return cached;
+    if (auto cached = find_cached_volume(name)) co_return cached;
     Result<VolumeStatus> status = co_await context_.locator.locate_volume(name);
     // Either a concurrent call finished first, or access was denied. A credential for a later volume of the name cannot
     // read the cached volume's deletion record.
@@ -20,6 +20,11 @@ class CachingClient final : public Client {
     }
     if (!status) co_return std::unexpected(std::move(status.error()));
     co_return handles_[name] = std::make_shared<RoutedVolume>(context_, options_, status->configuration);
+  }
+
+  std::shared_ptr<VolumeClient> find_cached_volume(const std::string& name) override {
+    std::shared_ptr<RoutedVolume> cached = find_live_handle(name);
+    return cached && !cached->is_access_denied() ? std::move(cached) : nullptr;
   }
 
   Task<Result<std::shared_ptr<VolumeClient>>> open_volume_by_id(VolumeId volume) override {

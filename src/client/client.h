@@ -76,7 +76,9 @@ class Client {
   // Returns the cached handle for `name`, or locates the volume. Fails with `not_found` only if the unresponsive nodes
   // cannot hide it, and with `unreachable` otherwise. A handle must not outlive the client.
   virtual Task<Result<std::shared_ptr<VolumeClient>>> open_volume(std::string name) = 0;
-  // The same for a caller that has only the id, as in an NFS file handle. It needs the administrator role.
+  // Returns the handle that open_volume would return without a lookup, or null.
+  virtual std::shared_ptr<VolumeClient> find_cached_volume(const std::string& /*name*/) { return nullptr; }
+  // Like open_volume, for a caller that has only the id, as in an NFS file handle. It needs the administrator role.
   virtual Task<Result<std::shared_ptr<VolumeClient>>> open_volume_by_id(VolumeId volume) = 0;
   // As in ClientOptions. It applies to I/O; the functions above make one attempt.
   virtual Duration get_retry_timeout() const { return {}; }

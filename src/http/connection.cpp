@@ -4,6 +4,8 @@
 #include <fmt/compile.h>
 #include <sys/socket.h>
 
+#include <span>
+
 #include "base/log.h"
 #include "http/request_reader.h"
 #include "io/deadline_timer.h"
@@ -16,6 +18,8 @@ namespace {
 constexpr std::uint64_t kMaxSkippedBodySize = 256 * kKiB;
 // Closing a socket with unread input resets it, which can destroy the response before the client reads it.
 constexpr Duration kLingerTimeout = 3s;
+// Measuring a connection's progress takes a system call, so it starts only after this fraction of the stall timeout.
+constexpr int kProgressDelayDivisor = 16;
 constexpr std::string_view kPlainText = "text/plain; charset=utf-8";
 
 std::string_view get_date_header() {
@@ -30,8 +34,9 @@ std::string_view get_date_header() {
 void append_field_text(std::string& output, std::string_view text) {
   const std::size_t start = output.size();
   output += text;
-  const auto is_forbidden = [](char character) { return character == '\r' || character == '\n' || character == '\0'; };
-  std::replace_if(output.begin() + start, output.end(), is_forbidden, ' ');
+  // Without a branch, the compiler vectorizes the loop.
+  for (char& character : std::span(output).subspan(start))
+    character = character == '\r' || character == '\n' || character == '\0' ? ' ' : character;
 }
 
 int get_rejection_status(ErrorCode code) {
@@ -242,13 +247,14 @@ class HttpConnection final : public HttpExchange {
 
   void start_phase(Phase phase, Duration timeout) {
     phase_ = phase;
-    if (is_body_phase()) transferred_size_at_start_ = socket_.get_transferred_size();
-    timer_.set_timeout(timeout);
+    required_transferred_size_ = 0;
+    timer_.set_timeout(is_body_phase() ? timeout / kProgressDelayDivisor : timeout);
   }
 
   void handle_timeout() {
-    if (is_body_phase() && socket_.get_transferred_size() >= transferred_size_at_start_ + kMinimumProgressSize) {
-      return start_phase(phase_, options_.stall_timeout);
+    if (is_body_phase() && socket_.get_transferred_size() >= required_transferred_size_) {
+      required_transferred_size_ = socket_.get_transferred_size() + kMinimumProgressSize;
+      return timer_.set_timeout(options_.stall_timeout);
     }
     if (phase_ == Phase::between_requests && connection_count_ <= options_.max_kept_connection_count)
       return start_phase(phase_, options_.idle_timeout);
@@ -276,7 +282,7 @@ class HttpConnection final : public HttpExchange {
   bool has_write_failed_ = false;
   bool has_timed_out_ = false;
   Phase phase_ = Phase::waiting;
-  std::uint64_t transferred_size_at_start_ = 0;
+  std::uint64_t required_transferred_size_ = 0;  // At the next timeout of a body phase.
   DeadlineTimer timer_{[this] { handle_timeout(); }};
   ReplyPrefix prefix_{"HTTP/1.1 "};
   bool is_sending_probe_ = false;

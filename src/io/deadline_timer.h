@@ -17,7 +17,9 @@ class DeadlineTimer {
   Instant get_deadline() const { return deadline_; }
   void set_deadline(Instant deadline) {
     deadline_ = deadline;
-    if (deadline < wakeup_time_) advanced_.notify_one();
+    if (deadline >= wakeup_time_) return;
+    wakeup_time_ = deadline;
+    advanced_.notify_one();
   }
   void set_timeout(Duration timeout) { set_deadline(get_time() + timeout); }
   void clear_deadline() { deadline_ = Instant::max(); }
@@ -25,7 +27,8 @@ class DeadlineTimer {
  private:
   Task<> run_timer() {
     while (true) {
-      wakeup_time_ = deadline_;
+      // A pending wakeup stays although its deadline is cleared, since the next deadline would otherwise advance it.
+      if (wakeup_time_ <= get_time()) wakeup_time_ = deadline_;
       co_await advanced_.wait_until(wakeup_time_);
       // The operation that the deadline guards may have become ready in the same pass, as after a long pause.
       co_await defer_until_idle();

@@ -123,8 +123,12 @@ std::optional<Sequence> RecentWrites::resolve_base(const WriteBase& base) const 
 bool RecentWrites::has_conflict(const WriteBase& base, const Footprint& footprint) const {
   const std::optional<Sequence> known = resolve_base(base);
   if (known < forgotten_.get_last_foreign(base.connection)) return true;
-  if (known >= all_.get_last_foreign(base.connection)) return false;
+  if (known >= all_.get_last_foreign(base.connection) || footprint.empty()) return false;
+  const std::uint64_t first_object = footprint.front().object;
+  const std::uint64_t object_span = footprint.back().object - first_object;
   for (auto write = writes_.rbegin(); write != writes_.rend() && write->sequence > known; ++write) {
+    // One predictable branch skips nearly every write of a bucket, whose objects are hashes of keys.
+    if (write->range.object - first_object > object_span) continue;
     const bool had_begun = write->first_sequence <= known ||
                            (write->number != 0 && write->gateway == base.gateway && write->number <= base.known_number);
     if (write->connection != base.connection && !had_begun && has_overlap(footprint, write->range)) return true;

@@ -47,6 +47,10 @@ Task<S3Status> BucketHandle::open_volume() {
 Task<S3Status> BucketHandle::locate_volume() {
   const bool is_named_by_key = key_.scope == AccessKey::Scope::bucket && key_.name == name_;
   if (!is_named_by_key && name_.starts_with(kKeyVolumePrefix)) co_return translate_outcome(Outcome::key_unknown, name_);
+  if (auto cached = find_cached_bucket(gateway_.client, name_, gateway_.displaced_names, deleted_ids_)) {
+    set_volume(std::move(cached));
+    co_return S3Status();
+  }
   if (const Status valid = validate_properties({.name = name_, .kind = VolumeKind::bucket}); !valid) {
     co_return make_s3_error(kInvalidBucketName, "{}", valid.error().message);
   }
@@ -58,9 +62,7 @@ Task<S3Status> BucketHandle::locate_volume() {
   if (is_limited && (volume || volume.error().code == ErrorCode::not_found))
     gateway_.anonymous_lookups.record_result(name_, volume && is_bucket(**volume));
   if (volume && is_bucket(**volume)) {
-    volume_ = std::move(*volume);
-    last_range_ = nullptr;
-    access_.set_settings(gateway_.settings.find_settings(volume_->get_configuration().volume));
+    set_volume(std::move(*volume));
     co_return S3Status();
   }
   if (key_.scope == AccessKey::Scope::tenant) {
@@ -68,6 +70,12 @@ Task<S3Status> BucketHandle::locate_volume() {
   }
   const bool is_hidden = volume || (is_limited && !key_.is_anonymous() && volume.error().code == ErrorCode::not_found);
   co_return is_hidden ? translate_outcome(Outcome::key_unknown, name_) : translate_error(volume.error(), name_, false);
+}
+
+void BucketHandle::set_volume(std::shared_ptr<VolumeClient> volume) {
+  volume_ = std::move(volume);
+  last_range_ = nullptr;
+  access_.set_settings(gateway_.settings.find_settings(volume_->get_configuration().volume));
 }
 
 Task<S3Status> BucketHandle::refresh_settings(Step step) {

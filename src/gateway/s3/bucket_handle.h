@@ -166,6 +166,7 @@ class BucketHandle {
     std::optional<bucket::ShardBlob> missing_blob;
   };
 
+  void set_volume(std::shared_ptr<VolumeClient> volume);
   bool is_authorized() { return access_.is_authorized() || access_.authorize(volume_->get_configuration().properties); }
   // The bucket knows only its owner's keys. Any other is checked at its own volume, and left out of the command.
   bool is_foreign_key() const { return !access_.is_owner() && !key_.is_anonymous(); }

@@ -54,6 +54,14 @@ Task<Result<std::shared_ptr<VolumeClient>>> open_bucket_volume(Client& client, s
                                                  std::ref(displaced_names), std::move(deleted_ids)));
 }
 
+std::shared_ptr<VolumeClient> find_cached_bucket(Client& client, const std::string& name,
+                                                 const std::set<std::string>& displaced_names,
+                                                 const std::set<VolumeId>& deleted_ids) {
+  std::shared_ptr<VolumeClient> volume = displaced_names.contains(name) ? nullptr : client.find_cached_volume(name);
+  if (!volume || !is_bucket(*volume) || deleted_ids.contains(volume->get_configuration().volume)) return nullptr;
+  return volume;
+}
+
 Task<Result<std::shared_ptr<VolumeClient>>> open_volume_with_retries(Client& client, std::string name) {
   return retry_while_unreachable(client.get_retry_timeout(),
                                  std::bind_front(&Client::open_volume, &client, std::move(name)));

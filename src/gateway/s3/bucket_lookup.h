@@ -12,6 +12,10 @@ namespace fhv::s3 {
 Task<Result<std::shared_ptr<VolumeClient>>> open_bucket_volume(Client& client, std::string name,
                                                                std::set<std::string>& displaced_names,
                                                                std::set<VolumeId> deleted_ids = {});
+// Returns the bucket that open_bucket_volume would yield without a lookup, or null. It does not find a displaced one.
+std::shared_ptr<VolumeClient> find_cached_bucket(Client& client, const std::string& name,
+                                                 const std::set<std::string>& displaced_names,
+                                                 const std::set<VolumeId>& deleted_ids);
 // Like open_bucket_volume, it repeats a lookup that fails with `unreachable` for the retry timeout of `client`.
 Task<Result<std::shared_ptr<VolumeClient>>> open_volume_with_retries(Client& client, std::string name);
 

@@ -15,22 +15,21 @@ using ObjectResult = bucket::ClientResult<bucket::ObjectReply>;
 constexpr int kMaxCopyAttempts = 3;
 
 // Returns what is known of the object or part before its publication.
-Task<S3Result<bucket::ObjectInfo>> write_and_verify(ContentWriter& writer, const Content& content,
-                                                    bucket::StageBlob stage) {
-  FHV_TRY_VALUE(co_return, digests, co_await writer.write_content(content.source, std::move(stage), content.algorithm));
-  FHV_TRY(co_return, content.source.verify_digests(digests));
-  co_return bucket::ObjectInfo{{encode_hex(digests.md5), {}, std::move(digests.checksum)}, digests.size};
+S3Result<bucket::ObjectInfo> verify_content(const Content& content, S3Result<ContentDigests> digests) {
+  if (!digests) return std::unexpected(std::move(digests.error()));
+  FHV_TRY(return, content.source.verify_digests(*digests));
+  return bucket::ObjectInfo{{encode_hex(digests->md5), {}, std::move(digests->checksum)}, digests->size};
 }
 
-template <typename Operation>
-Task<S3Result<bucket::ObjectInfo>> publish_content(Context& context, ContentWriter& writer, Operation operation,
-                                                   bucket::ObjectInfo stored) {
-  FHV_TRY_VALUE(co_return, result, co_await context.bucket.execute(std::move(operation), writer.get_unstaged_data()));
+// Completes `stored` with the result of its publication.
+S3Status finish_publication(ContentWriter& writer, S3Result<bucket::ClientResult<bucket::StoredReply>> result,
+                            bucket::ObjectInfo& stored) {
+  if (!result) return std::unexpected(std::move(result.error()));
   writer.mark_published();
-  stored.modified_unix_ms = result.reply.modified_unix_ms;
+  stored.modified_unix_ms = result->reply.modified_unix_ms;
   stored.published_unix_ms = get_unix_milliseconds();
-  stored.version = result.reply.version;
-  co_return stored;
+  stored.version = result->reply.version;
+  return {};
 }
 
 Task<S3Result<bucket::ObjectInfo>> store_part(Context& context, Content content) {
@@ -46,10 +45,15 @@ Task<S3Result<bucket::ObjectInfo>> store_part(Context& context, Content content)
   }
   const bucket::BlobId upload_id = get_request_upload(context);
   ContentWriter writer(context.bucket);
-  FHV_TRY_VALUE(co_return, stored, co_await write_and_verify(writer, content, {key, content.size, upload_id}));
+  S3Result<bucket::ObjectInfo> stored = verify_content(
+      content, co_await writer.write_content(content.source, {key, content.size, upload_id}, content.algorithm));
+  if (!stored) co_return stored;
   bucket::PutPart command{
-      key, upload_id, writer.get_blob(), number, stored.attributes.etag, stored.attributes.checksum};
-  co_return co_await publish_content(context, writer, std::move(command), std::move(stored));
+      key, upload_id, writer.get_blob(), number, stored->attributes.etag, stored->attributes.checksum};
+  FHV_TRY(co_return,
+          finish_publication(writer, co_await context.bucket.execute(std::move(command), writer.get_unstaged_data()),
+                             *stored));
+  co_return stored;
 }
 
 HttpResponse describe_content(const Context& context, const bucket::ObjectInfo& info, int status) {
@@ -59,8 +63,10 @@ HttpResponse describe_content(const Context& context, const bucket::ObjectInfo& 
   return response;
 }
 
-// Stores the body as a part, or with `attributes` as an object.
-Task<S3Status> receive_body(Context& context, std::optional<bucket::Attributes> attributes) {
+// Stores the body as a part or as an object.
+Task<S3Status> receive_body(Context& context, bool is_part) {
+  S3Result<bucket::Attributes> attributes = is_part ? bucket::Attributes() : parse_object_attributes(context.request);
+  if (!attributes) co_return std::unexpected(std::move(attributes.error()));
   FHV_TRY_VALUE(co_return, format, parse_body_format(context.request, context.authentication.payload_hash));
   if (!format.size) co_return make_s3_error(kMissingContentLength, "The header Content-Length is required.");
   if (context.request.find_header("content-range")) {
@@ -68,7 +74,6 @@ Task<S3Status> receive_body(Context& context, std::optional<bucket::Attributes> 
   }
   BodyReader body(context.exchange, format, context.authentication.signer);
   const Content content{body, *format.size, format.checksum.algorithm};
-  const bool is_part = !attributes;
   FHV_TRY_VALUE(
       co_return, stored,
       co_await (is_part ? store_part(context, content) : store_object(context, content, std::move(*attributes))));
@@ -144,15 +149,20 @@ Task<S3Result<bucket::ObjectInfo>> store_object(Context& context, Content conten
     FHV_TRY(co_return, co_await context.admit_attributes(attributes));
   FHV_TRY(co_return, co_await context.bucket.open_volume());  // Before "100 Continue".
   ContentWriter writer(context.bucket);
-  FHV_TRY_VALUE(co_return, stored, co_await write_and_verify(writer, content, {key, content.size, 0, condition}));
-  attributes.etag = stored.attributes.etag;
-  attributes.checksum = stored.attributes.checksum;
-  stored.attributes.tags = attributes.tags;
-  bucket::PutObject command{key, std::move(attributes), condition, writer.get_blob()};
+  S3Result<bucket::ObjectInfo> stored = verify_content(
+      content, co_await writer.write_content(content.source, {key, content.size, 0, condition}, content.algorithm));
+  if (!stored) co_return stored;
+  attributes.etag = stored->attributes.etag;
+  attributes.checksum = stored->attributes.checksum;
+  stored->attributes.tags = attributes.tags;
+  bucket::PutObject command{key, std::move(attributes), std::move(condition), writer.get_blob()};
   command.elapsed_ms = (get_time() - context.start_time) / 1ms;
   command.start_unix_ms = get_unix_milliseconds() - command.elapsed_ms;
-  if (stored.size != content.size) command.size = stored.size;
-  co_return co_await publish_content(context, writer, std::move(command), std::move(stored));
+  if (stored->size != content.size) command.size = stored->size;
+  FHV_TRY(co_return,
+          finish_publication(writer, co_await context.bucket.execute(std::move(command), writer.get_unstaged_data()),
+                             *stored));
+  co_return stored;
 }
 
 HttpResponse describe_stored_object(const Context& context, const bucket::ObjectInfo& info, int status) {
@@ -161,12 +171,9 @@ HttpResponse describe_stored_object(const Context& context, const bucket::Object
   return response;
 }
 
-Task<S3Status> put_object(Context& context) {
-  FHV_TRY_VALUE(co_return, attributes, parse_object_attributes(context.request));
-  co_return co_await receive_body(context, std::move(attributes));
-}
+Task<S3Status> put_object(Context& context) { return receive_body(context, /*is_part=*/false); }
 
-Task<S3Status> upload_part(Context& context) { return receive_body(context, std::nullopt); }
+Task<S3Status> upload_part(Context& context) { return receive_body(context, /*is_part=*/true); }
 
 Task<S3Status> copy_object(Context& context) {
   const S3Request& request = context.request;

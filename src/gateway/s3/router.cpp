@@ -26,6 +26,14 @@ std::string make_printable(std::string_view text) {
   return result;
 }
 
+// It is short enough to need no allocation.
+std::string draw_request_id() {
+  std::string id(15, '\0');
+  std::uint64_t bits = draw_random();
+  for (char& digit : id) digit = "0123456789ABCDEF"[std::exchange(bits, bits >> 4) & 0xf];
+  return id;
+}
+
 // Counts and logs `error`, and returns its document.
 Bytes report_error(const S3Error& error, const HttpRequest& http, std::string_view request_id) {
   get_metric(MetricType::counter, "fhv_s3_errors_total", "S3 error responses",
@@ -124,7 +132,7 @@ Task<> send_error(HttpExchange& exchange, S3Error error, std::string_view reques
 }  // namespace
 
 Task<> serve_request(Gateway& gateway, HttpExchange& exchange) {
-  const std::string request_id = fmt::format("{:015X}", draw_random() >> 4);  // Short enough to need no allocation.
+  const std::string request_id = draw_request_id();
   const HttpRequest& http = exchange.get_request();
   const GatewayOptions& options = gateway.options;
   S3Result<S3Request> request = parse_request(http, options.domains, options.is_website);

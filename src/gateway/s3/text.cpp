@@ -1,6 +1,6 @@
 #include "gateway/s3/text.h"
 
-#include <fmt/compile.h>
+#include <fmt/format.h>
 #include <openssl/evp.h>
 
 #include <algorithm>
@@ -15,10 +15,12 @@ namespace {
 
 // gmtime_r and timegm take a process-wide lock, so the paths that every request runs use <chrono>.
 struct CivilTime {
+  static constexpr std::uint64_t kMaxUnixMs = 253'402'300'799'999;  // The formats have four digits for the year.
+
   explicit CivilTime(std::uint64_t unix_ms)
-      : days(std::chrono::days(unix_ms / 86'400'000)),
+      : days(std::chrono::days(std::min(unix_ms, kMaxUnixMs) / 86'400'000)),
         date(days),
-        time(std::chrono::seconds(unix_ms / 1000 % 86'400)) {}
+        time(std::chrono::seconds(std::min(unix_ms, kMaxUnixMs) / 1000 % 86'400)) {}
 
   std::chrono::sys_days days;
   std::chrono::year_month_day date;
@@ -33,9 +35,20 @@ bool is_unreserved(char character) {
          character == '~';
 }
 
-void append_hex(std::string& output, char byte, std::string_view digits) {
-  output += digits[static_cast<std::uint8_t>(byte) >> 4];
-  output += digits[byte & 0xf];
+std::array<char, 2> format_hex_byte(char byte, std::string_view digits) {
+  return {digits[static_cast<std::uint8_t>(byte) >> 4], digits[byte & 0xf]};
+}
+
+// Writes the last `digit_count` decimal digits of `number` at `offset`. Padded fields of fmt take ten times as long.
+void write_digits(std::string& text, std::size_t offset, std::size_t digit_count, std::uint64_t number) {
+  for (; digit_count > 0; number /= 10) text[offset + --digit_count] = static_cast<char>('0' + number % 10);
+}
+
+// Writes the digits of HH:MM:SS at `offset`.
+void write_time(std::string& text, std::size_t offset, const std::chrono::hh_mm_ss<std::chrono::seconds>& time) {
+  write_digits(text, offset, 2, time.hours().count());
+  write_digits(text, offset + 3, 2, time.minutes().count());
+  write_digits(text, offset + 6, 2, time.seconds().count());
 }
 
 }  // namespace
@@ -117,16 +130,16 @@ std::string encode_percent(std::string_view text, bool keeps_slashes) {
     if (is_unreserved(character) || (keeps_slashes && character == '/')) {
       result += character;
     } else {
-      append_hex(result += '%', character, "0123456789ABCDEF");
+      (result += '%').append(format_hex_byte(character, "0123456789ABCDEF").data(), 2);
     }
   }
   return result;
 }
 
 std::string encode_hex(std::string_view bytes) {
-  std::string result;
-  result.reserve(bytes.size() * 2);
-  for (const char byte : bytes) append_hex(result, byte, "0123456789abcdef");
+  std::string result(bytes.size() * 2, '\0');
+  char* output = result.data();
+  for (const char byte : bytes) output = std::ranges::copy(format_hex_byte(byte, "0123456789abcdef"), output).out;
   return result;
 }
 
@@ -164,16 +177,23 @@ std::string format_http_date(std::uint64_t unix_ms) {
   constexpr std::string_view kWeekdays = "SunMonTueWedThuFriSat";
   constexpr std::string_view kMonths = "JanFebMarAprMayJunJulAugSepOctNovDec";
   const auto [days, date, time] = CivilTime(unix_ms);
-  return fmt::format(FMT_COMPILE("{}, {:02} {} {} {:02}:{:02}:{:02} GMT"),
-                     kWeekdays.substr(std::chrono::weekday(days).c_encoding() * 3, 3), unsigned{date.day()},
-                     kMonths.substr((unsigned{date.month()} - 1) * 3, 3), int{date.year()}, time.hours().count(),
-                     time.minutes().count(), time.seconds().count());
+  std::string text = "Www, DD Mmm YYYY HH:MM:SS GMT";
+  kWeekdays.copy(text.data(), 3, std::chrono::weekday(days).c_encoding() * 3);
+  write_digits(text, 5, 2, unsigned{date.day()});
+  kMonths.copy(&text[8], 3, (unsigned{date.month()} - 1) * 3);
+  write_digits(text, 12, 4, int{date.year()});
+  write_time(text, 17, time);
+  return text;
 }
 
 std::string format_iso_date(std::uint64_t unix_ms) {
   const auto [days, date, time] = CivilTime(unix_ms);
-  return fmt::format(FMT_COMPILE("{}-{:02}-{:02}T{:02}:{:02}:{:02}.000Z"), int{date.year()}, unsigned{date.month()},
-                     unsigned{date.day()}, time.hours().count(), time.minutes().count(), time.seconds().count());
+  std::string text = "YYYY-MM-DDTHH:MM:SS.000Z";
+  write_digits(text, 0, 4, int{date.year()});
+  write_digits(text, 5, 2, unsigned{date.month()});
+  write_digits(text, 8, 2, unsigned{date.day()});
+  write_time(text, 11, time);
+  return text;
 }
 
 std::string format_exact_iso_date(std::uint64_t unix_ms) {

@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "io/deadline_timer.h"
 #include "io/future.h"
 #include "support/manual_scheduler.h"
 
@@ -114,6 +115,25 @@ TEST_F(Coroutine, AwaitAllRunsConcurrentlyAndKeepsOrder) {
   tasks.push_back(return_after(2s, 2));
   EXPECT_EQ(scheduler_.run_task(await_all(std::move(tasks))), (std::vector{1, 2}));
   EXPECT_EQ(get_time() - start_time, 3s);
+}
+
+TEST_F(Coroutine, DeadlineTimerExpiresOnlyAtItsLatestDeadline) {
+  const Instant start_time = get_time();
+  std::vector<Duration> expiry_times;
+  DeadlineTimer timer([&] { expiry_times.push_back(get_time() - start_time); });
+  timer.set_timeout(5s);
+  timer.clear_deadline();
+  scheduler_.advance_time(1s);
+  timer.set_timeout(9s);
+  scheduler_.advance_time(20s);
+  timer.set_timeout(9s);
+  scheduler_.advance_time(1s);
+  timer.set_timeout(2s);
+  scheduler_.advance_time(20s);
+  timer.set_timeout(1s);
+  timer.clear_deadline();
+  scheduler_.advance_time(20s);
+  EXPECT_EQ(expiry_times, (std::vector<Duration>{10s, 24s}));
 }
 
 TEST_F(Coroutine, TimeoutCancelsOnlyALateTask) {
