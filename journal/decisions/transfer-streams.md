@@ -53,7 +53,7 @@ buffer. Fusing the passes by itself saves about 0.4 s per GiB, and no time that 
   scarce CPUs. Without tenants it raised one volume's rate from about 24 to 39 Gbit/s. Commit 476f4b83 has it for every load.
 - **`SCHED_IDLE` lost**, although it alone gave a good p99. Eight CPUs stayed idle while the threads queued, a saturated host would give a repair 0.3% of a CPU, and an
   unprivileged thread cannot leave that class. It was two lines behind a switch, and was not committed.
-- **Chunks stay at 2 MiB.** From a disk, a source holds every waiting chunk in memory, and refuses pulls beyond 512 MiB. That limit counts payload, so aged frames take up to a third more, and scattered tiny extents more still.
+- **Chunks stay at 2 MiB.** From a disk, a source holds every waiting chunk in memory, and refuses pulls beyond 512 MiB. That limit at first counted payload, although aged frames take up to a third more, and scattered extents of 512 bytes 16 times as much. It now counts the frames.
 - A loop does not poll for 10 ms after a chunk's message, and a host's nodes divide eight receiving threads by their shares. Neither was timed by itself. Before the second,
   the largest volume ended alone for the last 0.5 s; that tail is now 0.2 s or less.
 

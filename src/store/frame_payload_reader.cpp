@@ -7,6 +7,7 @@ void FramePayloadReader::add_piece(const ReadPiece& piece, std::shared_ptr<File>
 }
 
 void FramePayloadReader::add_frames(const ReadRequest& request, const Bytes& frames) {
+  loaded_size_ += request.size;
   for (const ReadPiece& piece : request.pieces) pieces_.push_back({piece, nullptr, request.first_frame, frames});
 }
 

@@ -20,6 +20,9 @@ class FramePayloadReader final : public PayloadReader {
   void sort_pieces();
 
   std::uint64_t get_size() const override { return size_; }
+  std::uint64_t get_memory_size() const override {
+    return std::max(size_, loaded_size_ + pieces_.capacity() * sizeof(StoredPiece));
+  }
   bool read_bytes(std::uint64_t offset, std::span<char> output) const override;
 
  private:
@@ -34,6 +37,7 @@ class FramePayloadReader final : public PayloadReader {
   Layout layout_;
   std::uint64_t read_alignment_;
   std::uint64_t size_;
+  std::uint64_t loaded_size_ = 0;  // Of all frames, with the gaps between their pieces.
   std::vector<StoredPiece> pieces_;
 };
 

@@ -15,6 +15,8 @@ class PayloadReader {
  public:
   virtual ~PayloadReader() = default;
   virtual std::uint64_t get_size() const = 0;
+  // The larger of that size and the memory that the reader holds.
+  virtual std::uint64_t get_memory_size() const { return get_size(); }
   // Fills `output` without waiting for a disk. Returns false if the bytes are damaged or have been reclaimed since;
   // Store::read_packed_changes then tells which. Precondition: offset + output.size() <= get_size().
   [[nodiscard]] virtual bool read_bytes(std::uint64_t offset, std::span<char> output) const = 0;

@@ -13,8 +13,9 @@ std::size_t PayloadTable::get_size(const Content& content) {
 std::uint64_t PayloadTable::add_payload(Content content) {
   const std::uint64_t id = draw_random() | 1;
   const std::size_t size = get_size(content);
-  held_bytes_ += size;
-  std::ignore = added_.push({id, {std::move(content), size}});
+  const std::size_t memory_size = content.index() == 0 ? size : std::get<1>(content)->get_memory_size();
+  held_bytes_ += memory_size;
+  std::ignore = added_.push({id, {std::move(content), size, memory_size}});
   return id;
 }
 
@@ -38,7 +39,7 @@ Result<FetchFragmentReply> PayloadTable::serve_fragment(const FetchFragmentReque
     entry.idle_count = 0;
     entry.unsent_bytes -= std::min<std::size_t>(entry.unsent_bytes, request.length);
     if (entry.unsent_bytes == 0) {
-      held_bytes_ -= size;
+      held_bytes_ -= entry.memory_size;
       entries_.erase(found);
     }
   }
@@ -56,7 +57,7 @@ void PayloadTable::remove_unused_payloads(int call_count) {
   insert_added_entries();
   for (auto entry = entries_.begin(); entry != entries_.end();) {
     const bool is_unused = entry->second.idle_count++ == call_count;
-    if (is_unused) held_bytes_ -= get_size(entry->second.content);
+    if (is_unused) held_bytes_ -= entry->second.memory_size;
     entry = is_unused ? entries_.erase(entry) : std::next(entry);
   }
 }

@@ -25,6 +25,7 @@ class PayloadTable {
   // Removes the payloads that were not used since the `call_count` previous calls.
   void remove_unused_payloads(int call_count);
 
+  // The memory of the payloads, and at least their sizes.
   std::uint64_t get_held_bytes() const { return held_bytes_; }
   std::uint64_t get_sent_bytes() const { return sent_bytes_; }
 
@@ -32,6 +33,7 @@ class PayloadTable {
   struct Entry {
     Content content;
     std::size_t unsent_bytes = 0;
+    std::size_t memory_size = 0;
     int idle_count = 0;
   };
   // Precondition: mutex_ is locked.

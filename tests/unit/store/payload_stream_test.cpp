@@ -1,5 +1,8 @@
 #include "store/payload_stream.h"
 
+#include <linux/magic.h>
+#include <sys/vfs.h>
+
 #include <thread>
 
 #include "store/packed_changes.h"
@@ -79,6 +82,22 @@ TEST_P(PayloadStreamTest, PayloadOmitsTheExtentsThatTheFilterRejects) {
   const StreamedChanges chunk = read_chunk([](const Change& change) { return change.operation.offset != 6000; });
   EXPECT_EQ(chunk.batch.changes.size(), 4);
   EXPECT_TRUE(read_bytes(*chunk.payload, 0, chunk.payload->get_size()) == Bytes::concatenate(ByteChain{first, third}));
+}
+
+TEST_P(PayloadStreamTest, MemorySizeIncludesTheFramesAroundScatteredExtents) {
+  constexpr std::size_t kExtentCount = 50, kExtentSize = 512, kStride = 8 * kKiB;
+  commit({make_write(0, make_random_bytes(kExtentCount * kStride))});
+  for (std::size_t index = 0; index < kExtentCount; ++index)
+    commit({make_punch({0, index * kStride + kExtentSize, kStride - kExtentSize})});
+  const StreamedChanges chunk = read_chunk();
+  ASSERT_EQ(chunk.payload->get_size(), kExtentCount * kExtentSize);
+  struct statfs file_system{};
+  ASSERT_EQ(::statfs(options_.directory.c_str(), &file_system), 0);
+  if (file_system.f_type == TMPFS_MAGIC) {
+    EXPECT_EQ(chunk.payload->get_memory_size(), chunk.payload->get_size());
+  } else {
+    EXPECT_GE(chunk.payload->get_memory_size(), (kExtentCount - 1) * kStride);
+  }
 }
 
 TEST_P(PayloadStreamTest, OnlyTheDamagedRecordIsUnreadable) {
