@@ -33,6 +33,8 @@ def summarize_latencies(volumes: list[Volume], samples: dict[str, list[list[int]
 
     return {"moved": compare_intervals([volume for volume in volumes if volume.is_moved]),
             "unmoved": compare_intervals([volume for volume in volumes if not volume.is_moved]),
+            "steady": compare_intervals([volume for volume in volumes if volume.burst_iops == 0]),
+            "bursting": compare_intervals([volume for volume in volumes if volume.burst_iops > 0]),
             "generator_delay": summarize_values([delay / 1e6 for requests in samples.values()
                                                  for time, delay, _ in requests if before[0] <= time < during[1]])}
 
