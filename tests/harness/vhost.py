@@ -121,9 +121,19 @@ class FrontEnd:
                 for index in range(used_index)]
 
     def wait_for_completions(self, pending_count=0):
-        while len(self.list_used_heads()) < self.available_index - pending_count:
+        while self.count_pending_requests() > pending_count:
             assert select.select([self.call], [], [], 60)[0], "no interrupt has arrived"
             os.eventfd_read(self.call)
+
+    def count_pending_requests(self):
+        return (self.available_index - memoryview(self.memory).cast("H")[USED_ADDRESS // 2 + 1]) & 0xffff
+
+    def clear_interrupt(self):
+        if select.select([self.call], [], [], 0)[0]:
+            os.eventfd_read(self.call)
+
+    def get_data(self, head, length):
+        return self.memory[get_slot(head) + DATA_OFFSET:get_slot(head) + DATA_OFFSET + length]
 
     def get_status(self, head):
         return self.memory[get_slot(head) + STATUS_OFFSET]
@@ -135,4 +145,4 @@ class FrontEnd:
 
     def read_sectors(self, sector, length):
         assert self.execute_request(READ, sector, b"?" * length) == OK
-        return self.memory[get_slot(0) + DATA_OFFSET:get_slot(0) + DATA_OFFSET + length]
+        return self.get_data(0, length)

@@ -7,8 +7,9 @@ MAX_RECORD_BYTES = 64 << 10  # Of all data shards of a bucket. It is less than t
 
 
 def check_bucket_space(workload):
-    """Deletes every large object and every upload, so the data shards must become empty."""
-    names = [name for name, clients in workload.clients.items() if clients[-1].kind == "bucket"]
+    """Deletes every large object and every upload, so the data shards must become empty. Ranges keep small objects."""
+    names = [name for name, clients in workload.clients.items()
+             if clients[-1].kind == "bucket" and name not in workload.split_names]
     for name in names:
         client = workload.clients[name][-1].s3_client
         for upload in client.list_multipart_uploads(Bucket=name).get("Uploads", []):

@@ -23,6 +23,8 @@ FAULTS = (*MASKED_FAULTS, *DESTRUCTIVE_FAULTS, "full_disk", "split", "double_pow
           "gateway_restart", "gateway_freeze", "orchestrator_restart", *SLOW_FAULTS)
 # With --compound, one of these begins and ends during another. The outer fault has the first two nodes.
 COMPOUND_FAULTS = (*MASKED_FAULTS, "full_disk", "double_power_loss", "gateway_freeze", "orchestrator_restart")
+# These stop every node, or need an answer of every other one.
+FLEET_FAULTS = ("total_power_loss", "retire", "retire_frozen")
 FAULT_SECONDS = (0, 0.3, 1, 2.5, 4)
 SLOW_FAULT_SECONDS = 8
 SLOW_LINK_RATE = "20mbit"
@@ -54,6 +56,30 @@ class Campaign:
         self.machines, self.workload, self.is_compound = machines, workload, is_compound
         self.generator = random.Random(workload.seed)
         self.orchestrator = start_orchestrator(machines.cluster, "--grace", GRACE)
+        self.reserved_names, self.reservation_changed = set(), threading.Condition()
+
+    @contextlib.contextmanager
+    def reserve_nodes(self, names):
+        """Keeps a fault and an erasure from stopping or starting the same node at once."""
+        with self.reservation_changed:
+            self.reservation_changed.wait_for(lambda: self.reserved_names.isdisjoint(names))
+            self.reserved_names.update(names)
+        try:
+            yield
+        finally:
+            with self.reservation_changed:
+                self.reserved_names.difference_update(names)
+                self.reservation_changed.notify_all()
+
+    def erase_nodes(self, names):
+        """Runs beside the faults of the other nodes."""
+        with self.reserve_nodes(names):
+            start = time.monotonic()
+            self.machines.kill(*names)
+            for name in names:
+                self.machines.disks[name].erase()
+            self.machines.start(*names)
+            self.workload.history.add_event("fault", start, time.monotonic(), name="rack_erasure", nodes=names)
 
     def inject_kill(self, names):
         self.machines.kill(names[0])
@@ -183,9 +209,10 @@ class Campaign:
 
     @contextlib.contextmanager
     def hold_fault(self, fault, names):
-        start = time.monotonic()
-        with contextlib.contextmanager(getattr(self, f"inject_{fault}"))(names):
-            yield
+        with self.reserve_nodes(names if fault in FLEET_FAULTS else names[:2]):
+            start = time.monotonic()
+            with contextlib.contextmanager(getattr(self, f"inject_{fault}"))(names):
+                yield
         self.workload.history.add_event("fault", start, time.monotonic(), name=fault, nodes=names)
 
     def run_inner_fault(self, outer_fault, names):
@@ -221,6 +248,8 @@ def add_options(parser):
     parser.add_argument("--faults", nargs="+", choices=FAULTS, default=FAULTS, help="the faults to inject")
     parser.add_argument("--compound", action="store_true",
                         help="inject a second fault, on other nodes, during each fault that destroys no disk")
+    parser.add_argument("--erase-drained", action="store_true",
+                        help="erase the disks of each --drain-rack as soon as its drain has succeeded")
     parser.add_argument("--racks", type=int, help="the number of racks")
     parser.add_argument("--link-rate", default=FULL_LINK_RATE, help="the rate of each node's link")
     add_load_options(parser)
@@ -234,7 +263,8 @@ def run(cluster, options, history):
                                interval=0.004 * options.volumes)
     campaign = Campaign(machines, workload, options.compound)
     with workload:
-        start_load(workload, options, operator_count=3)
+        start_load(workload, options, operator_count=3,
+                   erase_nodes=campaign.erase_nodes if options.erase_drained else None)
         for _ in range(options.rounds):
             for fault in campaign.generator.sample(options.faults, len(options.faults)):
                 campaign.run_fault(fault)

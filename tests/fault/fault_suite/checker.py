@@ -11,6 +11,7 @@ from fault_suite.history import (CHAIN_KEY, CLAIM_PREFIX, CONFLICT, EMPTY, FAILE
                                  REFUSED, UNKNOWN, Operation)
 from fault_suite.name_checker import check_names
 from fault_suite.snapshot_checker import check_clones, check_replaced_volumes, check_snapshots
+from fault_suite.tenant_checker import check_suspensions, check_usage
 from fault_suite.version_checker import check_versions
 
 REFUSED_EXIT_STATUS = 3
@@ -256,6 +257,8 @@ def check_history(history):
     violations += check_snapshots(history, deadlines)
     violations += check_clones(history)
     violations += check_versions(history)
+    violations += check_usage(history)
+    violations += check_suspensions(history)
     violations += check_replaced_volumes(history)
     violations += check_unique_volumes([operation for operation in history.operations if operation.kind == FLEET])
     violations += check_stale_verbs(history.list_events("stale_verb"))

@@ -113,7 +113,8 @@ class ExtendedLoad:
             self.workload.start_thread(self.run_tenant, tenant)
         if self.mount_tenants:
             self.workload.start_thread(self.inject_mount_faults)
-        bucket_clients = {name: self.workload.clients[name] + self.tenants[name] for name in self.workload.access_keys}
+        bucket_clients = {name: self.workload.clients.get(name, []) + self.tenants.get(name, [])
+                          + self.workload.bucket_clients[name] for name in self.workload.access_keys}
         self.workload.start_thread(SecretRotation(self.workload, bucket_clients).run_rotations)
         self.workload.final_steps += [self.read_back, lifecycle.read_back]
 

@@ -13,10 +13,14 @@ from fault_suite.clients import BlockClient, FileClient, get_offset, get_size
 from fault_suite.clone_load import start_clone_load
 from fault_suite.extended_load import ExtendedLoad
 from fault_suite.history import FAILED, OK, REFUSED, UNKNOWN, Operation
+from fault_suite.metered_tenant import MeteredTenant
 from fault_suite.operator_load import start_operators
 from fault_suite.sharded_disks import list_sharded_specs
 from fault_suite.snapshot_load import start_snapshot_load
+from fault_suite.standby_load import start_standby_load
 from fault_suite.tree_space import check_tree_space
+from fault_suite.version_load import start_locked_version_loads
+from fault_suite.vhost_tenant import start_vhost_tenants
 from fault_suite.workload import RETRY_TIMEOUTS, Workload, list_volume_specs, log_progress, repeat_until_success
 
 LARGE_KEY_COUNT = 16
@@ -39,6 +43,11 @@ def add_load_options(parser):
                         help="create, read and delete snapshots of disks and file trees, and restore a sharded disk")
     parser.add_argument("--clones", action="store_true",
                         help="implies --snapshots, and adds clones of those snapshots and imports of backup streams")
+    parser.add_argument("--standby", action="store_true",
+                        help="implies --snapshots, and adds passes of `fhv backup run` to a second local cluster")
+    parser.add_argument("--vhost", action="store_true", help="add a vhost-user-blk client of each disk")
+    parser.add_argument("--tenant", action="store_true", help="add a tenant that is billed, suspended and resumed")
+    parser.add_argument("--object-lock", action="store_true", help="add locked versions to the --versioned-buckets")
     parser.add_argument("--bucket-shard-size", help="give the buckets shards of this size, such as 2M, and values of "
                         "up to 3 MB; at the end, wait until the shards hold no more than the objects")
     parser.add_argument("--tree-shard-size", help="give the file trees shards of this size, such as 256K; at the end, "
@@ -128,8 +137,9 @@ def start_concurrent_tenants(workload):
                 workload.start_thread(run_mount_thread, workload, client)
 
 
-def drain_racks(workload, options):
+def drain_racks(workload, options, erase_nodes):
     cluster = workload.cluster
+    nodes = cluster.run_json("node", "list")["nodes"]
     for rack in itertools.cycle(options.drain_rack):
         if workload.stop_requested.is_set():
             return
@@ -138,9 +148,11 @@ def drain_racks(workload, options):
                              "--rate-limit", options.drain_rate_limit)
         workload.history.add_event("drain", start, time.monotonic(), rack=rack)
         log_progress(f"drained {rack} in {time.monotonic() - start:.1f} s")
-        for node in cluster.run_json("node", "list")["nodes"]:
-            if node["rack"] == rack:
-                repeat_until_success(cluster, "node", "uncordon", node["name"])
+        names = [node["name"] for node in nodes if node["rack"] == rack]
+        if erase_nodes:
+            erase_nodes(names)
+        for name in names:
+            repeat_until_success(cluster, "node", "uncordon", name)
         if options.heavy:
             workload.record_command("rebalance", "rebalance")
 
@@ -160,20 +172,30 @@ def create_workload(cluster, specs, options, history, key_count, interval):
 
 
 def start_snapshots(workload, options):
+    if not (options.snapshots or options.clones or options.standby):
+        return
+    volumes, restore_cycle = start_snapshot_load(workload)
     if options.clones:
-        start_clone_load(workload, *start_snapshot_load(workload))
-    elif options.snapshots:
-        start_snapshot_load(workload)
+        start_clone_load(workload, volumes, restore_cycle)
+    if options.standby:
+        start_standby_load(workload, volumes)
 
 
-def start_load(workload, options, operator_count, defers_snapshots=False):
+def start_load(workload, options, operator_count, defers_snapshots=False, erase_nodes=None):
+    """`erase_nodes` gets the names of each rack's nodes as soon as its drain has succeeded."""
+    if options.tenant:
+        MeteredTenant(workload).start()
+    if options.object_lock:
+        start_locked_version_loads(workload)
+    if options.vhost:
+        start_vhost_tenants(workload)
     if options.all_operations or options.linux_nfs:
         ExtendedLoad(workload, options.linux_nfs).start()
     if not defers_snapshots:
         start_snapshots(workload, options)
     start_operators(workload, operator_count, options.heavy, options.offline_probability)
     if options.drain_rack:
-        workload.start_thread(drain_racks, workload, options)
+        workload.start_thread(drain_racks, workload, options, erase_nodes)
     if options.heavy:
         start_concurrent_tenants(workload)
     if options.abandoned_writes:

@@ -5,6 +5,7 @@ import os
 import shlex
 import signal
 import subprocess
+import threading
 
 from fault_suite.disks import LoopDisk
 from fault_suite.workload import map_in_parallel
@@ -35,6 +36,7 @@ class Machines:
     def __init__(self, cluster, node_count, racks=None, link_rate=FULL_LINK_RATE, disk_names=(), disk_size=1 << 30,
                  arguments=()):
         self.cluster, self.link_rate = cluster, link_rate
+        self.refresh_lock = threading.Lock()
         self.names = [f"n{index}" for index in range(node_count)]
         self.disks = {name: LoopDisk(cluster.root / f"{name}.image", cluster.directory / "data" / name, disk_size)
                       for name in disk_names}
@@ -42,7 +44,8 @@ class Machines:
         self.refresh_processes()
 
     def refresh_processes(self):
-        self.nodes = {node["name"]: node for node in self.cluster.run_json("cluster", "ps")["nodes"]}
+        with self.refresh_lock:  # An earlier listing must not replace a later one.
+            self.nodes = {node["name"]: node for node in self.cluster.run_json("cluster", "ps")["nodes"]}
 
     def list_others(self, *names):
         return [name for name in [*self.names, CLIENTS] if name not in names]

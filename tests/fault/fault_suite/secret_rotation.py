@@ -1,5 +1,6 @@
 """Rotates cluster.secret and revokes S3 keys while the tenants run, and sends a put with each key that has ended."""
 
+import itertools
 import json
 import time
 
@@ -14,11 +15,12 @@ PAUSE_SECONDS = 10
 
 class EndedKeyClient(BucketClient):
     OUTCOMES = {**BucketClient.OUTCOMES,
-                **dict.fromkeys(["AccessDenied", "InvalidAccessKeyId", "SignatureDoesNotMatch"], REFUSED)}
+                **dict.fromkeys(["AccessDenied", "InvalidAccessKeyId", "SignatureDoesNotMatch", "AccountProblem"],
+                                REFUSED)}
 
 
 class SecretRotation:
-    """`clients` maps each bucket's name to all of its BucketClients."""
+    """`clients` maps each bucket's name to all of its BucketClients, of which every second one and the last retry."""
 
     def __init__(self, workload, clients):
         self.workload, self.clients = workload, clients
@@ -35,8 +37,8 @@ class SecretRotation:
         """Returns a boto3 client with the previous key, and that key's id."""
         key = json.loads(self.repeat_command("key", "create", "--volume", name).stdout)
         previous_key, self.workload.access_keys[name] = self.workload.access_keys[name], key
-        for index, client in enumerate(self.clients[name]):
-            endpoint = self.workload.get_endpoint("bucket", RETRY_TIMEOUTS[index % len(RETRY_TIMEOUTS)])
+        for client, retry_timeout in zip(reversed(self.clients[name]), itertools.cycle(reversed(RETRY_TIMEOUTS))):
+            endpoint = self.workload.get_endpoint("bucket", retry_timeout)
             previous_client = client.replace_s3_client(endpoint.create_client(key))
         return previous_client, previous_key["access_key"]
 

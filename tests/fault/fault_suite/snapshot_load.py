@@ -58,16 +58,20 @@ class VolumeSnapshots:
         client.close()
 
     @contextlib.contextmanager
-    def open_client(self, path, retries=True):
-        """Yields a client of a snapshot or a clone of this volume. With retries=False, None if the mount fails."""
+    def open_client(self, path, retries=True, site=None):
+        """Yields a client of a snapshot or a clone of this volume. With retries=False, None if the mount fails.
+
+        `site` is the Workload of the cluster that has `path`, if that is another one.
+        """
+        site = site or self.workload
         history, retry_timeout = History(), RETRY_TIMEOUTS[-1 if retries else 0]
         with contextlib.ExitStack() as stack:
             if self.kind == "block":
-                client = BlockClient(history, path, path, self.workload.get_endpoint("block", retry_timeout))
+                client = BlockClient(history, path, path, site.get_endpoint("block", retry_timeout))
             else:
-                mountpoint = self.workload.cluster.root / f"mount-of-{path}"
+                mountpoint = site.cluster.root / f"mount-of-{path}"
                 mountpoint.mkdir(exist_ok=True)
-                mount = Mount(self.workload.cluster, path, mountpoint, ["--retry-timeout", retry_timeout])
+                mount = Mount(site.cluster, path, mountpoint, ["--retry-timeout", retry_timeout])
                 if retries:
                     restart_server(mount, MOUNT_FAILURE_STATUSES)
                 elif not try_start(mount, MOUNT_FAILURE_STATUSES):
@@ -81,12 +85,12 @@ class VolumeSnapshots:
                 operation for operation in history.operations if operation.outcome == FAILED))
             yield client
 
-    def read_keys(self, path):
-        with self.open_client(path) as client:
+    def read_keys(self, path, site=None):
+        with self.open_client(path, site=site) as client:
             return {key: repeat_until_acknowledged(lambda: client.read(key)).value for key in self.keys}
 
-    def read_snapshot(self, snapshot):
-        values = self.read_keys(snapshot.path)
+    def read_snapshot(self, snapshot, site=None):
+        values = self.read_keys(snapshot.path, site)
         self.workload.history.operations.extend(
             [Operation(snapshot.path, self.kind, self.name, key, "read", value, snapshot.start, snapshot.end)
              for key, value in values.items()])

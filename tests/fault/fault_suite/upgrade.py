@@ -75,7 +75,7 @@ def run(cluster, options, history):
         cluster.mount_binary = None
         upgrade_clients(campaign, [server for server in workload.servers if server in cluster.mounts])
         shard_buckets(workload)
-        if options.snapshots or options.clones:
+        if options.snapshots or options.clones or options.standby:
             start_snapshots(workload, options)
             for fault in RESTARTING_FAULTS + MIXED_VERSION_FAULTS:
                 campaign.run_fault(fault)

@@ -43,7 +43,9 @@ def check_key_versions(events):
     digests = {version_id: event["digest"] for version_id, event in additions.items()}
     for event in events:
         problems = ["P3: undocumented answer"] if event["outcome"] == FAILED else []
-        if event["action"] == "list" and event["outcome"] == OK:
+        if event["action"] == "delete_locked" and event["outcome"] == OK:
+            problems.append("P1: a locked version was deleted, or was missing")
+        elif event["action"] == "list" and event["outcome"] == OK:
             problems += check_listing(event, additions, deletions)
             for version_id, digest in event["versions"]:
                 if version_id not in digests and uncertain_digests[digest] > 0:

@@ -1,11 +1,12 @@
 """Records the versions of a few keys in the buckets of --versioned-buckets, as events for version_checker.py."""
 
+import datetime
 import hashlib
 import os
 import random
 import time
 
-from fault_suite.history import OK
+from fault_suite.history import FAILED, OK, REFUSED, UNKNOWN
 from harness import wait_until
 
 VERSIONED_PREFIX = "versioned"
@@ -25,6 +26,9 @@ class VersionLoad:
     def call(self, method, **parameters):
         return getattr(self.client.s3_client, method)(Bucket=self.client.volume, **parameters)
 
+    def classify_error(self, _action, error):
+        return OK if "(NoSuchVersion)" in str(error) else self.client.classify_error(error, True)
+
     def record(self, action, key, function, **fields):
         """`function` returns further fields of the event, which is returned."""
         event = {"action": action, "volume": self.client.volume, "key": key, "outcome": OK, **fields}
@@ -34,8 +38,7 @@ class VersionLoad:
                 self.client.condition = None  # The client adds that of its latest swap to every put.
                 event.update(function())
         except self.client.error_types as error:
-            is_absent = "(NoSuchVersion)" in str(error)
-            event.update(outcome=OK if is_absent else self.client.classify_error(error, True), detail=str(error))
+            event.update(outcome=self.classify_error(action, error), detail=str(error))
         self.workload.history.add_event("version", start, time.monotonic(), **event)
         return event
 
@@ -95,3 +98,66 @@ class VersionLoad:
                 wait_until(lambda: self.read_version(key, version_id)["outcome"] == OK, f"version {version_id}",
                            RETRY_TIMEOUT_SECONDS)
         return {}
+
+
+class LockedVersionLoad(VersionLoad):
+    """Every version has a legal hold or a retention, so the pruning of the other loads must never delete one.
+
+    Only the release of its legal hold counts as the start of a version's deletion.
+    """
+
+    def __init__(self, workload, client):
+        super().__init__(workload, client)
+        self.keys = [f"{index}-locked" for index in range(KEY_COUNT)]
+        self.retained_digests = set()
+        self.released_ids = set()
+        self.call("put_object_lock_configuration", ObjectLockConfiguration={"ObjectLockEnabled": "Enabled"})
+
+    def classify_error(self, action, error):
+        outcome = super().classify_error(action, error)
+        if action == "delete_locked" and outcome == FAILED and "(AccessDenied)" in str(error):
+            return REFUSED
+        return UNKNOWN if action == "delete" and outcome == REFUSED else outcome
+
+    def add_version(self, key):
+        data = os.urandom(self.generator.choice(SIZES))
+        digest, lock = hashlib.md5(data).hexdigest(), {"ObjectLockLegalHoldStatus": "ON"}
+        if len(self.retained_digests) < KEY_COUNT and self.generator.random() < 0.1:
+            self.retained_digests.add(digest)
+            lock = {"ObjectLockMode": "COMPLIANCE", "ObjectLockRetainUntilDate":
+                    datetime.datetime.now(datetime.timezone.utc) + datetime.timedelta(days=1)}
+        self.record("add", key, lambda: {"id": self.call("put_object", Key=key, Body=data, **lock)["VersionId"]},
+                    digest=digest)
+
+    def delete_version(self, key, version_id):
+        self.call("delete_object", Key=key, VersionId=version_id, BypassGovernanceRetention=True)
+        return {}
+
+    def release_version(self, key, version_id):
+        self.released_ids.add(version_id)
+        self.call("put_object_legal_hold", Key=key, VersionId=version_id, LegalHold={"Status": "OFF"})
+        return self.delete_version(key, version_id)
+
+    def run_step(self):
+        key = self.generator.choice(self.keys)
+        versions = self.list_versions(key).get("versions", [])
+        if len(versions) <= self.generator.randrange(MAX_VERSION_COUNT):
+            return self.add_version(key)
+        version_id, digest = self.generator.choice(versions)
+        self.read_version(key, version_id)
+        if digest not in self.retained_digests and (version_id in self.released_ids or self.generator.random() < 0.5):
+            self.record("delete", key, lambda: self.release_version(key, version_id), id=version_id)
+        else:
+            self.record("delete_locked", key, lambda: self.delete_version(key, version_id), id=version_id)
+
+    def prune_other_keys(self):
+        pass
+
+
+def start_locked_version_loads(workload):
+    """Call it while no fault persists."""
+    for name, clients in workload.clients.items():
+        if name.startswith(VERSIONED_PREFIX):
+            load = LockedVersionLoad(workload, clients[-1])
+            workload.start_thread(load.run)
+            workload.final_steps.append(load.read_back)

@@ -119,6 +119,7 @@ class Workload:
         self.threads, self.thread_errors = [], []
         self.success_times = {}
         self.endpoints, self.access_keys = {}, {}
+        self.bucket_clients = collections.defaultdict(list)  # Besides `clients`, for the rotation of their keys.
         self.transient_names = set()  # Further volumes, which need not exist.
         self.retry_timeouts = retry_timeouts
         self.has_sharded_disks = any(spec["kind"] == "block" and "shard_size" in spec for spec in specs)
@@ -197,12 +198,12 @@ class Workload:
         name_keys = [(tenant, tenant.name_key) for tenant in self.nfs_tenants.get(name, [])]
         return [(client, key) for key in keys] + name_keys
 
-    def choose_key(self, generator):
+    def choose_key(self, generator, keys=None):
         """Half of the requests contend for a few keys. The others are seldom rewritten, so a lost write stays lost."""
-        return generator.choice(self.keys[:HOT_KEY_COUNT] if generator.random() < 0.5 else self.keys)
+        return generator.choice(self.keys[:HOT_KEY_COUNT] if generator.random() < 0.5 else keys or self.keys)
 
-    def execute_random_operation(self, client, generator, deletable_keys):
-        key = self.choose_key(generator)
+    def execute_random_operation(self, client, generator, keys, deletable_keys):
+        key = self.choose_key(generator, keys)
         choice = generator.random()
         if choice < 0.3 and isinstance(client, NfsTenant):
             return client.write(client.name_key)
@@ -215,12 +216,12 @@ class Workload:
             return client.write(deletable_keys.pop(), EMPTY)
         return client.read(key) if generator.random() < 0.45 else client.write(key)
 
-    def run_tenant(self, client):
+    def run_tenant(self, client, keys=None):
         generator = random.Random(f"{self.seed}/{client.volume}/{client.name}/{client.create_value()}")
         deletable_keys = self.deletable_keys.get(client, [])
         generator.shuffle(deletable_keys)
         while not self.stop_requested.wait(generator.uniform(0, 2 * self.interval)):
-            operation = self.execute_random_operation(client, generator, deletable_keys)
+            operation = self.execute_random_operation(client, generator, keys, deletable_keys)
             if operation.outcome == OK and not operation.is_read():
                 self.success_times[client.volume, type(client)] = operation.start
 
