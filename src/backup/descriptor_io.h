@@ -3,6 +3,7 @@
 // Blocking I/O on a stream's descriptor, which can be a file, a pipe or a socket.
 
 #include "base/error.h"
+#include "io/event_loop.h"
 
 namespace fhv::backup {
 
@@ -13,5 +14,15 @@ Status write_fully(int descriptor, std::span<const Bytes> chain);
 Status sync_if_file(int descriptor);
 // A pipe's default of 64 KiB costs two context switches for that many bytes. Has no effect on anything else.
 void enlarge_pipe(int descriptor);
+
+// Calls `function`, which can block, on a worker thread of the EventLoop. A simulated process has none, and calls it.
+template <typename Function>
+Task<std::invoke_result_t<Function>> run_on_worker(Function function) {
+  auto* const loop = dynamic_cast<EventLoop*>(&Scheduler::get_current());
+  if (loop == nullptr) co_return function();
+  std::invoke_result_t<Function> result;
+  co_await loop->run_blocking([&] { result = function(); });
+  co_return result;
+}
 
 }  // namespace fhv::backup

@@ -44,9 +44,7 @@ class Exporter {
       for (const StreamExtent& extent : extents) byte_count += extent.key.size() + extent.data.size();
       const bool is_tree = header.kind == VolumeKind::file;
       observer(is_tree ? byte_count : extents.back().offset + extents.back().length, is_tree ? 0 : header.size_bytes);
-      Status written;
-      co_await EventLoop::get_current().run_blocking([&] { written = write_extents(std::move(extents)); });
-      FHV_TRY(co_return, written);
+      FHV_TRY(co_return, co_await run_on_worker([&] { return write_extents(std::move(extents)); }));
     }
     FHV_TRY(co_return, *mapping_result_);
     output.clear();

@@ -6,7 +6,6 @@
 
 #include "backup/descriptor_io.h"
 #include "base/try.h"
-#include "io/event_loop.h"
 #include "ownership/shards.h"
 
 namespace fhv::backup {
@@ -17,13 +16,6 @@ constexpr std::size_t kMaxBatchExtentCount = 256;
 constexpr std::size_t kMaxWriteCount = 64;
 // Bounds the index changes of one mutation.
 constexpr std::uint64_t kMaxPunchLength = 256 * kMiB;
-
-template <typename Function>
-Task<std::invoke_result_t<Function>> run_on_worker(Function function) {
-  std::invoke_result_t<Function> result;
-  co_await EventLoop::get_current().run_blocking([&] { result = function(); });
-  co_return result;
-}
 
 // Removes a prefix of `extents` that lies in one shard and fits one mutation. Precondition: it is not empty.
 ShardBatch take_batch(const VolumeProperties& root, std::span<StreamExtent>& extents) {

@@ -2,7 +2,7 @@ file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 file(GLOB test_sources CONFIGURE_DEPENDS *_test.cpp)
 list(REMOVE_ITEM sources ${test_sources} ${CMAKE_CURRENT_SOURCE_DIR}/main.cpp)
 add_library(fhv_simulation STATIC ${sources})
-target_link_libraries(fhv_simulation PUBLIC fhv_test_support fhv_gateway fhv_orchestrator)
+target_link_libraries(fhv_simulation PUBLIC fhv_test_support fhv_backup fhv_gateway fhv_orchestrator)
 
 add_executable(simulate main.cpp)
 target_link_libraries(simulate PRIVATE fhv_simulation)

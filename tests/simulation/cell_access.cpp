@@ -15,13 +15,6 @@ namespace {
 using Type = RegisterOperation::Type;
 using CellResults = Result<std::vector<std::uint64_t>>;
 
-std::uint64_t decode_cell(const Bytes& bytes, std::size_t cell, std::size_t cell_size) {
-  if (bytes.size() != cell_size) return kMalformedValue;
-  std::uint64_t value = 0;
-  std::memcpy(&value, bytes.data(), sizeof value);
-  return bytes == encode_cell(value, cell, cell_size) ? value : kMalformedValue;
-}
-
 std::shared_ptr<VolumeClient> borrow_volume(VolumeClient& volume) { return {std::shared_ptr<void>(), &volume}; }
 
 Task<Result<Bytes>> read_range(VolumeClient& volume, block::DiskClient* disk, block::Read range) {
@@ -116,6 +109,13 @@ Task<CellResults> access_file(VolumeClient& volume, const CellRequest& request) 
 }
 
 }  // namespace
+
+std::uint64_t decode_cell(const Bytes& bytes, std::size_t cell, std::size_t cell_size) {
+  if (bytes.size() != cell_size) return kMalformedValue;
+  std::uint64_t value = 0;
+  std::memcpy(&value, bytes.data(), sizeof value);
+  return bytes == encode_cell(value, cell, cell_size) ? value : kMalformedValue;
+}
 
 Bytes encode_cell(std::uint64_t value, std::size_t cell, std::size_t cell_size) {
   std::vector<std::uint64_t> words(cell_size / sizeof value, value * (cell + 1));

@@ -23,6 +23,7 @@ struct CellRequest {
 
 // The bytes depend on the cell, so data at a wrong address is malformed.
 Bytes encode_cell(std::uint64_t value, std::size_t cell, std::size_t cell_size);
+std::uint64_t decode_cell(const Bytes& bytes, std::size_t cell, std::size_t cell_size);
 inline std::string get_object_key(std::size_t cell) { return fmt::format("object{}", cell); }
 // The ETag is the value, and the condition that of a compare-and-set.
 bucket::PutObject make_put(std::string key, const RegisterOperation& operation);

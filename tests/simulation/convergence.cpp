@@ -6,10 +6,10 @@
 #include "replication/quarantine.h"
 #include "simulation/drains.h"
 #include "simulation/frozen_retirement.h"
+#include "simulation/modelled_volume.h"
 #include "simulation/operators.h"
 #include "simulation/reconciler.h"
 #include "simulation/sharded_bucket.h"
-#include "simulation/sharded_tree.h"
 #include "simulation/sharding.h"
 #include "simulation/unnoticed_loss.h"
 
@@ -271,15 +271,15 @@ void check_double_rollback(SimulatedCluster& cluster, Oracle& oracle, Report& re
 }  // namespace
 
 void check_convergence(SimulatedCluster& cluster, const Scenario& scenario, Oracle& oracle, Report& report,
-                       Workload& workload, DiskLoss& disk_loss, ShardedTree* tree) {
+                       Workload& workload, DiskLoss& disk_loss, ModelledVolume* modelled) {
   log_message(LogLevel::info, "PHASE availability");
   std::unique_ptr<SimulatedCaller> caller = cluster.create_caller("op");
   if (!disk_loss.get_erased_ids().empty())
     caller->run_task(retire_nodes(caller->get_transport(), disk_loss.get_erased_ids()));
   caller->spawn(run_operator(cluster, oracle, caller->get_transport()));
-  if (tree != nullptr) tree->stop_clients();
+  if (modelled != nullptr) modelled->stop_clients();
   workload.check_availability(kAvailabilityTimeout);
-  if (tree != nullptr && report.violation.empty()) tree->check_content();
+  if (modelled != nullptr && report.violation.empty()) modelled->check_content();
   if (!report.violation.empty()) return;
 
   cluster.simulator.run_for(kDelayedMessageTimeout);
@@ -294,17 +294,21 @@ void check_convergence(SimulatedCluster& cluster, const Scenario& scenario, Orac
     if (report.violation.empty() && history.is_live())
       check_shard_blobs(cluster, history.get_latest(), /*has_lost_writes=*/false, report);
   }
-  if (tree != nullptr) {
-    tree->check_space();
-    tree->check_content();
+  if (modelled != nullptr) {
+    modelled->check_settled_state();
+    modelled->check_content();
   }
   check_quiescence(cluster, report);
   check_scan(cluster, oracle, report);
   if (scenario.erases_drained_nodes) return check_names(cluster, oracle, report);
   if (!report.violation.empty()) return;
+  if (modelled != nullptr && !modelled->can_check_losses()) {
+    check_failover(cluster, workload);
+    return modelled->check_content();
+  }
   if (cluster.simulator.draw_chance(0.25)) {
     check_double_rollback(cluster, oracle, report, workload, disk_loss);
-    if (tree != nullptr && report.violation.empty()) tree->check_remaining_content();
+    if (modelled != nullptr && report.violation.empty()) modelled->check_remaining_content();
     return;
   }
   if (cluster.simulator.draw_chance(0.2)) return check_unnoticed_loss(cluster, scenario, oracle, report);
@@ -315,7 +319,7 @@ void check_convergence(SimulatedCluster& cluster, const Scenario& scenario, Orac
   const std::vector<std::string> pair = draw_dispensable_pair(cluster, oracle);
   if (!pair.empty()) return check_retirement(cluster, report, workload, pair);
   check_failover(cluster, workload);
-  if (tree != nullptr && report.violation.empty()) tree->check_content();
+  if (modelled != nullptr && report.violation.empty()) modelled->check_content();
   if (!report.violation.empty()) return;
   restore_redundancy(cluster, oracle, report, disk_loss);
   if (report.violation.empty()) check_partial_partition(cluster, oracle, report, workload);

@@ -51,6 +51,9 @@ enum class OperatorAction : std::uint8_t {
 };
 inline constexpr std::size_t kOperatorActionCount = std::to_underlying(OperatorAction::erase) + 1;
 
+// The subclasses of ModelledVolume.
+enum class ModelledKind : std::uint8_t { none, sharded_tree, restored_disk, shared_tree };
+
 // Marks the initiators that send each verb once.
 inline constexpr std::string_view kUniqueInitiatorPrefix = "action";
 
@@ -81,7 +84,7 @@ struct Scenario {
   std::vector<VolumeProperties> volumes;
   std::vector<VolumeProperties> temporary_volumes;  // The operators create and delete these.
   bool sweeps_buckets = false;                      // During the faults.
-  bool has_sharded_tree = false;                    // Besides `volumes`.
+  ModelledKind modelled_kind = ModelledKind::none;  // Besides `volumes`.
   std::size_t client_count = 0;
   std::size_t workers_per_client = 0;
   Duration think_time{};

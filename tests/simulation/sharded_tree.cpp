@@ -19,8 +19,6 @@ constexpr std::uint32_t kMaxFileLength = 24 * kKiB;
 constexpr std::uint64_t kMaxChangeLength = 6 * kKiB;
 constexpr std::size_t kMaxSnapshotCount = 3;
 constexpr std::size_t kMaxCloneCount = 2;
-constexpr Duration kRetryDelay = 200ms;
-constexpr Duration kCheckTimeout = 10min;
 
 // A later request of a client fences its earlier ones, and each of these has the same effect when it is repeated.
 template <typename Command>
@@ -31,54 +29,19 @@ Task<typename Command::Reply> execute_until_success(VolumeClient& tree, Command 
   }
 }
 
-// Yields the catalog once it has neither an incomplete snapshot nor a restore.
-Task<snapshot::Catalog> wait_for_settled_catalog(VolumeClient& tree) {
-  for (;; co_await sleep_for(kRetryDelay / 4)) {
-    Result<snapshot::Catalog> catalog = co_await snapshot::fetch_catalog(tree);
-    if (catalog && !catalog->state.restore && std::ranges::all_of(catalog->snapshots, snapshot::is_complete))
-      co_return std::move(*catalog);
-  }
-}
-
-// `repeat_code` is the error of a command that has already taken effect.
-template <typename Command>
-Task<> change_catalog(VolumeClient& tree, Command command, std::optional<ErrorCode> repeat_code = {}) {
-  for (;; co_await sleep_for(kRetryDelay)) {
-    const auto reply = co_await snapshot::execute_command(tree, command);
-    if (reply || reply.error().code == repeat_code) co_return;
-  }
-}
-
-Task<std::shared_ptr<VolumeClient>> open_until_success(Client& client, std::string name) {
-  for (;; co_await sleep_for(kRetryDelay)) {
-    if (auto volume = co_await client.open_volume(name)) co_return std::move(*volume);
-  }
-}
-
 std::string_view select_range(std::string_view content, const file::Read& read) {
   return content.substr(std::min<std::size_t>(read.offset, content.size()), read.length);
 }
 
 }  // namespace
 
-void enable_sharded_tree(Scenario& scenario) {
-  scenario.has_sharded_tree = true;
-  scenario.released_node_probability = 0;
-  scenario.volumes.resize(1);
-  scenario.client_count = scenario.workers_per_client = 1;
-  scenario.action_weights[std::to_underlying(OperatorAction::verify)] += 4;
-}
-
-VolumeProperties ShardedTree::get_properties() {
+VolumeProperties ShardedTree::get_properties() const {
   return {.name = kTreeName, .kind = VolumeKind::file, .shard_size = kShardSize};
 }
 
 ShardedTree::ShardedTree(SimulatedCluster& cluster, const Scenario& scenario, Oracle& oracle, Report& report)
-    : cluster_(cluster),
-      scenario_(scenario),
+    : ModelledVolume(cluster, scenario, report),
       oracle_(oracle),
-      report_(report),
-      caller_(cluster.create_caller("c0")),  // The first client's machine, so that partitions affect it.
       writer_client_(create_client(caller_->get_transport(), {1s})),
       reader_client_(create_client(caller_->get_transport(), {1s})) {}
 
@@ -89,15 +52,7 @@ ShardedTree::~ShardedTree() {
   reader_client_.reset();
 }
 
-void ShardedTree::start_clients() { caller_->spawn(run_writer()); }
-
-void ShardedTree::stop_clients() {
-  is_stopping_ = true;
-  if (!random_.run_until([&] { return has_stopped_ || !report_.violation.empty(); }, kCheckTimeout))
-    report_.record_violation("I/O does not resume: the writer of the sharded tree");
-}
-
-Task<> ShardedTree::run_writer() {
+Task<> ShardedTree::run_clients() {
   const std::shared_ptr<VolumeClient> tree = co_await open_until_success(*writer_client_, kTreeName);
   for (std::size_t index = 0; index < kFileCount; ++index) {
     const file::Create create{
@@ -122,7 +77,6 @@ Task<> ShardedTree::run_writer() {
     }
   }
   co_await clones.join();
-  has_stopped_ = true;
 }
 
 Task<> ShardedTree::change_file(VolumeClient& tree) {
@@ -151,12 +105,7 @@ Task<> ShardedTree::change_file(VolumeClient& tree) {
 }
 
 Task<> ShardedTree::create_snapshot(VolumeClient& tree) {
-  const auto id = draw_id<snapshot::SnapshotId>();
-  const snapshot::Create command{fmt::format("s{:x}", id.value), id};
-  co_await change_catalog(tree, command, ErrorCode::exists);
-  const snapshot::Catalog catalog = co_await wait_for_settled_catalog(tree);
-  const auto created = std::ranges::find(catalog.snapshots, id, &snapshot::SnapshotInfo::id);
-  if (created != catalog.snapshots.end()) snapshots_.push_back({*created, acknowledged_version_});
+  if (const auto info = co_await create_settled_snapshot(tree)) snapshots_.push_back({*info, acknowledged_version_});
 }
 
 Task<> ShardedTree::delete_snapshot(VolumeClient& tree) {
@@ -210,7 +159,7 @@ Task<> ShardedTree::run_reader(std::shared_ptr<VolumeClient> tree) {
   }
 }
 
-Task<bool> ShardedTree::compare_files(std::shared_ptr<VolumeClient> tree, std::size_t version) {
+Task<> ShardedTree::compare_files(std::shared_ptr<VolumeClient> tree, std::size_t version) {
   for (std::size_t index = 0; index < kFileCount; ++index) {
     const file::Read::Reply reply =
         co_await execute_until_success(*tree, file::Read{inodes_[index], 0, kMaxFileLength});
@@ -218,23 +167,17 @@ Task<bool> ShardedTree::compare_files(std::shared_ptr<VolumeClient> tree, std::s
     report_.record_violation("wrong content of a sharded tree: file {} of {} differs from version {}", index,
                              tree->get_configuration().properties.name, version);
   }
-  co_return true;
 }
 
-Task<bool> ShardedTree::compare_all_views() {
+Task<> ShardedTree::compare_content() {
   const std::unique_ptr<Client> client = create_client(caller_->get_transport(), {1s});
   const std::shared_ptr<VolumeClient> tree = co_await open_until_success(*client, kTreeName);
   for (const Snapshot& snapshot : snapshots_)
     co_await compare_files(snapshot::make_snapshot_view(tree, snapshot.info.cut), snapshot.version);
-  co_return co_await compare_files(tree, acknowledged_version_);
+  co_await compare_files(tree, acknowledged_version_);
 }
 
-void ShardedTree::check_content() {
-  if (!caller_->run_task(await_with_timeout(compare_all_views(), kCheckTimeout)))
-    report_.record_violation("I/O does not resume: the sharded tree is unreadable");
-}
-
-Task<bool> ShardedTree::compare_remaining_bytes() {
+Task<> ShardedTree::compare_remaining_bytes() {
   constexpr std::uint32_t kReadLength = kKiB;
   const std::unique_ptr<Client> client = create_client(caller_->get_transport(), {1s});
   const file::FileClient tree(co_await open_until_success(*client, kTreeName));
@@ -254,15 +197,13 @@ Task<bool> ShardedTree::compare_remaining_bytes() {
       }
     }
   }
-  co_return true;
 }
 
 void ShardedTree::check_remaining_content() {
-  if (!caller_->run_task(await_with_timeout(compare_remaining_bytes(), kCheckTimeout)))
-    report_.record_violation("I/O does not resume after an accepted loss: the sharded tree");
+  run_check(compare_remaining_bytes(), "the comparison after an accepted loss");
 }
 
-void ShardedTree::check_space() {
+void ShardedTree::check_settled_state() {
   const auto is_root = [](const auto& entry) {
     const VolumeProperties& properties = entry.second.get_latest().properties;
     return properties.name == kTreeName && !has_parent(properties) && entry.second.is_live();

@@ -8,21 +8,48 @@
 #include "simulation/fault_injector.h"
 #include "simulation/name_faults.h"
 #include "simulation/released_nodes.h"
+#include "simulation/restored_disk.h"
 #include "simulation/sharded_bucket.h"
 #include "simulation/sharded_tree.h"
 #include "simulation/sharding.h"
+#include "simulation/shared_tree.h"
 
 namespace fhv::simulation {
 namespace {
 
 constexpr std::uint64_t kDrainSeedStep = 7;  // Coprime to the steps that select shards and snapshots.
-constexpr std::uint64_t kTreeSeedStep = 17;
+constexpr std::uint64_t kModelledSeedStep = 17;
 
-void create_initial_volumes(SimulatedCluster& cluster, const Scenario& scenario, Report& report) {
+struct ModelledFleet {
+  std::uint64_t seed_remainder = 0;
+  ModelledKind kind = ModelledKind::none;
+  const char* counter_prefix = nullptr;
+};
+constexpr auto kModelledFleets = std::to_array<ModelledFleet>({{3, ModelledKind::sharded_tree, "trees"},
+                                                               {5, ModelledKind::restored_disk, "restores"},
+                                                               {7, ModelledKind::shared_tree, "sessions"}});
+
+std::unique_ptr<ModelledVolume> create_modelled_volume(SimulatedCluster& cluster, const Scenario& scenario,
+                                                       Oracle& oracle, Report& report) {
+  switch (scenario.modelled_kind) {
+    case ModelledKind::sharded_tree:
+      return std::make_unique<ShardedTree>(cluster, scenario, oracle, report);
+    case ModelledKind::restored_disk:
+      return std::make_unique<RestoredDisk>(cluster, scenario, report);
+    case ModelledKind::shared_tree:
+      return std::make_unique<SharedTree>(cluster, scenario, report);
+    case ModelledKind::none:
+      break;
+  }
+  return nullptr;
+}
+
+void create_initial_volumes(SimulatedCluster& cluster, const Scenario& scenario, const ModelledVolume* modelled,
+                            Report& report) {
   std::vector<VolumeSpec> specs;
   specs.reserve(scenario.volumes.size());
   for (const VolumeProperties& properties : scenario.volumes) specs.push_back({properties});
-  if (scenario.has_sharded_tree) specs.push_back({ShardedTree::get_properties()});
+  if (modelled != nullptr) specs.push_back({modelled->get_properties()});
   const std::unique_ptr<SimulatedCaller> caller = cluster.create_caller("op");
   for (const Status& status : caller->run_task(create_volumes(caller->get_transport(), specs, "operator"))) {
     if (!status) report.record_violation("create fails without faults: {}", status.error().message);
@@ -49,15 +76,14 @@ void run_scenario(const Scenario& scenario, Report& report) {
   Operators operators(cluster, scenario, oracle, report);
   FaultInjector injector(cluster, scenario, oracle, report, workload, operators);
   DrainOperator drains(cluster, scenario, oracle, report, injector.get_disk_loss());
-  const auto tree =
-      scenario.has_sharded_tree ? std::make_unique<ShardedTree>(cluster, scenario, oracle, report) : nullptr;
+  const std::unique_ptr<ModelledVolume> modelled = create_modelled_volume(cluster, scenario, oracle, report);
   cluster.start_hosts();
-  create_initial_volumes(cluster, scenario, report);
+  create_initial_volumes(cluster, scenario, modelled.get(), report);
 
   if (report.violation.empty()) {
     for (std::size_t index = 0; index < scenario.client_count; ++index) workload.restart_client(index);
     for (std::size_t index = 0; index < scenario.operator_count; ++index) operators.restart_operator(index);
-    if (tree) tree->start_clients();
+    if (modelled) modelled->start_clients();
     injector.start();
     if (scenario.erases_drained_nodes) drains.start_drains();
     cluster.simulator.run_until([&] { return !report.violation.empty(); }, scenario.fault_phase_duration);
@@ -68,7 +94,7 @@ void run_scenario(const Scenario& scenario, Report& report) {
     if (scenario.erases_drained_nodes) drains.stop_drains();
     cluster.simulator.run_for(scenario.think_time);
     workload.stop_clients();
-    check_convergence(cluster, scenario, oracle, report, workload, injector.get_disk_loss(), tree.get());
+    check_convergence(cluster, scenario, oracle, report, workload, injector.get_disk_loss(), modelled.get());
   }
   workload.check_histories();
   if (count_detected_differences() != difference_count) report.record_violation("a node found that two copies differ");
@@ -110,11 +136,12 @@ Report run_simulation(std::uint64_t seed) {
     enable_drains(scenario, seed);
     run_further_fleet(scenario, "drains", report);
   }
-  if (report.violation.empty() && seed % kTreeSeedStep == 3) {
+  for (const ModelledFleet& fleet : kModelledFleets) {
+    if (!report.violation.empty() || seed % kModelledSeedStep != fleet.seed_remainder) continue;
     scenario = draw_scenario(seed);
-    if (seed / kTreeSeedStep % 4 == 0) enable_drains(scenario, seed);
-    enable_sharded_tree(scenario);
-    run_further_fleet(scenario, "trees", report);
+    if (seed / kModelledSeedStep % 4 == 0) enable_drains(scenario, seed);
+    enable_modelled_volume(scenario, fleet.kind);
+    run_further_fleet(scenario, fleet.counter_prefix, report);
   }
   return report;
 }

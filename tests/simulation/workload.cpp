@@ -2,6 +2,7 @@
 
 #include <fmt/ranges.h>
 
+#include "simulation/modelled_volume.h"
 #include "simulation/sharded_bucket.h"
 #include "simulation/sharding.h"
 #include "support/manual_connection.h"
@@ -286,6 +287,7 @@ void Workload::check_availability(Duration timeout, const std::set<VolumeId>& st
     stopped_roots.insert(get_root_id(oracle_.get_volumes().at(id).get_latest()));
   for (const auto& [id, history] : oracle_.get_volumes()) {
     if (!history.is_live() || has_parent(history.get_latest().properties) || stopped_roots.contains(id)) continue;
+    if (history.get_latest().properties.name.starts_with(kReservedVolumePrefix)) continue;
     unavailable_volumes_.insert(id);
     process.caller->spawn(access_all_cells(process, id));
   }
