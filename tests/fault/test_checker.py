@@ -70,6 +70,21 @@ def make_stale_verb(status, generation):
     return {"type": "stale_verb", "start": 0, "end": 1, "status": status, "answer": {"generation": generation}}
 
 
+def make_usage(start, received_bytes, **fields):
+    return {"type": "usage", "start": start, "end": start + 1, "volumes": ["volume"], "received_bytes": received_bytes,
+            **fields}
+
+
+def make_suspension(start, end):
+    return {"type": "suspension", "start": start - 1, "end": end + 1, "volumes": ["volume"], "suspended_time": start,
+            "resuming_time": end}
+
+
+def make_locked_deletion(outcome):
+    return {"type": "version", "action": "delete_locked", "start": 0, "end": 1, "volume": "volume", "key": "0",
+            "outcome": outcome}
+
+
 CLAIM_KEY = f"{CLAIM_PREFIX}0"
 LOCKED_KEY = f"{CHAIN_KEY}-flock"
 FIRST = make("write", "a", 0, 1)
@@ -169,6 +184,19 @@ CASES = {
     "stale verb is refused": (None, [make_stale_verb(3, 7)]),
     "stale verb reaches no node": (None, [make_stale_verb(1, None)]),
     "stale verb has an unknown outcome at its node": ("P2", [make_stale_verb(1, 7)]),
+    "usage omits a write": (None, [FIRST, make_final("a"), make_usage(2, 0), make_usage(4, 4096)]),
+    "write is billed twice": ("usage", [FIRST, make_final("a"), make_usage(2, 8192)]),
+    "refused write is billed": ("usage", [FIRST, make("write", "b", 2, 3, REFUSED), make_final("a"),
+                                          make_usage(4, 8192)]),
+    "usage omits a write without a fault": ("usage", [FIRST, make_final("a"), make_usage(-2, 0),
+                                                      make_usage(2, 0, is_exact=True)]),
+    "served while a suspension begins": (None, [FIRST, make_final("a"), make_suspension(0.5, 2)]),
+    "served while suspended": ("suspension", [FIRST, make_final("a"), make_suspension(-1, 2)]),
+    "refused after a resumption": ("suspension", [
+        FIRST, make_final("a"), make_suspension(3, 4),
+        dataclasses.replace(make("write", "b", 6, 7, REFUSED), detail="EPERM")]),
+    "locked version stays": (None, [make_locked_deletion(REFUSED)]),
+    "locked version is deleted": ("P1", [make_locked_deletion(OK)]),
     "copies differ": ("P1", [{"type": "verify", "start": 0, "end": 1, "status": 1}]),
 }
 

@@ -118,6 +118,16 @@ def test_campaign_with_clones(run_scenario, arguments):
     assert {"clone_create_done", "clone", "full_import_done", "import"} <= set(report["events"])
 
 
+@pytest.mark.parametrize("arguments", [
+    pytest.param("--rounds 1 --faults kill freeze gateway_restart power_loss", id="small"),
+    pytest.param("--rounds 2 --compound --heavy --all-operations --abandoned-writes --clones --sharded-disks 1 "
+                 "--split-buckets 1 --tree-shard-size 4M --bucket-shard-size 4M", id="large", marks=pytest.mark.large)])
+def test_campaign_with_every_feature_and_erasures(run_scenario, arguments):
+    report = run_scenario("campaign --nodes 8 --racks 4 --drain-rack r0 --drain-rack r1 --erase-drained --volumes 3 "
+                          f"--versioned-buckets 1 --object-lock --vhost --tenant --standby {arguments}")
+    assert {"rack_erasure", "backup_done", "usage", "version"} <= set(report["events"])
+
+
 @choose_sizes("--rounds 1", 1, 10)
 def test_names_with_six_dead_hosts(run_scenario, arguments, count):
     events = run_scenario(f"names {arguments}")["events"]
