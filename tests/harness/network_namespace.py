@@ -15,16 +15,20 @@ def check_result(result):
 
 
 @contextlib.contextmanager
-def drop_packets(client):
-    """Drops what the socket `client` sends. Call it only in a private namespace."""
-    # Linux assigns the same source port to connections with different destinations, so both ports must match.
-    ports = f"tcp sport {client.getsockname()[1]} tcp dport {client.getpeername()[1]}"
-    subprocess.run(["nft", "add table inet link; add chain inet link input { type filter hook input priority 0; }; "
-                    f"add rule inet link input {ports} drop"], check=True)
+def drop_matching_packets(hook, *matches):
+    """`matches` are expressions of nftables. Call it only in a private namespace."""
+    subprocess.run(["nft", f"add table inet link; add chain inet link {hook} {{ type filter hook {hook} priority 0; }}"
+                    + "".join(f"; add rule inet link {hook} {match} drop" for match in matches)], check=True)
     try:
         yield
     finally:
         subprocess.run(["nft", "delete table inet link"], check=True)
+
+
+def drop_packets(client):
+    """Drops what the socket `client` sends."""
+    # Linux assigns the same source port to connections with different destinations, so both ports must match.
+    return drop_matching_packets("input", f"tcp sport {client.getsockname()[1]} tcp dport {client.getpeername()[1]}")
 
 
 @contextlib.contextmanager

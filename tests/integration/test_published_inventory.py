@@ -13,6 +13,9 @@ from harness import reserve_port, wait_until
 from harness.api import DescribedApi
 from harness.block_writer import BlockWriter, connect_nbd
 from harness.gateway import Server, accepts_connections
+from harness.network_namespace import drop_matching_packets, enter_network_namespace
+
+PARTITIONED_GROUP_ID = 54321
 
 
 class Host(Server):
@@ -97,6 +100,50 @@ def test_rack_is_added_and_another_removed_under_load(fleet):
     assert [list_names(host.directory) for host in hosts.values()] == [sorted(hosts)] * 6
     assert [event["action"] for event in cluster.run_json("audit", "a")["events"]] == ["drain"]
     assert cluster.run_json("audit", "a2")["events"][-1]["credential"] == "colleague"
+
+
+@pytest.fixture
+def private_network():
+    with enter_network_namespace():
+        yield
+
+
+@pytest.mark.root
+def test_rack_is_added_drained_and_removed_while_a_registrar_is_partitioned(private_network, fleet):
+    cluster, hosts = fleet
+    registrar = hosts["c1"]
+    registrar.stop()
+    cluster.credentials = {"group": PARTITIONED_GROUP_ID}  # It identifies the connections that the node opens.
+    registrar.start()
+    cluster.credentials = {}
+    cluster.create_volume("disk", size="4M", owner="c1", mirror="b1")
+    hypervisor = issue_credential(cluster, "hypervisor", "--volume", "disk")
+    colleague = issue_credential(cluster, "colleague", "--operator")
+    token = cluster.run("cluster", "join-token").stdout
+    initial_version = read_inventory(registrar.directory)["published_version"]
+    with BlockWriter(cluster.start_gateway("nbd", "--cluster", hypervisor, "--retry-timeout", "60s"), "disk") as writer:
+        with drop_matching_packets("output", f"meta skgid {PARTITIONED_GROUP_ID}", f"th dport {registrar.port}"):
+            new_hosts = [Host(cluster, name) for name in ("d1", "d2")]
+            for join in [host.spawn_join(token) for host in new_hosts]:
+                assert join.wait() == 0, join.stderr.read()
+            for host in new_hosts:
+                host.start()
+            cluster.wait_until_healthy("disk")
+            cluster.run("move", "disk", "--to", "d1")
+            cluster.create_volume("second-disk", size="4M", owner="d2", mirror="a1")
+            cluster.run("drain", "--rack", "d")
+            removals = [cluster.spawn("cluster", "remove-node", host.name, "--cluster", directory)
+                        for host, directory in zip(new_hosts, (cluster.directory, colleague))]
+            for host, removal in zip(new_hosts, removals):
+                assert removal.wait() == 0, removal.stderr.read()
+                host.kill()
+            writer.wait_for_progress()
+            assert read_inventory(registrar.directory)["published_version"] == initial_version
+        wait_until(lambda: len({read_inventory(host.directory)["published_version"] for host in hosts.values()}) == 1,
+                   "every node to have the latest inventory")
+    assert [list_names(host.directory) for host in hosts.values()] == [sorted(hosts)] * 6
+    cluster.run("cluster", "check")
+    assert cluster.run_json("volume", "create", "second-disk", "--kind", "file", expected_status=3)["error"] == "exists"
 
 
 def test_minority_changes_nothing_and_a_local_file_overrides_an_address(fleet):
