@@ -15,8 +15,8 @@ namespace {
 
 // A command is recorded unless it is known to change nothing, so a new one needs no entry here.
 bool is_audited(const Arguments& arguments) {
-  static const std::set<std::string_view> kLastWords = {"audit", "check",  "history", "list",  "metrics", "scan",
-                                                        "show",  "status", "top",     "usage", "verify"};
+  static const std::set<std::string_view> kLastWords = {"audit", "check", "history", "list", "metrics", "ranges",
+                                                        "scan",  "show",  "status",  "top",  "usage",   "verify"};
   const std::string_view name = arguments.command_name;
   const auto has_option = [&](const std::string& option) {
     return arguments.values.contains(option) && arguments.has_value(option);

@@ -41,6 +41,7 @@ def test_each_change_names_its_author(create_cluster):
         ("hv1", None, None), ("administrator", None, None), ("administrator", "portal", "acme"), ("alice", None, None)]
     assert events[-1]["user"] == f"{getpass.getuser()}@{socket.gethostname()}"
     assert read_events(cluster)[1:] == events
+    cluster.run("volume", "ranges", "absent", expected_status=None)
     assert read_events(cluster, "portal") == [events[0], events[4]]
     assert read_events(cluster, "--limit", 2) == events[-2:] == api.call("get", "/audit", query="?limit=2")["events"]
     assert read_events(cluster, "--until", "1h") == [] and len(read_events(cluster, "--since", "1h")) == 7
