@@ -189,6 +189,9 @@ void Oracle::observe_record(SimulatedHost& host, VolumeId volume) {
       volumes_[volume].mutation_hashes.empty()) {
     volumes_[volume].content = host.get_image().get_copy(volume).content;
     volumes_[volume].mutation_hashes.resize(host.get_image().get_copy(volume).state.applied);
+    // So does that of an imported volume, which has a snapshot of that content.
+    for (const Sequence sequence : host.get_image().get_copy(volume).state.snapshots.sequences)
+      volumes_[volume].snapshots[sequence] = volumes_[volume].content;
   }
   observe_configuration(volumes_[volume], record->configuration);
   check_authority(volume);
