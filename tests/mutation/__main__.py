@@ -22,7 +22,9 @@ def create_scratch_copy(directory: Path) -> None:
     for name in ("src", "tests", "cmake"):
         shutil.copytree(REPOSITORY / name, directory / name)
     shutil.copy(REPOSITORY / "CMakeLists.txt", directory)
-    subprocess.run(["cmake", "-S", ".", "-B", "build", "-G", "Ninja"], cwd=directory, check=True, capture_output=True)
+    # Debug information would make each executable ten times as large.
+    subprocess.run(["cmake", "-S", ".", "-B", "build", "-G", "Ninja", "-DCMAKE_EXE_LINKER_FLAGS=-Wl,--strip-debug"],
+                   cwd=directory, check=True, capture_output=True)
 
 
 def build_target(directory: Path, target: str, job_count: int) -> Path:
