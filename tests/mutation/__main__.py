@@ -53,8 +53,8 @@ def find_failure(executable: Path, job_count: int, seeds: range, test_filter: st
     sys.exit(f"{executable.name} exited with {result.returncode} before its first test:\n{result.stderr}")
 
 
-def require_success(executable: Path, job_count: int, seeds: range) -> None:
-    if failure := find_failure(executable, job_count, seeds):
+def require_success(executable: Path, job_count: int, seeds: range, test_filter: str = "*") -> None:
+    if failure := find_failure(executable, job_count, seeds, test_filter):
         sys.exit(f"{executable.name} fails without a mutation: {failure}")
 
 
@@ -73,7 +73,8 @@ def main() -> int:
         create_scratch_copy(directory)
         for target in sorted({mutation.target for mutation in selected}):
             shutil.copy(build_target(directory, target, options.jobs), directory)
-            require_success(directory / target, options.jobs, range(1, 2))
+            test_filter = ":".join({mutation.test_filter for mutation in selected if mutation.target == target})
+            require_success(directory / target, options.jobs, range(1, 2), test_filter)
         for mutation in selected:
             path = directory / "src" / mutation.path
             source = path.read_text()
