@@ -41,6 +41,8 @@ Task<Status> run_list(const Arguments& arguments, Transport& transport) {
   print_table({"SNAPSHOT", "CREATED", "SIZE", "STATE"}, rows);
   if (catalog.state.restore && catalog.state.restore->failure)
     print_line("The restore is blocked: " + catalog.state.restore->failure->message);
+  if (!catalog.state.restore && catalog.state.is_last_restore_refused)
+    print_line("The latest restore was refused: " + catalog.state.restore_refusal.message);
   co_return Status();
 }
 
@@ -64,7 +66,7 @@ Task<Status> run_restore(const Arguments& arguments, Transport& transport) {
 
 const CommandRegistration kCreate({
     .name = "snapshot create",
-    .summary = "Take a crash-consistent snapshot of a disk or a file tree, online",
+    .summary = "Take a crash-consistent snapshot of a volume, online",
     .parameters = {{.name = kPathArgument, .help = "The volume and the new snapshot's name", .is_required = true}},
     .run = run_with_transport<run_create>,
 });
@@ -72,7 +74,7 @@ const CommandRegistration kCreate({
 const CommandRegistration kList({
     .name = "snapshot list",
     .summary = "List a volume's snapshots, oldest first",
-    .parameters = {{.name = "NAME", .help = "The disk or file tree", .is_required = true}},
+    .parameters = {{.name = "NAME", .help = "The disk, file tree or bucket", .is_required = true}},
     .run = run_with_transport<run_list, Identity::Role::tenant>,
 });
 

@@ -1,7 +1,11 @@
 #include "client/bucket_allowances.h"
 
+#include "io/task_pool.h"
+
 namespace fhv::bucket {
 namespace {
+
+constexpr std::size_t kConcurrentBucketCount = 64;
 
 // A deleted volume and a closed bucket both fail with `not_found`.
 Task<Result<SettleAllowance::Reply>> settle_allowance(VolumeClient& volume, SettleAllowance command) {
@@ -13,6 +17,19 @@ Task<Result<SettleAllowance::Reply>> settle_allowance(VolumeClient& volume, Sett
   if (result.reclaim_delay_ms == 0) co_await reclaim_expired_data(volume);
   if (has_shards) FHV_TRY(co_return, co_await recall_allowances(volume));
   co_return co_await run_operation(volume, command);
+}
+
+Task<Status> return_allowance_by_id(Client& client, VolumeClient& key_volume, VolumeId id,
+                                    std::uint64_t& total_used_bytes) {
+  const auto volume = co_await client.open_volume_by_id(id);
+  if (volume) {
+    FHV_TRY_VALUE(co_return, used_bytes, co_await return_allowance(key_volume, **volume));
+    total_used_bytes += used_bytes;
+    co_return Status();
+  }
+  if (volume.error().code != ErrorCode::not_found) co_return std::unexpected(volume.error());
+  FHV_TRY(co_return, co_await execute_operation(key_volume, RequestAllowance{id}));
+  co_return Status();
 }
 
 }  // namespace
@@ -31,6 +48,27 @@ Task<Result<std::uint64_t>> return_allowance(VolumeClient& grantor, VolumeClient
     if (round == 2 || grant.reply.granted_bytes == report->granted_bytes) co_return report->used_bytes;
     settlement.granted_bytes = grant.reply.granted_bytes;
   }
+}
+
+Task<Status> return_allowances(Client& client, VolumeClient& key_volume, VolumeId excluded,
+                               std::uint64_t& total_used_bytes) {
+  std::vector<Task<Status>> tasks;
+  for (ListAllowances command;;) {
+    FHV_TRY_VALUE(co_return, page, co_await execute_operation(key_volume, command));
+    for (const VolumeId id : page.reply.volumes) {
+      if (id != excluded) tasks.push_back(return_allowance_by_id(client, key_volume, id, total_used_bytes));
+    }
+    if (page.reply.volumes.size() < kMaxPageSize) break;
+    command.after = page.reply.volumes.back();
+  }
+  co_return co_await await_first_failure(std::move(tasks), kConcurrentBucketCount);
+}
+
+Task<Result<bool>> apply_tenant_quota(VolumeClient& key_volume, VolumeClient& root) {
+  FHV_TRY_VALUE(co_return, tenant, co_await execute_operation(key_volume, GetBucket{}));
+  if (tenant.reply.tenant_quota == 0) co_return false;
+  FHV_TRY(co_return, co_await return_allowance(key_volume, root));
+  co_return true;
 }
 
 Task<Result<std::uint64_t>> recall_allowances(VolumeClient& root) {

@@ -24,4 +24,11 @@ struct Extension {
 Task<Result<Extension>> request_allowance(VolumeClient& grantor, VolumeClient& holder, std::uint64_t missing_bytes,
                                           bool is_contended = false);
 
+// Runs return_allowance for every bucket of the tenant but `excluded`, also after a failure, and adds what each uses to
+// `total_used_bytes`.
+Task<Status> return_allowances(Client& client, VolumeClient& key_volume, VolumeId excluded,
+                               std::uint64_t& total_used_bytes);
+// Runs return_allowance for the bucket `root` if its tenant has a quota, and yields whether it has.
+Task<Result<bool>> apply_tenant_quota(VolumeClient& key_volume, VolumeClient& root);
+
 }  // namespace fhv::bucket

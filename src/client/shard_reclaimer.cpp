@@ -7,16 +7,18 @@ namespace {
 
 constexpr Duration kPassInterval = 500ms;
 
-// Yields the further releases of the same shard.
-Task<Result<Releases>> free_batch(const BucketRange& range, const Releases& releases, const StepObserver& observer) {
-  observer.report_step("released");
-  FHV_TRY_VALUE(co_return, shard, co_await open_bucket_shard(*range.root, releases.shard));
-  FHV_TRY(co_return, co_await free_shard_blobs(*shard, releases.ids));
-  observer.report_step("freed");
-  FHV_TRY(co_return, co_await report_shard_usage(*range.root, *shard));
-  FHV_TRY(co_return, co_await execute_operation(*range.volume, ConfirmReleases{releases}));
-  FHV_TRY_VALUE(co_return, next, co_await execute_operation(*range.volume, ListReleases{releases.shard}));
-  co_return next.reply.shard == releases.shard ? std::move(next.reply) : Releases{releases.shard};
+Task<Status> free_batches(const BucketRange& range, std::uint32_t shard_index, const StepObserver& observer) {
+  FHV_TRY_VALUE(co_return, shard, co_await open_bucket_shard(*range.root, shard_index));
+  FHV_TRY_VALUE(co_return, last_restore, co_await fetch_last_restore(*shard));
+  while (true) {
+    FHV_TRY_VALUE(co_return, releases, co_await run_operation(*range.volume, ListReleases{shard_index}));
+    if (releases.ids.empty() || releases.shard != shard_index) co_return Status();
+    observer.report_step("released");
+    FHV_TRY(co_return, co_await free_shard_blobs(*shard, releases.ids, last_restore));
+    observer.report_step("freed");
+    FHV_TRY(co_return, co_await report_shard_usage(*range.root, *shard));
+    FHV_TRY(co_return, co_await run_operation(*range.volume, ConfirmReleases{releases}));
+  }
 }
 
 }  // namespace
@@ -30,10 +32,19 @@ Task<Status> report_shard_usage(VolumeClient& root, VolumeClient& shard) {
   co_return Status();
 }
 
-Task<Status> free_shard_blobs(VolumeClient& shard, std::vector<ShardBlobId> ids) {
+Task<Result<std::uint64_t>> fetch_last_restore(VolumeClient& shard) {
+  FHV_TRY_VALUE(co_return, info, co_await run_operation(shard, GetBucket{}));
+  co_return info.last_restore;
+}
+
+Task<Status> free_shard_blobs(VolumeClient& shard, std::vector<ShardBlobId> ids, std::uint64_t last_restore) {
   for (auto first = ids.begin(); first != ids.end();) {
     const auto last = first + std::min<std::ptrdiff_t>(ids.end() - first, kMaxReleaseCount);
-    auto freed = co_await execute_operation(shard, FreeShardBlobs{{first, last}});
+    auto freed = co_await execute_operation(shard, FreeShardBlobs{{first, last}, last_restore});
+    if (freed && freed->outcome == Outcome::restored) {
+      co_return make_error(ErrorCode::busy, "shard '{}' was restored from a snapshot meanwhile",
+                           get_display_name(shard.get_configuration().properties));
+    }
     // A range also reports the blobs of its own keys, which can last for days.
     while (freed && (is_data_shard(shard.get_configuration().properties) ? freed->reclaim_delay_ms.has_value()
                                                                          : freed->reclaim_delay_ms == 0)) {
@@ -60,21 +71,16 @@ Task<> ShardReclaimer::dispatch_releases(BucketRange range) {
       if (listed ? !listed->reply.ids.empty() : is_retryable(listed.error())) notified_ranges_.insert(id);
       if (!listed || listed->reply.ids.empty()) break;
       first_shard = listed->reply.shard + 1;
-      if (running_.emplace(id, listed->reply.shard).second)
-        scope_.spawn(free_releases(range, std::move(listed->reply)));
+      if (running_.emplace(id, listed->reply.shard).second) scope_.spawn(free_releases(range, listed->reply.shard));
     }
     co_await sleep_for(kPassInterval);
   }
   running_.erase({id, kMaxShardCount});
 }
 
-Task<> ShardReclaimer::free_releases(BucketRange range, Releases releases) {
-  while (!releases.ids.empty()) {
-    Result<Releases> next = co_await free_batch(range, releases, observer_);
-    if (!next) break;
-    releases = std::move(*next);
-  }
-  running_.erase({range.get_id(), releases.shard});
+Task<> ShardReclaimer::free_releases(BucketRange range, std::uint32_t shard_index) {
+  std::ignore = co_await free_batches(range, shard_index, observer_);
+  running_.erase({range.get_id(), shard_index});
 }
 
 }  // namespace fhv::bucket

@@ -18,8 +18,10 @@ struct BucketRange {
 // Tells the root of a split bucket what `shard` holds. It has no effect for other buckets, or for a range.
 Task<Status> report_shard_usage(VolumeClient& root, VolumeClient& shard);
 
-// Ends the blobs in the data shard, and yields once their space is free.
-Task<Status> free_shard_blobs(VolumeClient& shard, std::vector<ShardBlobId> ids);
+// Yields the argument of free_shard_blobs. Call it before the ranges are asked which blobs are unused.
+Task<Result<std::uint64_t>> fetch_last_restore(VolumeClient& shard);
+// Ends the blobs in the data shard, and yields once their space is free. Fails if it was restored after `last_restore`.
+Task<Status> free_shard_blobs(VolumeClient& shard, std::vector<ShardBlobId> ids, std::uint64_t last_restore);
 
 // Frees in the data shards what a range has released. The range keeps each release until its shard has freed the space,
 // and every step is idempotent, so any gateway can continue the work of another.
@@ -32,7 +34,7 @@ class ShardReclaimer {
 
  private:
   Task<> dispatch_releases(BucketRange range);
-  Task<> free_releases(BucketRange range, Releases releases);
+  Task<> free_releases(BucketRange range, std::uint32_t shard_index);
 
   const StepObserver& observer_;
   // The range's id and a shard's index for each running free_releases, or kMaxShardCount for dispatch_releases.

@@ -96,6 +96,8 @@ class SnapshotContent final : public InitialContent {
     FHV_TRY_VALUE(co_return, found, co_await snapshot::find_snapshot(*root, path.snapshot_name));
     snapshot_ = found;
     properties_ = root->get_configuration().properties;
+    if (properties_.kind == VolumeKind::bucket)
+      co_return make_error(ErrorCode::unsupported, "bucket '{}' cannot be cloned", properties_.name);
     const std::uint64_t last_offset = std::max<std::uint64_t>(snapshot_.size_bytes, 1) - 1;
     shards_.resize(file::has_data_shards(properties_) ? count_shards(properties_)
                                                       : 1 + find_shard_range(properties_, last_offset, 1).index);

@@ -1,7 +1,10 @@
 #include "fleet/snapshots.h"
 
 #include "client/snapshot_client.h"
+#include "fleet/feature_level.h"
+#include "fleet/reserved_names.h"
 #include "fleet/restore_space.h"
+#include "fleet/scan.h"
 #include "fleet/usage.h"
 #include "io/task_pool.h"
 #include "ownership/shards.h"
@@ -14,6 +17,8 @@ constexpr Duration kRetryTimeout = 10s;
 constexpr Duration kMaxPollInterval = 100ms;
 // A restore that reports a failure for this long is left to the background.
 constexpr Duration kRestoreFailureTimeout = 3s;
+// The bucket serves meanwhile, so an unavailable key volume does not fail the restore.
+constexpr Duration kSettlementTimeout = 10s;
 
 // A root, with the client that its handle needs.
 struct OpenRoot {
@@ -28,6 +33,8 @@ Task<Result<OpenRoot>> open_root(Transport& transport, SnapshotPath path) {
   root.volume = std::move(volume);
   co_return root;
 }
+
+std::uint64_t get_unix_ms() { return Scheduler::get_current().get_wall_time().time_since_epoch() / 1ms; }
 
 // Yields the first catalog that `is_final` accepts. `subject` continues if the root stops answering.
 template <typename Predicate>
@@ -50,6 +57,16 @@ Status check_no_open_import(const Catalog& catalog, const SnapshotPath& path) {
   if (!restore || !is_open_import(*restore)) return {};
   return make_error(ErrorCode::busy, "the import of '{}' has not finished",
                     format_snapshot_path({path.volume_name, restore->pending_import->snapshot.name}));
+}
+
+// A node of release 0.4 would not finish a restore, and such a gateway could not free blobs after one.
+Task<Status> enable_bucket_snapshots(Transport& transport, std::string name) {
+  if (name.starts_with(kKeyVolumePrefix))
+    co_return make_error(ErrorCode::invalid_argument, "volume '{}' holds a tenant's keys, and has no snapshots", name);
+  const std::string feature_name = "a snapshot of a bucket";
+  const NodeTable nodes = co_await discover_nodes(transport);
+  FHV_TRY(co_return, require_upgraded_nodes(nodes, FeatureLevel::release_0_5, feature_name));
+  co_return co_await enable_feature(transport, nodes, FeatureLevel::release_0_5, feature_name);
 }
 
 Task<Status> check_shard_restorable(VolumeClient& root, std::uint32_t index, const SnapshotInfo& source) {
@@ -98,7 +115,10 @@ Task<Result<CutNumber>> send_restore(Transport& transport, VolumeClient& root, c
     FHV_TRY(co_return, plan);
     FHV_TRY(co_return, co_await reserve_restore_space(transport, *plan));
     if (step_observer) step_observer("checked");
-    co_return co_await execute_command(root, Restore{source.name, source.id, shard.last_restore});
+    co_return co_await execute_command(
+        root,
+        Restore{
+            .name = source.name, .id = source.id, .last_restore = shard.last_restore, .sender_unix_ms = get_unix_ms()});
   }
   if (!restore->pending_import && restore->source.id == source.id) co_return restore->number;
   if (!restore->failure) {
@@ -122,8 +142,14 @@ Task<Result<SnapshotInfo>> create_snapshot(Transport& transport, SnapshotPath pa
   FHV_TRY(co_return, validate_snapshot_name(path.snapshot_name));
   if (!id) id = draw_id<SnapshotId>();
   FHV_TRY_VALUE(co_return, root, co_await open_root(transport, path));
-  FHV_TRY_VALUE(co_return, initial_catalog, co_await fetch_catalog(*root.volume));
-  FHV_TRY(co_return, check_no_open_import(initial_catalog, path));
+  const Result<Catalog> initial_catalog = co_await fetch_catalog(*root.volume);
+  // An owner of release 0.4 refuses to list the snapshots of a bucket.
+  const bool is_first = initial_catalog ? initial_catalog->state.last_number == 0
+                                        : initial_catalog.error().code == ErrorCode::invalid_argument;
+  if (is_first && root.volume->get_configuration().properties.kind == VolumeKind::bucket)
+    FHV_TRY(co_return, co_await enable_bucket_snapshots(transport, path.volume_name));
+  FHV_TRY(co_return, initial_catalog);
+  FHV_TRY(co_return, check_no_open_import(*initial_catalog, path));
   FHV_TRY(co_return, co_await execute_command(*root.volume, Create{path.snapshot_name, id}));
 
   const std::string text = format_snapshot_path(path);
@@ -180,6 +206,8 @@ Task<Status> restore_snapshot(Transport& transport, SnapshotPath path,
   Instant last_progress_time = get_time();
   const auto has_ended_or_stalled = [&](const Catalog& catalog) {
     const std::optional<PendingRestore>& restore = catalog.state.restore;
+    if (!restore && catalog.state.unsettled_restore == number)
+      return get_time() - last_progress_time >= kSettlementTimeout;
     if (!restore || restore->number != number) return true;
     if (!restore->failure) last_progress_time = get_time();
     return get_time() - last_progress_time >= kRestoreFailureTimeout;
@@ -188,6 +216,8 @@ Task<Status> restore_snapshot(Transport& transport, SnapshotPath path,
   const CatalogState& state = catalog.state;
   if (state.superseded_restore == number)
     co_return make_error(ErrorCode::fenced, "{} was replaced by that of another snapshot", subject);
+  if (state.refused_restore == number)
+    co_return make_error(state.restore_refusal.code, "{} was refused: {}", subject, state.restore_refusal.message);
   if (!state.restore || state.restore->number != number) co_return Status();
   co_return make_error(ErrorCode::unknown, "{} continues, and the volume serves, once this is resolved: {}", subject,
                        state.restore->failure->message);

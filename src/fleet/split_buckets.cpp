@@ -34,7 +34,8 @@ Task<Status> run_on_ranges(VolumeClient& root, const std::set<std::uint32_t>& sk
 Task<Status> close_bucket_by_force(Transport& transport, Configuration root, std::set<std::uint32_t> skipped_indexes) {
   RoutingContext context{transport};
   RoutedVolume volume(context, kClientOptions, std::move(root));
-  FHV_TRY(co_return, co_await run_on_ranges(volume, skipped_indexes, bucket::DescribeRange{}));
+  // A range answers this also during a restore.
+  FHV_TRY(co_return, co_await run_on_ranges(volume, skipped_indexes, bucket::ListKeys{}));
   const Status closed = co_await run_on_ranges(volume, skipped_indexes, bucket::CloseBucket{.is_forced = true});
   co_return closed
       ? closed

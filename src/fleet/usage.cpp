@@ -79,6 +79,10 @@ Task<Status> check_unused(Transport& transport, LocatedVolume located, UsageQuer
   co_return make_refusal(ErrorCode::busy, located.get_volume(), std::move(status.error().message));
 }
 
+UsageQuery make_volume_query(const LocatedVolume& located) {
+  return {{{}, {.is_stateless = true}}, fmt::format("volume '{}'", located.get_configuration().properties.name)};
+}
+
 Status suggest_force(Status status) {
   if (!status) status.error().message += ", or pass --force";
   return status;
@@ -87,7 +91,8 @@ Status suggest_force(Status status) {
 }  // namespace
 
 Task<Status> check_volume_unused(Transport& transport, LocatedVolume located) {
-  co_return suggest_force(co_await check_content_replaceable(transport, std::move(located)));
+  UsageQuery query = make_volume_query(located);
+  co_return suggest_force(co_await check_unused(transport, std::move(located), std::move(query)));
 }
 
 Task<Status> check_snapshot_unused(Transport& transport, LocatedVolume located, std::uint64_t cut, std::string path) {
@@ -96,8 +101,9 @@ Task<Status> check_snapshot_unused(Transport& transport, LocatedVolume located, 
 }
 
 Task<Status> check_content_replaceable(Transport& transport, LocatedVolume located) {
-  UsageQuery query{{{}, {.is_stateless = true}},
-                   fmt::format("volume '{}'", located.get_configuration().properties.name)};
+  UsageQuery query = make_volume_query(located);
+  // The stored clients of a bucket are its access keys, which stay valid.
+  if (located.get_configuration().properties.kind == VolumeKind::bucket) query.scopes = {{.is_stateless = true}};
   return check_unused(transport, std::move(located), std::move(query));
 }
 

@@ -192,6 +192,9 @@ paths:
                     properties:
                       snapshot: {type: string}
                       blocked_by: {type: [string, "null"], description: Why it makes no progress.}
+                  restore_refusal:
+                    description: Present if the latest restore changed nothing, because of a bucket's object lock.
+                    type: string
         default: {$ref: "#/components/responses/Error"}
     post:
       operationId: createSnapshot

@@ -24,6 +24,8 @@ Json format_catalog(const std::string& volume_name, const snapshot::Catalog& cat
   if (const std::optional<snapshot::PendingRestore>& restore = catalog.state.restore) {
     document["restore"] = {{"snapshot", restore->source.name},
                            {"blocked_by", restore->failure ? Json(restore->failure->message) : Json()}};
+  } else if (catalog.state.is_last_restore_refused) {
+    document["restore_refusal"] = catalog.state.restore_refusal.message;
   }
   return document;
 }

@@ -133,6 +133,19 @@ def test_bucket_opens_with_the_stored_access_keys(cluster, manifest):
     assert client.get_object(Bucket="bucket", Key="multipart", PartNumber=2)["Body"].read() == contents.PARTS[1]
 
 
+def test_stored_bucket_is_restored_from_a_new_snapshot(cluster, manifest):
+    client = S3Endpoint(cluster, "--retry-timeout", "30s").create_client(manifest["keys"]["bucket"])
+    cluster.run("snapshot", "create", "bucket@s")
+    expected = {**contents.OBJECTS, "multipart": b"".join(contents.PARTS)}
+    upload = {"Bucket": "bucket", "Key": "open", "UploadId": manifest["upload_id"]}
+    client.abort_multipart_upload(**upload)
+    for name in expected:
+        client.delete_object(Bucket="bucket", Key=name)
+    cluster.run("snapshot", "restore", "bucket@s")
+    assert {name: client.get_object(Bucket="bucket", Key=name)["Body"].read() for name in expected} == expected
+    assert [part["Size"] for part in client.list_parts(**upload)["Parts"]] == [len(contents.OPEN_PART)]
+
+
 @use_snapshot_samples
 def test_disk_snapshots_keep_their_content_after_a_new_write(cluster):
     assert list_snapshot_names(cluster, "disk") == ["early", "late"]

@@ -16,6 +16,7 @@ SLICE_STEPS = ("slice_detached", "slice_decided")
 class SplittingBucket:
     def __init__(self, endpoint, name, *arguments, key=None, shard_size=SHARD_SIZE):
         self.cluster, self.name, self.objects = endpoint.cluster, name, {}
+        self.snapshots = {}  # The objects of each.
         self.cluster.run("volume", "create", name, "--kind", "bucket", "--shard-size", shard_size, *arguments)
         self.key = key or self.cluster.run_json("key", "create", "--volume", name)
         self.client = endpoint.create_client(self.key)
@@ -48,6 +49,14 @@ class SplittingBucket:
         assert sorted(entry["Key"] for entry in reply["Deleted"]) == sorted(keys)
         for key in list(keys):
             del self.objects[key]
+
+    def create_snapshot(self, name):
+        self.cluster.run("snapshot", "create", f"{self.name}@{name}")
+        self.snapshots[name] = dict(self.objects)
+
+    def restore_snapshot(self, name):
+        self.cluster.run("snapshot", "restore", f"{self.name}@{name}")
+        self.objects = dict(self.snapshots[name])
 
     def list_shard_sizes(self):
         return [shard["allocated_bytes"] for shard in self.cluster.get_volume(self.name)["shards"]]

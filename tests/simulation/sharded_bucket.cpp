@@ -250,6 +250,11 @@ Task<> store_status(Task<Status> task, std::optional<Status>& status) { status =
 
 }  // namespace
 
+void scale_links_to_large_objects(Scenario& scenario) {
+  for (NetworkOptions* network : {&scenario.cluster.network, &scenario.faulty_network})
+    network->link_rate = network->link_rate / (scenario.cell_size + 2 * kKiB) * kLargeObjectSize;
+}
+
 void add_sharded_buckets(Scenario& scenario, std::uint64_t seed) {
   const bool splits = seed % 10 == 9;
   if (seed % 10 != 7 && !splits) return;
@@ -261,8 +266,7 @@ void add_sharded_buckets(Scenario& scenario, std::uint64_t seed) {
                    .shard_size = splits ? kSplittingShardSize : 2 * kLargeObjectSize};
   // The objects never reach it, but every range then needs an allowance.
   if (splits && seed % 3 == 0) scenario.volumes.front().size_bytes = kGiB;
-  for (NetworkOptions* network : {&scenario.cluster.network, &scenario.faulty_network})
-    network->link_rate = network->link_rate / (scenario.cell_size + 2 * kKiB) * kLargeObjectSize;
+  scale_links_to_large_objects(scenario);
   // A sweep would hide a leak, so only half of these runs have any.
   scenario.sweeps_buckets = seed % 20 < 10;
   for (const OperatorAction action : {OperatorAction::update, OperatorAction::verify})

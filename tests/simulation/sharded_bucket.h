@@ -11,6 +11,8 @@ namespace fhv::simulation {
 // For one seed in ten, makes the first volume and the temporary one buckets whose shards hold two large objects.
 // For another, their shards hold a few small ones, so that they split and merge all the time.
 void add_sharded_buckets(Scenario& scenario, std::uint64_t seed);
+// An object of a data shard then takes as long as a cell.
+void scale_links_to_large_objects(Scenario& scenario);
 
 inline bool is_sharded_bucket(const VolumeProperties& properties) {
   return properties.kind == VolumeKind::bucket && (properties.shard_size != 0 || properties.parent);

@@ -8,6 +8,7 @@
 #include "simulation/fault_injector.h"
 #include "simulation/name_faults.h"
 #include "simulation/released_nodes.h"
+#include "simulation/restored_bucket.h"
 #include "simulation/restored_disk.h"
 #include "simulation/sharded_bucket.h"
 #include "simulation/sharded_tree.h"
@@ -27,7 +28,8 @@ struct ModelledFleet {
 };
 constexpr auto kModelledFleets = std::to_array<ModelledFleet>({{3, ModelledKind::sharded_tree, "trees"},
                                                                {5, ModelledKind::restored_disk, "restores"},
-                                                               {7, ModelledKind::shared_tree, "sessions"}});
+                                                               {7, ModelledKind::shared_tree, "sessions"},
+                                                               {9, ModelledKind::restored_bucket, "bucket_snapshots"}});
 
 std::unique_ptr<ModelledVolume> create_modelled_volume(SimulatedCluster& cluster, const Scenario& scenario,
                                                        Oracle& oracle, Report& report) {
@@ -38,6 +40,8 @@ std::unique_ptr<ModelledVolume> create_modelled_volume(SimulatedCluster& cluster
       return std::make_unique<RestoredDisk>(cluster, scenario, report);
     case ModelledKind::shared_tree:
       return std::make_unique<SharedTree>(cluster, scenario, report);
+    case ModelledKind::restored_bucket:
+      return std::make_unique<RestoredBucket>(cluster, scenario, report);
     case ModelledKind::none:
       break;
   }
@@ -141,6 +145,7 @@ Report run_simulation(std::uint64_t seed) {
     scenario = draw_scenario(seed);
     if (seed / kModelledSeedStep % 4 == 0) enable_drains(scenario, seed);
     enable_modelled_volume(scenario, fleet.kind);
+    if (fleet.kind == ModelledKind::restored_bucket) scale_links_to_large_objects(scenario);
     run_further_fleet(scenario, fleet.counter_prefix, report);
   }
   return report;

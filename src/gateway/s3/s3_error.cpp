@@ -25,6 +25,9 @@ std::unexpected<S3Error> translate_outcome(bucket::Outcome outcome, std::string_
       return make_s3_error(kNoSuchBucket, "The bucket '{}' does not exist.", bucket_name);
     case bucket_not_empty:
       return make_s3_error(kBucketNotEmpty, "The bucket '{}' still holds objects.", bucket_name);
+    case has_snapshots:
+      return make_s3_error(kBucketNotEmpty, "The bucket '{}' has snapshots, which only an operator can delete.",
+                           bucket_name);
     case key_unknown:
       return make_s3_error(kAccessDenied, "The access key does not cover the bucket '{}'.", bucket_name);
     case key_revoked:
@@ -69,6 +72,7 @@ std::unexpected<S3Error> translate_outcome(bucket::Outcome outcome, std::string_
                            bucket_name);
     case settings_changed:
     case settings_differ:
+    case restored:
       return make_s3_error(kSlowDown, "The bucket '{}' changed during the request.", bucket_name);
     case ok:
       break;

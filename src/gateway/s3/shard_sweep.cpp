@@ -22,8 +22,11 @@ struct Candidate {
   ShardBlobId id;
   bool is_referenced = false;
 };
-// By shard index. Each list is sorted by id.
-using Candidates = std::map<std::uint32_t, std::vector<Candidate>>;
+struct ShardCandidates {
+  std::uint64_t last_restore = 0;
+  std::vector<Candidate> blobs;  // Sorted by id.
+};
+using Candidates = std::map<std::uint32_t, ShardCandidates>;  // By shard index.
 
 template <typename Visitor>
 Task<Status> visit_blobs(VolumeClient& volume, bool lists_pinned, Visitor visit_blob) {
@@ -60,23 +63,24 @@ Task<Result<ShardBlobId>> make_fence_id(VolumeClient& root) {
   co_return ShardBlobId{status.position.generation, status.position.sequence};
 }
 
-Task<Result<std::vector<Candidate>>> list_candidates(VolumeClient& root, std::uint32_t index, ShardBlobId fence_id) {
+Task<Result<ShardCandidates>> list_candidates(VolumeClient& root, std::uint32_t index, ShardBlobId fence_id) {
   FHV_TRY_VALUE(co_return, shard, co_await bucket::open_bucket_shard(root, index));
+  FHV_TRY_VALUE(co_return, last_restore, co_await bucket::fetch_last_restore(*shard));
   // Freeing it keeps a gateway that staged a blob in the lost history from opening it later.
   if (is_data_shard(shard->get_configuration().properties))
-    FHV_TRY(co_return, co_await bucket::free_shard_blobs(*shard, std::vector(1, fence_id)));
+    FHV_TRY(co_return, co_await bucket::free_shard_blobs(*shard, std::vector(1, fence_id), last_restore));
   std::vector<Candidate> candidates;
   FHV_TRY(co_return, co_await visit_blobs(*shard, /*lists_pinned=*/true,
                                           [&](const bucket::ShardBlob& blob) { candidates.push_back({blob.id}); }));
-  co_return candidates;
+  co_return ShardCandidates{last_restore, std::move(candidates)};
 }
 
 Task<Status> mark_referenced_blobs(VolumeClient& root, Candidates& candidates) {
   const auto mark_blob = [&](const bucket::ShardBlob& blob) {
     const auto shard = candidates.find(blob.shard);
     if (shard == candidates.end()) return;
-    const auto found = std::ranges::lower_bound(shard->second, blob.id, {}, &Candidate::id);
-    if (found != shard->second.end() && found->id == blob.id) found->is_referenced = true;
+    const auto found = std::ranges::lower_bound(shard->second.blobs, blob.id, {}, &Candidate::id);
+    if (found != shard->second.blobs.end() && found->id == blob.id) found->is_referenced = true;
   };
   if (!has_range_shards(root.get_configuration().properties))
     FHV_TRY(co_return, co_await visit_blobs(root, false, mark_blob));
@@ -103,15 +107,15 @@ Task<Status> mark_referenced_blobs(VolumeClient& root, Candidates& candidates) {
 Task<Result<std::uint64_t>> free_unreferenced_blobs(VolumeClient& root, Candidates candidates) {
   FHV_TRY(co_return, co_await mark_referenced_blobs(root, candidates));
   std::uint64_t freed_count = 0;
-  for (const auto& [index, blobs] : candidates) {
+  for (const auto& [index, listed] : candidates) {
     std::vector<ShardBlobId> ids;
-    for (const Candidate& blob : blobs) {
+    for (const Candidate& blob : listed.blobs) {
       if (!blob.is_referenced) ids.push_back(blob.id);
     }
     if (ids.empty()) continue;
     freed_count += ids.size();
     FHV_TRY_VALUE(co_return, shard, co_await bucket::open_bucket_shard(root, index));
-    FHV_TRY(co_return, co_await bucket::free_shard_blobs(*shard, std::move(ids)));
+    FHV_TRY(co_return, co_await bucket::free_shard_blobs(*shard, std::move(ids), listed.last_restore));
     FHV_TRY(co_return, co_await bucket::report_shard_usage(root, *shard));
   }
   co_return freed_count;
@@ -135,9 +139,9 @@ Task<Result<std::uint64_t>> sweep_data_shards(VolumeClient& root, std::size_t ba
   for (std::uint32_t index = has_ranges ? 0 : 1; index < shard_count;) {
     Candidates candidates;
     for (std::size_t blob_count = 0; index < shard_count && blob_count < batch_size; ++index) {
-      Result<std::vector<Candidate>> listed = co_await list_candidates(root, index, fence_id);
+      Result<ShardCandidates> listed = co_await list_candidates(root, index, fence_id);
       if (!listed) shard_status = std::unexpected(std::move(listed.error()));
-      if (listed) blob_count += (candidates[index] = std::move(*listed)).size();
+      if (listed) blob_count += (candidates[index] = std::move(*listed)).blobs.size();
     }
     FHV_TRY_VALUE(co_return, count, co_await free_unreferenced_blobs(root, std::move(candidates)));
     freed_count += count;

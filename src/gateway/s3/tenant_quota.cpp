@@ -4,47 +4,16 @@
 #include "client/bucket_client.h"
 #include "gateway/s3/access_key.h"
 #include "gateway/s3/bucket_lookup.h"
-#include "io/task_pool.h"
 
 namespace fhv::s3 {
 namespace {
 
 using bucket::execute_operation;
 using bucket::request_allowance;
-using bucket::return_allowance;
-
-constexpr std::size_t kConcurrentBucketCount = 64;
+using bucket::return_allowances;
 
 Task<Result<std::shared_ptr<VolumeClient>>> open_key_volume(Client& client, const VolumeClient& bucket) {
   return open_volume_with_retries(client, std::string(kKeyVolumePrefix) + bucket.get_configuration().properties.tenant);
-}
-
-Task<Status> return_allowance_by_id(Client& client, VolumeClient& key_volume, VolumeId id,
-                                    std::uint64_t& total_used_bytes) {
-  const auto volume = co_await client.open_volume_by_id(id);
-  if (volume) {
-    FHV_TRY_VALUE(co_return, used_bytes, co_await return_allowance(key_volume, **volume));
-    total_used_bytes += used_bytes;
-    co_return Status();
-  }
-  if (volume.error().code != ErrorCode::not_found) co_return std::unexpected(volume.error());
-  FHV_TRY(co_return, co_await execute_operation(key_volume, bucket::RequestAllowance{id}));
-  co_return Status();
-}
-
-// Visits every bucket but `excluded`, also after a failure, and adds what each uses to `total_used_bytes`.
-Task<Status> return_allowances(Client& client, VolumeClient& key_volume, VolumeId excluded,
-                               std::uint64_t& total_used_bytes) {
-  std::vector<Task<Status>> tasks;
-  for (bucket::ListAllowances command;;) {
-    FHV_TRY_VALUE(co_return, page, co_await execute_operation(key_volume, command));
-    for (const VolumeId id : page.reply.volumes) {
-      if (id != excluded) tasks.push_back(return_allowance_by_id(client, key_volume, id, total_used_bytes));
-    }
-    if (page.reply.volumes.size() < bucket::kMaxPageSize) break;
-    command.after = page.reply.volumes.back();
-  }
-  co_return co_await await_first_failure(std::move(tasks), kConcurrentBucketCount);
 }
 
 }  // namespace
@@ -98,9 +67,7 @@ Task<Status> apply_tenant_quota(Client& client, VolumeClient& bucket) {
   const auto key_volume = co_await open_key_volume(client, bucket);
   if (!key_volume)
     co_return key_volume.error().code == ErrorCode::not_found ? Status() : std::unexpected(key_volume.error());
-  FHV_TRY_VALUE(co_return, tenant, co_await execute_operation(**key_volume, bucket::GetBucket{}));
-  if (tenant.reply.tenant_quota == 0) co_return Status();
-  FHV_TRY(co_return, co_await return_allowance(**key_volume, bucket));
+  FHV_TRY(co_return, co_await bucket::apply_tenant_quota(**key_volume, bucket));
   co_return Status();
 }
 

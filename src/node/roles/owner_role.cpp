@@ -37,7 +37,11 @@ OwnerPipelineEvents OwnerRole::make_pipeline_events() {
       .on_unrepairable_corruption =
           [this] { evacuation_.spawn_unless_running(volume_, [this] { return evacuate_copy(volume_, false); }); },
       .on_charge = [this](std::size_t byte_count) { limit_reporter_.record_request(byte_count); },
-      .on_snapshot_work = [this] { snapshot_work_.notify_change(); },
+      .on_snapshot_work =
+          [this] {
+            snapshot_work_.notify_change();
+            range_work_.notify_change();
+          },
       .on_commit = [this] { tree_offload_.observe_commit(); },
       .is_node_banned = [this](NodeId id) { return node_.is_banned(id); },
       .on_latency =

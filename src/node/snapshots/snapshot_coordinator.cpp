@@ -1,6 +1,7 @@
 #include "node/snapshots/snapshot_coordinator.h"
 
 #include "io/task_pool.h"
+#include "node/snapshots/bucket_restore.h"
 #include "ownership/shards.h"
 
 namespace fhv::snapshot {
@@ -65,6 +66,8 @@ Task<Result<Progress>> Coordinator::run_step() {
     FHV_TRY(co_return, co_await synchronize_shards(catalog));
     FHV_TRY(co_return, co_await execute_command(root_, ConfirmSynchronization{catalog.state.version}));
   }
+  if (!catalog.state.restore && catalog.state.unsettled_restore != 0)
+    progress = co_await settle_restore(catalog.state.unsettled_restore);
   co_return progress;
 }
 
@@ -150,10 +153,8 @@ Task<Result<Progress>> Coordinator::advance_restore(const Catalog& catalog) {
     tasks.push_back(advance_shard_restore(index, catalog, are_all_copied));
   Status status = co_await await_first_failure(std::move(tasks), kMaxConcurrentShardCount);
   if (status && are_all_copied) {
-    const EndRestore end{restore.number,
-                         restore.pending_import && restore.pending_import->stage == ImportStage::committed};
-    status = co_await execute_on_shards(end, 1, kMaxConcurrentShardCount);
-    if (status) status = co_await discard_reply(execute_command(root_, end));
+    status =
+        co_await (restore.lock_check && !restore.lock_check->refusal ? check_locks(restore) : end_restore(restore));
     if (status) co_return Progress::advanced;
   }
   if (status.has_value() == restore.failure.has_value()) {
@@ -165,10 +166,30 @@ Task<Result<Progress>> Coordinator::advance_restore(const Catalog& catalog) {
   co_return Progress::waiting;
 }
 
+Task<Status> Coordinator::check_locks(const PendingRestore& restore) {
+  FHV_TRY_VALUE(co_return, refusal, co_await bucket::find_lock_violation(root_, restore.source, *restore.lock_check));
+  co_return co_await discard_reply(execute_command(root_, EndLockCheck{restore.number, std::move(refusal)}));
+}
+
+Task<Status> Coordinator::end_restore(const PendingRestore& restore) {
+  const EndRestore end{restore.get_shard_number(),
+                       restore.pending_import && restore.pending_import->stage == ImportStage::committed,
+                       restore.root_position};
+  FHV_TRY(co_return, co_await execute_on_shards(end, 1, kMaxConcurrentShardCount));
+  co_return co_await discard_reply(execute_command(root_, end));
+}
+
+Task<Result<Progress>> Coordinator::settle_restore(CutNumber number) {
+  FHV_TRY_VALUE(co_return, is_settled, co_await bucket::report_restored_usage(transport_, root_));
+  if (!is_settled) co_return Progress::waiting;
+  FHV_TRY(co_return, co_await execute_command(root_, ConfirmSettlement{number}));
+  co_return Progress::advanced;
+}
+
 Task<Status> Coordinator::advance_shard_restore(std::uint32_t index, const Catalog& catalog, bool& are_all_copied) {
   const PendingRestore& restore = *catalog.state.restore;
   FHV_TRY_VALUE(co_return, shard, co_await execute_on_shard(index, DescribeShard{}));
-  if (shard.last_restore < restore.number) {
+  if (shard.last_restore < restore.get_shard_number()) {
     are_all_copied = false;
     BeginRestore command = make_shard_restore(catalog, index);
     // The importer had locked every shard, so this one has lost the import's writes and must not make its cut.

@@ -10,8 +10,8 @@ namespace fhv::snapshot {
 // that could change the catalog. All progress is stored in the volume, and the next owner continues from there.
 class Coordinator {
  public:
-  // `root` must outlive it.
-  explicit Coordinator(VolumeClient& root) : root_(root) {}
+  // Both must outlive it.
+  Coordinator(Transport& transport, VolumeClient& root) : transport_(transport), root_(root) {}
 
   // Does the next part of the work. The caller repeats it, also after a failure, until it yields `idle`.
   Task<Result<Progress>> run_step();
@@ -39,6 +39,10 @@ class Coordinator {
   Task<Status> attempt_cut(const Catalog& catalog, const SnapshotInfo& snapshot);
   Task<Result<Progress>> watch_import(const PendingRestore& restore);
   Task<Result<Progress>> advance_restore(const Catalog& catalog);
+  // Precondition: every shard is locked.
+  Task<Status> check_locks(const PendingRestore& restore);
+  Task<Status> end_restore(const PendingRestore& restore);
+  Task<Result<Progress>> settle_restore(CutNumber number);
   // Clears `are_all_copied` unless shard `index` has finished its copy.
   Task<Status> advance_shard_restore(std::uint32_t index, const Catalog& catalog, bool& are_all_copied);
 
@@ -49,6 +53,7 @@ class Coordinator {
   template <typename Request>
   Task<Status> execute_on_shards(Request command, std::uint32_t first_index, std::size_t max_running_count);
 
+  Transport& transport_;
   VolumeClient& root_;
   Creation creation_;
   ImportRenewal import_renewal_;

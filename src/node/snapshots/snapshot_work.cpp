@@ -62,6 +62,13 @@ Task<Status> copy_difference(Volume& volume, VolumeClient& shard, CutNumber numb
   co_return Status();
 }
 
+Task<Status> fence_writers(VolumeClient& shard, CutNumber number) {
+  while (true) {
+    FHV_TRY_VALUE(co_return, is_finished, co_await execute_command(shard, FenceWriters{number}));
+    if (is_finished) co_return Status();
+  }
+}
+
 // Frees what lies after the cursor and is absent from the source. The cursor stays, so this can be repeated.
 Task<Status> remove_later_content(VolumeClient& shard) {
   FHV_TRY_VALUE(co_return, status, co_await execute_command(shard, DescribeShard{}));
@@ -157,13 +164,15 @@ Task<Result<Progress>> run_restore_step(Volume& volume, VolumeClient& shard, Res
     if (!has_accepted_loss(configuration) || !has_parent(configuration.properties)) co_return Progress::idle;
     co_return co_await end_orphaned_restore(shard, restore->number);
   }
-  Status status = co_await copy_with_reservation(volume, shard, *restore, history.reserved_restore);
+  Status status =
+      co_await (restore->writer_cursor ? fence_writers(shard, restore->number)
+                                       : copy_with_reservation(volume, shard, *restore, history.reserved_restore));
   if (!status && status.error().code == ErrorCode::no_space && history.freed_restore != restore->number) {
     status = co_await remove_later_content(shard);
     if (status) history.freed_restore = restore->number;
   }
   if (status) co_return Progress::advanced;
-  if (has_accepted_loss(configuration)) {
+  if (has_accepted_loss(configuration) && !restore->writer_cursor) {
     FHV_TRY_VALUE(co_return, is_skipped, co_await skip_lost_source(shard, *restore));
     if (is_skipped) co_return Progress::advanced;
   }
@@ -188,7 +197,7 @@ class SnapshotWork::Workers {
   Volume& volume_;
   LocalVolume restored_shard_{volume_};
   LocalVolume root_{volume_};
-  Coordinator coordinator_{root_};
+  Coordinator coordinator_{volume_.get_node().transport, root_};
   RestoreHistory restore_history_;
   StepLoop restore_loop_{volume_, "snapshot work",
                          [this] { return run_restore_step(volume_, restored_shard_, restore_history_); }};
@@ -198,9 +207,7 @@ class SnapshotWork::Workers {
 SnapshotWork::SnapshotWork(Volume& volume) : volume_(volume) {}
 SnapshotWork::~SnapshotWork() = default;
 
-void SnapshotWork::resume() {
-  if (volume_.get_configuration().properties.kind != VolumeKind::bucket) volume_.spawn(find_pending_work());
-}
+void SnapshotWork::resume() { volume_.spawn(find_pending_work()); }
 
 void SnapshotWork::notify_change() {
   if (!workers_) workers_ = std::make_unique<Workers>(volume_);

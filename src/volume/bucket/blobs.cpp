@@ -143,7 +143,7 @@ std::unexpected<Outcome> report_lost_data(Bucket& bucket, BlobId id) {
 
 std::optional<BlobRecord> load_blob(Bucket& bucket, BlobId id, State expected_state) {
   auto blob = bucket.load<BlobRecord>(make_key(Table::blobs, id));
-  return blob && blob->state == expected_state ? blob : std::nullopt;
+  return blob && blob->state == expected_state && !blob->is_fenced ? blob : std::nullopt;
 }
 
 void store_blob(Bucket& bucket, BlobId id, BlobRecord& blob, std::uint64_t expiry_ms) {
@@ -262,7 +262,7 @@ Handled<ChunkReply> handle_command(Bucket& bucket, ReadChunk& command) {
 
 Handled<NoReply> handle_command(Bucket& bucket, RenewBlob& command) {
   auto blob = bucket.load<BlobRecord>(make_key(Table::blobs, command.blob));
-  if (!blob) return std::unexpected(Outcome::blob_expired);
+  if (!blob || blob->is_fenced) return std::unexpected(Outcome::blob_expired);
   const std::uint64_t now_ms = bucket.get_time_ms();
   if (blob->state == State::staged) {
     store_leased_blob(bucket, command.blob, *blob, now_ms + kLeaseMs);

@@ -27,9 +27,7 @@ class Bucket {
 
   // Loaded on first use; save_state writes it if it changed.
   StateRecord& get_state() {
-    if (!state_)
-      state_ = loaded_state_ =
-          load<StateRecord>(make_key(Table::state)).value_or(StateRecord{.counted_generation = 0, .movable_bytes = 0});
+    if (!state_) state_ = loaded_state_ = load<StateRecord>(make_key(Table::state)).value_or(make_empty_state());
     return *state_;
   }
   SplitState& get_split_state() { return get_state().split ? *get_state().split : get_state().split.emplace(); }

@@ -89,6 +89,8 @@ enum class Outcome : std::uint8_t {
   object_locked,
   lock_disabled,       // The bucket has no object lock.
   invalid_versioning,  // Object lock and versioning that is not enabled exclude each other.
+  has_snapshots,       // The bucket cannot be closed.
+  restored,            // A restore has intervened. The caller lists the blobs again.
 };
 
 // True if the reclamation of expired data can change `outcome`.
@@ -189,6 +191,8 @@ struct BucketInfo {
   std::uint64_t tenant_quota = 0;        // Of a key volume; 0 is unlimited.
   bool may_include_lost_writes = false;  // ReclaimSpace has yet to correct the totals after an accepted loss.
   std::optional<std::uint64_t> lifecycle_delay_ms;  // Until ApplyLifecycle has work, if the bucket has rules.
+  std::uint64_t last_restore = 0;                   // Of the receiver, for FreeShardBlobs.
+  std::uint64_t agreed_unix_ms = 0;  // The receiver's wall clock and retention clock have both reached it.
 };
 
 // The totals of a split bucket are the sums of its ranges' replies, modulo 2^64. A data shard reports what it holds.
@@ -197,7 +201,8 @@ struct GetBucket {
   using Reply = BucketInfo;
 };
 
-// Fails with `bucket_not_empty`, or makes every later command except this one fail with `bucket_closed`.
+// Fails with `bucket_not_empty` or `has_snapshots`, or makes every later command except this one fail with
+// `bucket_closed`.
 struct CloseBucket {
   static constexpr bool kIsMutation = true;
   using Reply = NoReply;
@@ -584,7 +589,8 @@ struct AdmitChunk {
 
 struct Releases {
   std::uint32_t shard = 0;
-  std::vector<ShardBlobId> ids;  // At most kMaxReleaseCount.
+  std::vector<ShardBlobId> ids;    // At most kMaxReleaseCount.
+  std::uint64_t last_restore = 0;  // Of the range. ConfirmReleases has no effect after a later one.
 };
 
 // Lists blobs that the root has given up, from the first shard at or after `first_shard` that has any.
@@ -714,6 +720,9 @@ struct FreeShardBlobs {
   static constexpr bool kIsMutation = true;
   using Reply = NoReply;
   std::vector<ShardBlobId> ids;
+  // From the shard's GetBucket, before `ids` were listed. A later restore can have brought their objects back, so the
+  // command then fails with `restored` (R44).
+  std::uint64_t last_restore = 0;
 };
 
 // Lists the blobs that a range has assigned to data shards and not released, or those that a data shard holds.
@@ -772,6 +781,11 @@ constexpr bool kManagesRanges =
     kIsOneOf<Operation, ReportShardUsage, DescribeRange, FindLastKey, DetachSlice, ReadSlice, PinSlice, AttachSlice,
              FinishSlice, TrimRange, FenceRange, SetBounds, PublishRange, ListRanges, RecordProgress, ReadSettings,
              ApplySettings, CancelClosing>;
+
+// These neither read nor write objects or blobs, so they reclaim nothing, and can run during a restore.
+template <typename Operation>
+constexpr bool kIgnoresContent =
+    kIsOneOf<Operation, DescribeRange, PutKey, ListKeys, GetSettings, ReadSettings, ApplySettings>;
 
 inline bool manages_ranges(const Command& command) {
   return std::visit([]<typename Operation>(const Operation&) { return kManagesRanges<Operation>; }, command.operation);

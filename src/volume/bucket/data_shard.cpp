@@ -59,6 +59,7 @@ Handled<NoReply> handle_command(Bucket& bucket, FreeShardBlobs& command) {
   if (command.ids.size() > kMaxReleaseCount) {
     return bucket.reject("cannot free {} blobs at once; the limit is {}", command.ids.size(), kMaxReleaseCount);
   }
+  if (command.last_restore != bucket.get_state().last_restore) return std::unexpected(Outcome::restored);
   for (const ShardBlobId id : command.ids) {
     bucket.get_state().highest_freed_id = std::max(bucket.get_state().highest_freed_id, id);
     const auto blob = bucket.load<ShardBlobRecord>(make_shard_blob_key(id));

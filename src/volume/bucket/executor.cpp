@@ -8,15 +8,19 @@ namespace {
 constexpr std::uint64_t kUnconfirmedReclaimDelayMs = 2000;
 
 Handled<BucketInfo> handle_command(Bucket& bucket, GetBucket&) {
-  if (is_data_shard(bucket.get_transaction().get_properties())) return BucketInfo{.used_bytes = get_held_bytes(bucket)};
   const StateRecord& state = bucket.get_state();
+  if (is_data_shard(bucket.get_transaction().get_properties()))
+    return BucketInfo{.used_bytes = get_held_bytes(bucket), .last_restore = state.last_restore};
   const SplitState split = state.split.value_or(SplitState{});
   const Generation loss_generation = bucket.get_transaction().get_loss_generation();
-  return BucketInfo{state.object_count + split.departed_object_count, state.used_bytes + split.departed_bytes,
+  return BucketInfo{state.object_count + split.departed_object_count,
+                    state.used_bytes + split.departed_bytes,
                     state.tenant_quota,
                     (loss_generation != 0 && state.counted_generation != loss_generation) ||
                         (is_split(bucket.get_transaction().get_properties()) && !describe_range(bucket).is_repaired()),
-                    get_lifecycle_delay_ms(bucket)};
+                    get_lifecycle_delay_ms(bucket),
+                    state.last_restore,
+                    get_agreed_time_ms(bucket, UINT64_MAX)};
 }
 
 Handled<NoReply> handle_command(Bucket& bucket, ReclaimSpace&) {
@@ -101,7 +105,7 @@ Result<Bytes> execute_operation(Bucket& bucket, const Command& command, Operatio
       return make_error(ErrorCode::no_space, "a copy of bucket '{}' has no free space",
                         bucket.get_transaction().get_properties().name);
     }
-    reclaim_expired_blobs(bucket);
+    if (!kIgnoresContent<Operation> && !kIsOneOf<Operation, CloseBucket>) reclaim_expired_blobs(bucket);
     bucket.save_state();
   }
   if (handled ? Operation::kIsMutation || kIsOneOf<Operation, GetBucket> : is_quota_refusal(result.outcome)) {

@@ -52,6 +52,9 @@ bool Bucket::are_bounds_confirmed() {
 }
 
 bool Bucket::serves_key(std::string_view key) {
+  // The reader of a snapshot has compared all ranges, and knows whether the outgoing slice was accepted.
+  if (transaction_.is_snapshot_selected())
+    return get_range().bounds.contains(key) || get_range().outgoing.contains(key);
   return !is_split(transaction_.get_properties()) ||
          (are_bounds_confirmed() && !get_range().is_deleted && get_range().bounds.contains(key));
 }

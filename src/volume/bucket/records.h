@@ -146,7 +146,7 @@ struct FeatureState {
   bool operator==(const FeatureState&) const = default;
 };
 
-// An empty volume has no StateRecord, which equals the default one with counted_generation and movable_bytes of 0.
+// An empty volume has no StateRecord, which equals make_empty_state.
 struct StateRecord {
   std::uint8_t version = kFormatVersion;
   bool is_closed = false;
@@ -179,8 +179,11 @@ struct StateRecord {
   SettingsEpoch settings_epoch;
   std::optional<SplitState> split;
   std::optional<FeatureState> features;
+  std::uint64_t last_restore = 0;  // The number of the latest restore of a snapshot.
   bool operator==(const StateRecord&) const = default;
 };
+
+inline StateRecord make_empty_state() { return {.counted_generation = 0, .movable_bytes = 0}; }
 
 // Objects above kMaxInlineSize are in the extents of info.blob. Only those that need more than one command to read,
 // or that have parts, have a BlobRecord.
@@ -233,6 +236,7 @@ struct BlobRecord {
   std::uint64_t object_size = 0;       // Of a retired blob, whose range also covers unused parts.
   Generation lease_generation = 0;     // An owner of release 0.4 extends the lease of another generation once.
   std::vector<std::uint64_t> readers;  // That share the lease. 0 stands for any that will not release it.
+  bool is_fenced = false;              // A restore may have undone chunks of this staged blob, so it can only expire.
 };
 
 // A range of the root's extents that is a hole, because a data shard holds its bytes. Manifests and parts thus address

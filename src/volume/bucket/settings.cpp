@@ -4,6 +4,7 @@
 
 #include "ownership/shards.h"
 #include "volume/bucket/bucket.h"
+#include "volume/snapshot/records.h"
 
 namespace fhv::bucket {
 namespace {
@@ -91,7 +92,11 @@ SettingsEpoch raise_settings_epoch(Bucket& bucket) {
                                               bucket.get_transaction().get_sequence()};
 }
 
-bool is_closing(Bucket& bucket) { return bucket.get_state().split && bucket.get_state().split->closing_attempt; }
+// No bucket is closed while it has a snapshot, so an attempt that one shows has been cancelled.
+bool is_closing(Bucket& bucket) {
+  const std::optional<SplitState>& split = bucket.get_state().split;
+  return split && split->closing_attempt && !bucket.get_transaction().is_snapshot_selected();
+}
 
 Handled<SettingsEpoch> handle_command(Bucket& bucket, PutSetting& command) {
   auto& [name, value] = command.setting;
@@ -177,6 +182,7 @@ Handled<ApplySettings::Reply> handle_command(Bucket& bucket, ApplySettings& comm
 }
 
 Handled<SettingsEpoch> handle_command(Bucket& bucket, BeginClosing&) {
+  if (snapshot::has_snapshots(bucket.get_transaction())) return std::unexpected(Outcome::has_snapshots);
   SplitState& split = bucket.get_split_state();
   if (!split.closing_attempt) {
     split.closing_attempt = raise_settings_epoch(bucket);
@@ -202,6 +208,7 @@ Handled<NoReply> handle_command(Bucket& bucket, CloseBucket& command) {
   if (!bucket.get_state().is_closed) {
     // An accepted loss can leave object_count wrong in either direction.
     if (!is_range_empty(bucket)) return std::unexpected(Outcome::bucket_not_empty);
+    if (snapshot::has_snapshots(bucket.get_transaction())) return std::unexpected(Outcome::has_snapshots);
     if (is_split(bucket.get_transaction().get_properties()) &&
         (bucket.get_split_state().closing_attempt != command.attempt || is_repair_pending(bucket) ||
          bucket.get_range().version.epoch > command.attempt))

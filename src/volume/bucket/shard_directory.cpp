@@ -140,7 +140,7 @@ std::size_t release_locations(Bucket& bucket, const ExtentRange& range, std::siz
 }
 
 Handled<Releases> handle_command(Bucket& bucket, ListReleases& command) {
-  Releases releases;
+  Releases releases{.last_restore = bucket.get_state().last_restore};
   for (const KeyValue& entry :
        bucket.get_transaction().scan_keys(make_key(Table::releases, command.first_shard),
                                           get_prefix_end(make_key(Table::releases)), kMaxReleaseCount)) {
@@ -153,10 +153,11 @@ Handled<Releases> handle_command(Bucket& bucket, ListReleases& command) {
 }
 
 Handled<NoReply> handle_command(Bucket& bucket, ConfirmReleases& command) {
-  const auto& [shard, ids] = command.releases;
+  const auto& [shard, ids, last_restore] = command.releases;
   if (ids.size() > kMaxReleaseCount) {
     return bucket.reject("cannot confirm {} releases at once; the limit is {}", ids.size(), kMaxReleaseCount);
   }
+  if (!ids.empty() && last_restore != bucket.get_state().last_restore) return std::unexpected(Outcome::restored);
   std::uint64_t& release_count = bucket.get_state().release_count;
   std::uint64_t freed_bytes = 0;
   for (const ShardBlobId id : ids) {

@@ -84,8 +84,8 @@ void trim_page(Bucket& bucket) {
   if (range.trim_cursor.empty()) range.stale.pop_back();
   // The blobs of a slice are pinned already, and the recipient may have freed them since.
   if (range.are_stale_keys_charged) return keep_accounted_totals(bucket, [&] { erase_page(bucket, std::move(page)); });
-  // The loss can include a pinning. The sweep frees the blobs that no range refers to.
-  pin_blobs(bucket, page);
+  // A loss can include a pinning, and the sweep that follows it frees the blobs that no range refers to.
+  if (bucket.get_transaction().get_loss_generation() != 0) pin_blobs(bucket, page);
   erase_page(bucket, std::move(page));
 }
 

@@ -5,6 +5,7 @@
 #include "ownership/shards.h"
 #include "volume/block/snapshot_names.h"
 #include "volume/block/snapshot_support.h"
+#include "volume/bucket/snapshot_support.h"
 #include "volume/file/snapshot_support.h"
 #include "volume/snapshot/executor.h"
 #include "volume/snapshot/path.h"
@@ -48,6 +49,8 @@ CutNumber issue_number(const Transaction& transaction, CatalogState& state) {
   return state.last_number = std::max(state.last_number + 1, transaction.get_generation() << 32);
 }
 
+bool is_bucket(const Transaction& transaction) { return transaction.get_properties().kind == VolumeKind::bucket; }
+
 std::uint64_t get_unix_ms(const Transaction& transaction) { return transaction.get_unix_nanoseconds() / 1'000'000; }
 
 }  // namespace
@@ -84,6 +87,7 @@ Status check_creation(const Transaction& transaction, const Catalog& catalog, co
 Result<EmptyReply> run_command(Transaction& transaction, const Create& command) {
   FHV_TRY_VALUE(return, catalog, run_command(transaction, List{}));
   FHV_TRY(return, check_creation(transaction, catalog, command.name, command.id));
+  if (is_bucket(transaction)) FHV_TRY(return, bucket::check_snapshot_creation(transaction));
   const SnapshotInfo snapshot{.name = command.name, .id = command.id, .created_unix_ms = get_unix_ms(transaction)};
   transaction.put_value(make_key(KeyType::name, command.name), encode(snapshot));
   // The record also makes the next owner look for incomplete snapshots.
@@ -117,11 +121,18 @@ Result<CutNumber> run_command(Transaction& transaction, const Restore& command) 
                       transaction.get_properties().name);
   }
   if (restore && !restore->failure) return make_restoring_error(transaction, *restore);
-  return begin_catalog_restore(transaction, catalog, command);
+  FHV_TRY_VALUE(return, checks_locks, is_bucket(transaction) ? bucket::has_object_lock(transaction) : false);
+  // The shards may be partly restored, so they no longer show the locked versions.
+  if (restore && checks_locks) {
+    return make_error(ErrorCode::fenced,
+                      "bucket '{}' has object lock, so its restore of snapshot '{}' must finish first",
+                      transaction.get_properties().name, restore->source.name);
+  }
+  return begin_catalog_restore(transaction, catalog, command, std::nullopt, checks_locks);
 }
 
 Result<CutNumber> begin_catalog_restore(Transaction& transaction, Catalog& catalog, const Restore& command,
-                                        std::optional<PendingImport> pending_import) {
+                                        std::optional<PendingImport> pending_import, bool checks_locks) {
   FHV_TRY_VALUE(return, source, load_snapshot(transaction, command.name, command.id));
   // Its cut would otherwise hold half-restored content.
   if (const auto other = std::ranges::find_if_not(catalog.snapshots, is_complete); other != catalog.snapshots.end()) {
@@ -142,10 +153,17 @@ Result<CutNumber> begin_catalog_restore(Transaction& transaction, Catalog& catal
                            state.restore->pending_import->stage == ImportStage::writing &&
                            state.restore->source.id == source.id;
   const CutNumber aborted_import = is_rollback ? state.restore->number : 0;
-  state.restore = {issue_number(transaction, state), source, std::nullopt, std::move(pending_import), aborted_import};
+  std::optional<LockCheck> lock_check;
+  if (checks_locks) lock_check = {issue_number(transaction, state), command.sender_unix_ms};
+  state.restore = {.number = issue_number(transaction, state),
+                   .source = source,
+                   .pending_import = std::move(pending_import),
+                   .aborted_import = aborted_import,
+                   .root_position = {transaction.get_generation(), transaction.get_sequence()},
+                   .lock_check = std::move(lock_check)};
   if (transaction.get_properties().kind == VolumeKind::block) {
     FHV_TRY(return, block::fence_open_clients(transaction));
-  } else {
+  } else if (transaction.get_properties().kind == VolumeKind::file) {
     file::end_all_sessions(transaction);
   }
   FHV_TRY(return, run_command(transaction, make_shard_restore(catalog, 0)));
@@ -201,6 +219,26 @@ Result<EmptyReply> run_command(Transaction& transaction, const ReportRestoreFail
   return store_catalog_state(transaction, state);
 }
 
+Result<EmptyReply> run_command(Transaction& transaction, const EndLockCheck& command) {
+  FHV_TRY_VALUE(return, catalog, run_command(transaction, List{}));
+  std::optional<PendingRestore>& restore = catalog.state.restore;
+  if (!restore || restore->number != command.number || !restore->lock_check || restore->lock_check->refusal)
+    return EmptyReply{};
+  restore->failure.reset();
+  restore->lock_check->refusal = command.refusal;
+  if (!command.refusal) {
+    restore->lock_check.reset();
+    FHV_TRY(return, run_command(transaction, make_shard_restore(catalog, 0)));
+  }
+  return store_catalog_state(transaction, catalog.state);
+}
+
+Result<EmptyReply> run_command(Transaction& transaction, const ConfirmSettlement& command) {
+  FHV_TRY_VALUE(return, state, load_catalog_state(transaction));
+  if (state.unsettled_restore == command.number) state.unsettled_restore = 0;
+  return store_catalog_state(transaction, state);
+}
+
 // A lost mutation may have completed such a snapshot, so a second cut would give its id another content.
 Status abandon_creations(Transaction& transaction) {
   FHV_TRY_VALUE(return, catalog, run_command(transaction, List{}));
@@ -220,6 +258,12 @@ Status end_catalog_restore(Transaction& transaction) {
     pending->snapshot.cut = state.restore->number;
     transaction.put_value(make_key(KeyType::name, pending->snapshot.name), encode(pending->snapshot));
   }
+  state.is_last_restore_refused = state.restore->lock_check.has_value();
+  if (const std::optional<LockCheck>& check = state.restore->lock_check) {
+    state.refused_restore = state.restore->number;
+    state.restore_refusal = check->refusal.value_or(Failure{});
+  }
+  if (is_bucket(transaction)) state.unsettled_restore = state.restore->number;
   state.restore.reset();
   store_catalog_state(transaction, state);
   return {};

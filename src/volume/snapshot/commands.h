@@ -3,9 +3,9 @@
 // The commands that manage and read snapshots and a file tree's data shards, carried in IoRequest::snapshot_command.
 // Fields and alternatives are part of the wire format and of stored records: append only.
 //
-// The root of a volume holds the catalog. Each shard of a disk, the root included, holds its cuts: the sequence that
-// each snapshot sees there. Users change only the catalog, and the root's owner brings the shards in line with it
-// (journal/decisions/snapshot-cut.md).
+// The root of a volume holds the catalog. Each shard of a disk or a bucket, the root included, holds its cuts: the
+// sequence that each snapshot sees there. Users change only the catalog, and the root's owner brings the shards in line
+// with it (journal/decisions/snapshot-cut.md).
 
 #include <variant>
 
@@ -47,12 +47,24 @@ struct PendingImport {
   std::uint64_t idle_ms = 0;  // How long the root has served since the last renewal, at least.
 };
 
+// The first phase in a bucket with object lock. Its shards refuse I/O as for an import and copy nothing, while the
+// root's owner looks for a locked version that the restore would remove (R39).
+struct LockCheck {
+  CutNumber number = 0;  // Of the shards' locks. It is below that of the restore.
+  std::uint64_t sender_unix_ms = 0;
+  std::optional<Failure> refusal;  // The root's owner then ends the restore.
+};
+
 struct PendingRestore {
   CutNumber number = 0;
   SnapshotInfo source;
   std::optional<Failure> failure;               // Why it makes no progress. It is retried.
   std::optional<PendingImport> pending_import;  // The shards then copy nothing, and an importer writes them.
   CutNumber aborted_import = 0;  // The import that this restore rolls back. It had found every shard equal to `source`.
+  HistoryPosition root_position;  // At its start.
+  std::optional<LockCheck> lock_check;
+
+  CutNumber get_shard_number() const { return lock_check ? lock_check->number : number; }
 };
 
 // True while the outcome depends on the importer.
@@ -69,6 +81,11 @@ struct CatalogState {
   CutNumber superseded_restore = 0;  // The latest one that another replaced before it had finished.
   SnapshotId failed_creation;        // The latest, and its cause.
   Failure creation_failure;
+  CutNumber refused_restore = 0;  // The latest that its LockCheck has ended, and the cause.
+  Failure restore_refusal;
+  bool is_last_restore_refused = false;
+  // An ended restore of a bucket, until its bounds are repaired and its tenant's key volume knows its usage.
+  CutNumber unsettled_restore = 0;
 };
 
 struct Catalog {
@@ -113,6 +130,7 @@ struct Restore {
   // The command fails with `fenced` if either has changed, since a client can have opened the volume meanwhile.
   std::optional<CutNumber> last_restore;
   bool is_restoring = false;
+  std::uint64_t sender_unix_ms = 0;  // A retention has ended only if it has by this clock too.
 };
 
 // Users' commands to any shard. Each fails with `not_found` if the shard lacks a cut that it names.
@@ -193,6 +211,21 @@ struct ReportRestoreFailure {
   std::optional<Failure> failure;
 };
 
+// Without `refusal`, the shards start to copy.
+struct EndLockCheck {
+  static constexpr Access kAccess = Access::administrator_write;
+  using Reply = EmptyReply;
+  CutNumber number = 0;  // Of the restore.
+  std::optional<Failure> refusal;
+};
+
+// Clears CatalogState::unsettled_restore if that is `number`.
+struct ConfirmSettlement {
+  static constexpr Access kAccess = Access::administrator_write;
+  using Reply = EmptyReply;
+  CutNumber number = 0;
+};
+
 // The commands of the root's owner to any shard. Each can be repeated, and can arrive late.
 
 // Drops the cuts up to `horizon` that are not retained, and refuses further ones up to there.
@@ -227,9 +260,12 @@ struct ShardRestore {
   std::optional<Failure> failure;
   bool is_import = false;       // `number` then also serves as a cut, which shows the current content.
   Sequence start_sequence = 0;  // Of an import's lock. Its rollback inherits this, and undoes only the later changes.
+  std::optional<std::string> writer_cursor;  // For FenceWriters, from the end of a bucket's copy until it has finished.
 };
 
-inline bool is_copied(const ShardRestore& restore) { return restore.cursor.space == Address::Space::end; }
+inline bool is_copied(const ShardRestore& restore) {
+  return restore.cursor.space == Address::Space::end && !restore.writer_cursor;
+}
 
 struct ShardStatus {
   CutNumber last_restore = 0;  // The latest that has begun.
@@ -256,8 +292,9 @@ struct BeginRestore {
 // Precondition: `catalog` has a restore.
 inline BeginRestore make_shard_restore(const Catalog& catalog, std::uint32_t shard_index) {
   const PendingRestore& restore = *catalog.state.restore;
-  return {restore.number, shard_index < restore.source.shard_count ? restore.source.cut : 0,
-          catalog.attachment.value_or(block::Attachment{}), restore.pending_import.has_value(), restore.aborted_import};
+  return {restore.get_shard_number(), shard_index < restore.source.shard_count ? restore.source.cut : 0,
+          catalog.attachment.value_or(block::Attachment{}), restore.pending_import || restore.lock_check,
+          restore.aborted_import};
 }
 
 // Sent once every shard is copied, and to the root last.
@@ -265,7 +302,8 @@ struct EndRestore {
   static constexpr Access kAccess = Access::administrator_write;
   using Reply = EmptyReply;
   CutNumber number = 0;
-  bool makes_cut = false;  // With `number`, for a committed import.
+  bool makes_cut = false;         // With `number`, for a committed import.
+  HistoryPosition root_position;  // As in PendingRestore.
 };
 
 // The commands of a shard's owner to that shard. They fail with `fenced` unless restore `number` is in progress.
@@ -300,6 +338,13 @@ struct WriteDifference {
   using Reply = EmptyReply;
   CutNumber number = 0;
   Difference difference;
+};
+
+// Runs one step of bucket::fence_writers. The reply is true once there is no further one.
+struct FenceWriters {
+  static constexpr Access kAccess = Access::administrator_write;
+  using Reply = bool;
+  CutNumber number = 0;
 };
 
 struct ReportShardFailure {
@@ -390,12 +435,12 @@ struct RecordReaders {
   std::vector<ReaderChange> changes;
 };
 
-using Command =
-    std::variant<List, Create, Delete, Restore, ReadAt, MapChanges, IssueCut, CommitCut, FailCreation,
-                 ConfirmSynchronization, ReportRestoreFailure, Synchronize, Cut, CheckCut, DescribeShard, BeginRestore,
-                 EndRestore, ReadDifference, WriteDifference, ReportShardFailure, DescribeCut, BeginImport,
-                 AdvanceImport, WriteImport, MeasureRestore, RecordReaders, file::DescribeDataShard, file::AppendBlob,
-                 file::ReadBlobRanges, file::ListBlobRanges, file::FreeBlobRanges, ListTreeChanges>;
+using Command = std::variant<List, Create, Delete, Restore, ReadAt, MapChanges, IssueCut, CommitCut, FailCreation,
+                             ConfirmSynchronization, ReportRestoreFailure, Synchronize, Cut, CheckCut, DescribeShard,
+                             BeginRestore, EndRestore, ReadDifference, WriteDifference, ReportShardFailure, DescribeCut,
+                             BeginImport, AdvanceImport, WriteImport, MeasureRestore, RecordReaders,
+                             file::DescribeDataShard, file::AppendBlob, file::ReadBlobRanges, file::ListBlobRanges,
+                             file::FreeBlobRanges, ListTreeChanges, EndLockCheck, ConfirmSettlement, FenceWriters>;
 
 // The codec is instantiated once, here.
 Bytes encode_command(const Command& command);
@@ -409,7 +454,8 @@ inline Access get_access(const Command& command) {
 inline bool starts_work(const Command& command) {
   return std::holds_alternative<Create>(command) || std::holds_alternative<Delete>(command) ||
          std::holds_alternative<Restore>(command) || std::holds_alternative<BeginRestore>(command) ||
-         std::holds_alternative<BeginImport>(command) || std::holds_alternative<AdvanceImport>(command);
+         std::holds_alternative<BeginImport>(command) || std::holds_alternative<AdvanceImport>(command) ||
+         std::holds_alternative<EndLockCheck>(command) || std::holds_alternative<EndRestore>(command);
 }
 
 // Truncates the message, since a small record can be stored on a full disk.

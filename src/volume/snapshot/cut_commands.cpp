@@ -4,6 +4,7 @@
 
 #include "ownership/shards.h"
 #include "volume/block/snapshot_support.h"
+#include "volume/bucket/snapshot_support.h"
 #include "volume/snapshot/executor.h"
 #include "volume/snapshot_set.h"
 
@@ -50,6 +51,8 @@ Result<EmptyReply> run_command(Transaction& transaction, const Cut& command) {
     return make_error(ErrorCode::fenced, "cut {} of volume '{}' was abandoned", command.cut,
                       get_display_name(transaction.get_properties()));
   }
+  if (transaction.get_properties().kind == VolumeKind::bucket)
+    FHV_TRY(return, bucket::check_bounds_confirmed(transaction));
   FHV_TRY(return, add_cut(transaction, command.cut));
   state.horizon = command.cut;
   transaction.put_value(make_key(KeyType::shard_state), encode(state));

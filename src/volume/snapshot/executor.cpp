@@ -1,6 +1,7 @@
 #include "volume/snapshot/executor.h"
 
 #include "ownership/shards.h"
+#include "volume/bucket/snapshot_support.h"
 
 namespace fhv::snapshot {
 namespace {
@@ -49,10 +50,6 @@ Result<Bytes> execute_snapshot_command(Transaction& transaction, const Configura
                                        const Bytes& command, const Bytes& data,
                                        CommandExecutor execute_content_command) {
   FHV_TRY_VALUE(return, decoded, decode_command(command));
-  if (transaction.get_properties().kind == VolumeKind::bucket) {
-    return make_error(ErrorCode::invalid_argument, "volume '{}' is a bucket; only disks and file trees have snapshots",
-                      transaction.get_properties().name);
-  }
   if (const bool is_mutation = get_access(decoded) == Access::administrator_write;
       is_mutation == transaction.is_read_only()) {
     return make_error(ErrorCode::invalid_argument, "the snapshot command {} a request id",
@@ -69,6 +66,9 @@ Result<Bytes> execute_snapshot_command(Transaction& transaction, const Configura
 Status check_not_restoring(Transaction& transaction, const Bytes& command) {
   if (!transaction.get_value(make_key(KeyType::restore))) return {};
   if (transaction.get_properties().kind == VolumeKind::block && block::is_allowed_during_restore(command)) return {};
+  if (transaction.get_properties().kind == VolumeKind::bucket &&
+      bucket::is_allowed_during_restore(transaction, command))
+    return {};
   return make_error(ErrorCode::busy, "volume '{}' is being restored from a snapshot or a backup",
                     transaction.get_properties().name);
 }

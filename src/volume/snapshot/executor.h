@@ -10,7 +10,7 @@ Result<Bytes> execute_snapshot_command(Transaction& transaction, const Configura
                                        CommandExecutor execute_content_command);
 
 // Fails with `busy` while the shard is being restored. Every command of the volume's kind must pass it, unless it reads
-// a snapshot. Such a `command` passes if it only opens or closes one.
+// a snapshot. Such a `command` passes if it only opens or closes one, or concerns the settings of a bucket.
 Status check_not_restoring(Transaction& transaction, const Bytes& command = {});
 
 // In loss_recovery.cpp. After an accepted loss, a mutating transaction drops the cuts that lack a write. Until one has
@@ -27,11 +27,14 @@ Result<EmptyReply> run_command(Transaction& transaction, const CommitCut& comman
 Result<EmptyReply> run_command(Transaction& transaction, const FailCreation& command);
 Result<EmptyReply> run_command(Transaction& transaction, const ConfirmSynchronization& command);
 Result<EmptyReply> run_command(Transaction& transaction, const ReportRestoreFailure& command);
+Result<EmptyReply> run_command(Transaction& transaction, const EndLockCheck& command);
+Result<EmptyReply> run_command(Transaction& transaction, const ConfirmSettlement& command);
 // Fails unless `catalog` can get a snapshot with `name` and `id`.
 Status check_creation(const Transaction& transaction, const Catalog& catalog, const std::string& name, SnapshotId id);
 // Replaces any restore in `catalog`, which is the current one. Returns the number of the new one.
 Result<CutNumber> begin_catalog_restore(Transaction& transaction, Catalog& catalog, const Restore& command,
-                                        std::optional<PendingImport> pending_import = std::nullopt);
+                                        std::optional<PendingImport> pending_import = std::nullopt,
+                                        bool checks_locks = false);
 // Removes the incomplete snapshots, and makes the shards drop every cut that the catalog does not list.
 Status abandon_creations(Transaction& transaction);
 // Removes CatalogState::restore, and adds the snapshot of a committed import.
@@ -57,6 +60,7 @@ Result<EmptyReply> run_command(Transaction& transaction, const EndRestore& comma
 Result<Difference> run_command(Transaction& transaction, const ReadDifference& command);
 Result<EmptyReply> run_command(Transaction& transaction, const WriteDifference& command, const Bytes& data);
 Result<EmptyReply> run_command(Transaction& transaction, const ReportShardFailure& command);
+Result<bool> run_command(Transaction& transaction, const FenceWriters& command);
 
 // In tree_changes.cpp.
 Result<TreeChanges> run_command(Transaction& transaction, const ListTreeChanges& command);

@@ -15,6 +15,10 @@ std::string make_cut_key(CutNumber cut) {
   return make_key(KeyType::cut, {reinterpret_cast<const char*>(&big_endian), sizeof big_endian});
 }
 
+bool has_snapshots(Transaction& transaction) {
+  return !transaction.scan_keys(make_key(KeyType::name), make_key(KeyType::name, "\xff"), 1).empty();
+}
+
 Result<bool> is_locked_by_import(Transaction& transaction, CutNumber number) {
   FHV_TRY_VALUE(return, restore, find_record<ShardRestore>(transaction, make_key(KeyType::restore)));
   return restore && restore->is_import && restore->number == number;

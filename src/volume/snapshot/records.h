@@ -61,6 +61,8 @@ Result<std::vector<Record>> list_records(Transaction& transaction, KeyType type)
   return records;
 }
 
+// For a root. It includes those that are being created.
+bool has_snapshots(Transaction& transaction);
 Result<bool> is_locked_by_import(Transaction& transaction, CutNumber number);
 // Fails with `not_found` if the shard lacks `cut`. The number of the import that has locked it gives kHead.
 Result<Sequence> load_cut_sequence(Transaction& transaction, CutNumber cut);

@@ -4,6 +4,7 @@
 #include "ownership/shards.h"
 #include "store/remote_extent.h"
 #include "volume/block/snapshot_support.h"
+#include "volume/bucket/snapshot_support.h"
 #include "volume/file/snapshot_support.h"
 #include "volume/snapshot/executor.h"
 
@@ -26,9 +27,31 @@ Result<ShardRestore> load_restore(Transaction& transaction, CutNumber number) {
                     get_display_name(transaction.get_properties()));
 }
 
+bool is_bucket(const Transaction& transaction) { return transaction.get_properties().kind == VolumeKind::bucket; }
+
 bool is_restored_key(const Transaction& transaction, std::string_view key) {
-  return transaction.get_properties().kind == VolumeKind::file && !key.starts_with(kReservedKeyPrefix) &&
-         file::is_restored_key(key);
+  if (key.starts_with(kReservedKeyPrefix)) return false;
+  if (is_bucket(transaction)) return bucket::is_restored_key(key);
+  return transaction.get_properties().kind == VolumeKind::file && file::is_restored_key(key);
+}
+
+Status restore_key(Transaction& transaction, const Operation& operation) {
+  const bool is_put = operation.type == Operation::Type::put_key;
+  if (!is_bucket(transaction))
+    return file::restore_key(transaction, operation.key, is_put ? std::optional(operation.data) : std::nullopt);
+  if (is_put) {
+    transaction.put_value(operation.key, operation.data);
+  } else {
+    transaction.delete_key(operation.key);
+  }
+  return {};
+}
+
+Status restore_bucket_state(Transaction& transaction, const ShardRestore& restore) {
+  FHV_TRY_VALUE(return, cut, find_record<CutRecord>(transaction, make_cut_key(restore.source_cut)));
+  std::optional<Sequence> source;
+  if (cut || restore.source_cut == 0) source = cut ? cut->sequence : Sequence{};
+  return bucket::restore_state(transaction, source, restore.number);
 }
 
 // Collects one step's operations from the selected snapshot.
@@ -43,7 +66,7 @@ class DifferenceBuilder {
     if (!is_restored_key(transaction_, key)) return std::nullopt;
     if (is_full()) return Address{.key = key};
     ++lookup_count_;
-    const std::optional<Bytes> value = transaction_.get_value(key);
+    const std::optional<Bytes> value = is_source_empty_ ? std::nullopt : transaction_.get_value(key);
     const Operation::Type type = value ? Operation::Type::put_key : Operation::Type::delete_key;
     byte_count_ += get_payload_size(operations_.emplace_back(Operation{type, key, 0, 0, 0, value.value_or(Bytes())}));
     return std::nullopt;
@@ -212,14 +235,15 @@ Result<ShardStatus> run_command(Transaction& transaction, const DescribeShard& c
 Result<EmptyReply> run_command(Transaction& transaction, const BeginRestore& command) {
   FHV_TRY_VALUE(return, state, load_state<ShardState>(transaction, KeyType::shard_state));
   if (command.number <= state.last_restore) return EmptyReply{};
-  if (has_parent(transaction.get_properties())) {
+  if (has_parent(transaction.get_properties()) && !is_bucket(transaction)) {
     FHV_TRY(return, block::adopt_restore_fence(transaction, command.attachment));
   }
   state.last_restore = command.number;
   transaction.put_value(make_key(KeyType::shard_state), encode(state));
   FHV_TRY_VALUE(return, previous, find_record<ShardRestore>(transaction, make_key(KeyType::restore)));
   const bool is_rollback = previous && previous->is_import && previous->number == command.aborted_import;
-  const Sequence inherited_sequence = is_rollback ? previous->start_sequence : Sequence{};
+  // A bucket with the objects of its base can still hold them in other shards.
+  const Sequence inherited_sequence = is_rollback && !is_bucket(transaction) ? previous->start_sequence : Sequence{};
   store_restore(transaction, {.number = command.number,
                               .source_cut = command.source_cut,
                               .cursor = {command.is_import ? Address::Space::end : Address::Space::keys},
@@ -235,6 +259,7 @@ Result<EmptyReply> run_command(Transaction& transaction, const EndRestore& comma
     return make_error(ErrorCode::fenced, "restore {} of volume '{}' has not copied everything", command.number,
                       get_display_name(transaction.get_properties()));
   }
+  if (is_bucket(transaction)) FHV_TRY(return, bucket::fence_shard(transaction, command.root_position));
   if (command.makes_cut && restore->is_import) {
     FHV_TRY(return, add_cut(transaction, command.number));
   }
@@ -290,18 +315,30 @@ Result<EmptyReply> run_command(Transaction& transaction, const WriteDifference& 
       transaction.write_remote_extent(get_remote_extent(operation));
     } else if ((is_put || operation.type == Operation::Type::delete_key) &&
                is_restored_key(transaction, operation.key)) {
-      FHV_TRY(
-          return, file::restore_key(transaction, operation.key, is_put ? std::optional(operation.data) : std::nullopt));
+      FHV_TRY(return, restore_key(transaction, operation));
     } else {
       return make_error(ErrorCode::invalid_argument, "the difference has an invalid operation of type {}",
                         std::to_underlying(operation.type));
     }
   }
-  store_restore(transaction, {.number = restore.number,
-                              .source_cut = restore.source_cut,
-                              .cursor = command.difference.next,
-                              .start_sequence = restore.start_sequence});
+  restore.cursor = command.difference.next;
+  restore.failure.reset();
+  if (is_bucket(transaction) && restore.cursor.space == Address::Space::end) {
+    FHV_TRY(return, restore_bucket_state(transaction, restore));
+    restore.writer_cursor.emplace();
+  }
+  store_restore(transaction, restore);
   return EmptyReply{};
+}
+
+Result<bool> run_command(Transaction& transaction, const FenceWriters& command) {
+  FHV_TRY_VALUE(return, restore, load_restore(transaction, command.number));
+  if (!restore.writer_cursor) return true;
+  FHV_TRY_VALUE(return, next_cursor, bucket::fence_writers(transaction, *restore.writer_cursor));
+  restore.writer_cursor = std::move(next_cursor);
+  restore.failure.reset();
+  store_restore(transaction, restore);
+  return !restore.writer_cursor;
 }
 
 Result<EmptyReply> run_command(Transaction& transaction, const ReportShardFailure& command) {

@@ -1,0 +1,62 @@
+# Snapshots of buckets
+
+## Problem
+
+A bucket had no snapshot, and so no backup. Its state spans shards in two ways that a disk's does not: a range refers to blobs on data shards (R23),
+and keys move between ranges (R31). A bucket under `fhv backup run` always has a snapshot, so neither may stop while one exists.
+
+Of the options below, only the chosen ones were built.
+
+## Blobs
+
+| option | verdict |
+|---|---|
+| Ranges withhold the release of a blob that a snapshot sees | A range does not know the snapshots of the keys that it has received, so each slice would carry them. Deleting a snapshot needs a sweep |
+| Sweep all layers, as a tree does (R30) | Needs a mark over every range and every snapshot, which a slice restarts |
+| Cut the data shards too | Chosen. The head frees blobs as before, and the store's layers keep and return the space. A blob is sealed before it is published, so a consistent cut has every blob that it refers to |
+
+It does not work for trees, which offload a snapshot's bytes after its cut. The price: a snapshot needs every data shard to be up, and what the layers hold
+does not count against the shard size. Counting it needs a report to the root after each layer's merge, or a shard would stay full for good.
+
+## Slices
+
+| option | verdict |
+|---|---|
+| No splits while a snapshot exists | A bucket with backups would never split |
+| Slices carry their layers | Layers are sequences of one volume, and mean nothing in another |
+| The cut waits until no slice is in transit | A splitting range has one in transit nearly always, so this needs a pause in every range, with a timeout. A donor that is down would block it |
+| Cut at any moment, and resolve the bounds when reading | Chosen. A consistent cut is a state that a crash of all shards could leave. The repair of bounds (R32) already resolves those, and its function is reused |
+
+A snapshot's records stay in the range that had them. So a split stores the moved small objects twice until the snapshot is deleted.
+
+## Restore
+
+| option | verdict |
+|---|---|
+| Logical: put the snapshot's versions into the present ranges | Copies every changed blob through a coordinator, and needs splits during the restore |
+| Physical: every shard returns to its cut, bounds included | Chosen. It is the code of disks and trees, runs on all shards at once, and needs no network |
+
+The design notes forbade rewinding bounds. But an accepted loss does that already, and the repair gives the bounds a new epoch, which voids the slices in flight.
+It also recalls the allowances. So the restore only fences the ranges, and adds no step to the model of splits.
+
+Rewinding revives state that other processes believe to be gone. Each of these has a fence and a test (R44):
+
+| in flight during the restore | without a fence | fence |
+|---|---|---|
+| `FreeShardBlobs` for a deleted object | The restored object loses its bytes | The caller reads the shard's restore number before it lists the releases |
+| A put, staged before the cut and written after it | It publishes holes. Its record is unchanged, so the difference does not show it | A pass over the expirations marks every staged blob |
+| `OpenShardBlob` for a blob staged after the cut | A leak | The highest freed id becomes the root's position |
+| `CompleteUpload` with an undone part list | Further parts reach its revision again | Each upload gets a new revision |
+
+The first plan discarded the staged blobs. A donor's stale copy of one that the recipient has published would then have released a live blob, so they are only marked.
+
+## Object lock
+
+Refusing every restore of a bucket with object lock is safe, but useless. A check before the restore misses a put that follows it, and a check in each range
+cannot tell a new version from one that has arrived in a slice. So all shards take an import's lock first, and the root's owner compares the
+versions as a backup does. A refusal releases them unchanged.
+
+## In use, and deletion
+
+A deletion counts every valid access key as a client. A restore keeps the keys, so it looks only for recent requests.
+DeleteBucket closes a bucket for good before it erases the volume, and the erasure refuses snapshots. So the closing now refuses them too.

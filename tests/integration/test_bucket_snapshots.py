@@ -1,0 +1,148 @@
+"""Snapshots of buckets, restored and then read through S3."""
+
+import os
+
+import pytest
+
+from harness import wait_until
+from harness.s3 import S3Endpoint, expect_s3_error, move_continuously
+from harness.splitting_bucket import OBJECT_SIZE, SHARD_SIZE, SplittingBucket
+
+LARGE_SIZE = 300 << 10
+PART_SIZE = 5 << 20
+
+
+@pytest.fixture(scope="module")
+def endpoint(create_module_cluster):
+    return S3Endpoint(create_module_cluster(5), "--retry-timeout", "60s")
+
+
+def list_versions(bucket):
+    """Returns the listing, with the bytes and the tags of each version."""
+    client, entries = bucket.client, []
+    for page in client.get_paginator("list_object_versions").paginate(Bucket=bucket.name):
+        entries += page.get("DeleteMarkers", [])
+        for entry in page.get("Versions", []):
+            address = {"Bucket": bucket.name, "Key": entry["Key"], "VersionId": entry["VersionId"]}
+            entries.append({**entry, "data": client.get_object(**address)["Body"].read(),
+                            "tags": client.get_object_tagging(**address)["TagSet"]})
+    return entries
+
+
+def test_restores_follow_splits_merges_and_moves_in_both_directions(endpoint):
+    bucket = SplittingBucket(endpoint, "history")
+    bucket.put_random_objects(5)
+    bucket.create_snapshot("whole")
+    with move_continuously(endpoint.cluster, "history"):
+        bucket.put_random_objects(100)
+        bucket.put_random_objects(12, size=LARGE_SIZE)
+        bucket.create_snapshot("split")
+        bucket.delete_objects(sorted(bucket.objects)[10:])
+        for key in bucket.objects:
+            bucket.put_object(key, size=2000)
+        bucket.put_object("large", size=3 << 20)
+        bucket.create_snapshot("merged")
+    for name in ("split", "whole", "merged"):
+        bucket.restore_snapshot(name)
+        bucket.verify_objects(bucket.client)  # The gateway has cached the previous contents.
+    bucket.put_random_objects(100)
+    wait_until(lambda: bucket.count_ranges() >= 3, "further splits")
+    bucket.verify_objects(bucket.client)
+    listing = endpoint.cluster.run_json("snapshot", "list", "history")
+    assert [snapshot["name"] for snapshot in listing["snapshots"]] == ["whole", "split", "merged"]
+
+
+def test_snapshot_keeps_deleted_blobs_until_it_is_deleted(endpoint):
+    bucket = SplittingBucket(endpoint, "space", "--tenant", "saver")
+    bucket.put_random_objects(20, size=LARGE_SIZE)
+    bucket.create_snapshot("full")
+
+    def measure_current_bytes():
+        usage = endpoint.cluster.run_json("tenant", "usage", "saver")
+        return usage["allocated_bytes"] - usage["snapshot_bytes"]
+
+    def delete_all_objects():
+        bucket.delete_objects(list(bucket.objects))
+        wait_until(lambda: measure_current_bytes() < LARGE_SIZE, "the release of the blobs")
+
+    delete_all_objects()
+    with expect_s3_error("BucketNotEmpty"):
+        bucket.client.delete_bucket(Bucket="space")
+    bucket.restore_snapshot("full")
+    bucket.verify_objects(bucket.client)
+    delete_all_objects()
+    assert sum(bucket.list_shard_sizes()) >= 20 * LARGE_SIZE
+    endpoint.cluster.run("snapshot", "delete", "space@full")
+    wait_until(lambda: sum(bucket.list_shard_sizes()) < LARGE_SIZE, "the space of the snapshot")
+    bucket.client.delete_bucket(Bucket="space")
+
+
+def test_restore_returns_versions_and_uploads_and_keeps_keys_and_settings(endpoint):
+    cluster, bucket = endpoint.cluster, SplittingBucket(endpoint, "versions")
+    client, name = bucket.client, {"Bucket": "versions"}
+    bucket.put_random_objects(40)
+    client.put_bucket_versioning(**name, VersioningConfiguration={"Status": "Enabled"})
+    keys = sorted(bucket.objects)
+    for key in keys[::2]:
+        bucket.put_object(key, Tagging="state=old")
+    client.delete_object(**name, Key=keys[0])
+    upload = {**name, "Key": "upload", "UploadId": client.create_multipart_upload(**name, Key="upload")["UploadId"]}
+    parts = [os.urandom(PART_SIZE), os.urandom(1000)]
+
+    def complete_upload():
+        client.upload_part(**upload, PartNumber=2, Body=parts[1])
+        listed = [{"PartNumber": part["PartNumber"], "ETag": part["ETag"]}
+                  for part in client.list_parts(**upload)["Parts"]]
+        client.complete_multipart_upload(**upload, MultipartUpload={"Parts": listed})
+
+    client.upload_part(**upload, PartNumber=1, Body=parts[0])
+    expected = list_versions(bucket)
+    bucket.create_snapshot("s")
+
+    complete_upload()
+    for entry in expected[::3]:
+        client.delete_object(**name, Key=entry["Key"], VersionId=entry["VersionId"])
+    bucket.put_object(keys[2])
+    client.put_object_tagging(**name, Key=keys[2], Tagging={"TagSet": [{"Key": "state", "Value": "new"}]})
+    rules = [{"ID": "logs", "Status": "Enabled", "Filter": {"Prefix": "logs/"}, "Expiration": {"Days": 1}}]
+    client.put_bucket_lifecycle_configuration(**name, LifecycleConfiguration={"Rules": rules})
+    bucket.client = endpoint.create_client(cluster.run_json("key", "create", "--volume", "versions"))
+    cluster.run("key", "revoke", bucket.key["access_key"])
+
+    bucket.restore_snapshot("s")
+    for key in (keys[0], keys[-1]):
+        with expect_s3_error("InvalidAccessKeyId"):
+            client.get_object(**name, Key=key)
+    client = bucket.client
+    assert list_versions(bucket) == expected
+    assert client.get_bucket_lifecycle_configuration(**name)["Rules"] == rules
+    assert [part["PartNumber"] for part in client.list_parts(**upload)["Parts"]] == [1]
+    complete_upload()
+    assert client.get_object(**name, Key="upload")["Body"].read() == b"".join(parts)
+
+
+def test_restored_objects_count_against_the_quota_of_the_bucket(endpoint):
+    bucket = SplittingBucket(endpoint, "quota", "--size", 4 * SHARD_SIZE)
+    bucket.put_random_objects(100)
+    bucket.create_snapshot("s")
+    bucket.delete_objects(list(bucket.objects))
+    bucket.put_random_objects(20)
+    bucket.restore_snapshot("s")
+    assert bucket.fill_quota() == 4 * SHARD_SIZE // OBJECT_SIZE
+    bucket.verify_objects(bucket.client)
+
+
+def test_restored_objects_count_against_the_quota_of_the_tenant(endpoint):
+    cluster = endpoint.cluster
+    key = cluster.run_json("key", "create", "--tenant", "acme")
+    cluster.run("tenant", "quota", "acme", "--total-size", 4 * SHARD_SIZE)
+    restored, other = (SplittingBucket(endpoint, name, "--tenant", "acme", key=key) for name in ("restored", "other"))
+    restored.put_random_objects(60)
+    restored.create_snapshot("s")
+    restored.delete_objects(list(restored.objects))
+    other.fill_quota()  # This takes the first bucket's allowance.
+    other.delete_objects(list(other.objects))
+    restored.restore_snapshot("s")
+    assert other.fill_quota() == 4 * SHARD_SIZE // OBJECT_SIZE - 60
+    refusal = cluster.run("snapshot", "create", "tenant_keys.acme@s", expected_status=2)
+    assert "holds a tenant's keys" in refusal.stderr
