@@ -89,3 +89,20 @@ def test_random_calls_on_one_file_agree_with_a_copy_in_memory(varied_mounts, see
             operation(files[0], start, start + max(1, draw_size(generator, MAX_LENGTH)))
             assert get_cached_mode_and_size(files[1].descriptor)[1] >= len(expected)  # Otherwise a load gets SIGBUS.
     assert (varied_mounts[0] / "file").read_bytes() == expected
+
+
+@pytest.mark.parametrize("reader", [OpenFile.run_load, OpenFile.run_sendfile])
+def test_page_reads_between_appends_that_follow_another_mounts_truncation(mounts, reader):
+    """The first append can have the offset from before the truncation, which leaves the kernel's size too large."""
+    expected = bytearray(MAX_OFFSET)
+    with (open_on_mounts(mounts, expected) as descriptors, mmap.mmap(descriptors[0], 0) as first_mapping,
+          mmap.mmap(descriptors[1], 0) as second_mapping):
+        appender, truncator = (OpenFile(*pair, expected) for pair in zip(descriptors, [first_mapping, second_mapping]))
+        for _ in range(20):
+            truncator.run_ftruncate(MAX_OFFSET, None)
+            truncator.run_load(0, MAX_OFFSET)  # With cached pages, it cannot wait for the other mount's shrink.
+            truncator.run_ftruncate(21_000, None)
+            appender.run_append(0, 100)
+            reader(appender, 7000, 12_000)
+            appender.run_append(0, 100)
+            appender.run_pread(0, MAX_OFFSET)

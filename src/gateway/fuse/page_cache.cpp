@@ -65,6 +65,9 @@ Task<FileResult<void>> wait_until_suppliable(MountState& mount, InodePointer fil
 Task<FileResult<Read::Reply>> fetch_pages(MountState& mount, InodePointer file, Read command) {
   const std::uint64_t end = command.offset + command.length;
   const PageRange pages = get_page_range(command.offset, end);
+  // The caller with the pending reply has usually returned. The size is then lowered first, so no padding shows.
+  if (end > file->latest.size && file->size.upper_bound > file->latest.size && file->size.has_pending_reply())
+    co_await wait_for_barrier(mount, file);
   if (!may_supply_pages(*file, pages, end)) {
     file->waiting_pages += pages;
     const FileResult<void> ready = co_await wait_until_suppliable(mount, file, pages, end);
@@ -82,6 +85,9 @@ Task<FileResult<Read::Reply>> fetch_pages(MountState& mount, InodePointer file, 
       (file->resize_count > 0 || !may_supply_pages(*file, pages, end))) {
     co_return std::unexpected(kRefused);
   }
+  // The kernel lowers its size to the end of a short read, which is the read's offset if that is beyond the file's end.
+  if (reply && reply->data.empty() && command.offset < file->size.upper_bound && file->writable_handle_count > 0)
+    file->size.former_values.insert(command.offset);
   if (reply && !file->first_page_time) file->first_page_time = get_time();
   co_return reply;
 }
