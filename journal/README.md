@@ -134,7 +134,6 @@ release: how it showed, its cause, its fix and its test. An entry describes the 
 
 - [Snapshot layers](decisions/snapshot-layers.md)
 - [The cut of a snapshot across shards, and who leads it](decisions/snapshot-cut.md)
-- [Snapshots of buckets](decisions/bucket-snapshots.md)
 - [Clones](decisions/clones.md)
 - [Backup streams](decisions/backup-stream.md)
 - [Backups of file trees, and a standby site](decisions/tree-backups.md)
@@ -161,6 +160,7 @@ release: how it showed, its cause, its fix and its test. An entry describes the 
 - [Scheduling the checks of a commit](decisions/ci-schedule.md)
 - [What the fixes of 0.3.0 cost tenants](decisions/tenant-io-after-fixes.md)
 - [Measurements up to release 0.2.0](decisions/measurements-0.2.md)
+- [Measurements from 0.3.0 to the development of 0.5.0](decisions/measurements-0.5.md)
 
 ## Bugs
 

@@ -54,7 +54,7 @@ for the lower limit of 64.
 
 ## Missed targets
 
-The figures are in [performance.md](../../docs/performance.md#buckets-that-split). The causes below come from reading, not from a profile.
+The figures are in [measurements-0.5.md](measurements-0.5.md#buckets-that-split). The causes below come from reading, not from a profile.
 
 - **Median get and put.** An earlier run, of 8 million objects in 33 ranges at a load of 60 to 100, had gets of 152, 142 and 128 µs against a small bucket's 63, 59 and 66,
   and puts of 258, 231 and 253 against 78, 102 and 73. The documented run, at a load of about 25, is mostly within twice. One client keeps the two nodes of a small bucket polling, but visits each of twelve nodes too rarely for that, so each request

@@ -44,5 +44,5 @@ Does that delay let a mass open finish? It needs holders whose hosts saturate, s
 largest fleet that the remaining budget of machines allows.
 
 That run had 60,000 volumes and 1,119 gateways, which opened and filled them in about 50 s without an error. The drain through the rack's loss then
-[succeeded](../../docs/performance.md#a-racks-loss-during-a-drain). It does not prove the fix: the old code was not run at that size, and each holder had 3,400 connections
+[succeeded](measurements-0.5.md#a-racks-loss-during-a-drain). It does not prove the fix: the old code was not run at that size, and each holder had 3,400 connections
 to accept instead of 8,800. The orchestrator's files were lost, so the members were reconstructed from the nodes' logs, and "unrelated" there means volumes that kept their generation.

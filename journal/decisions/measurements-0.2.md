@@ -105,7 +105,7 @@ The misses, with the stages from [traces](block-io-path.md#third-round) on an 8-
 | 4 KiB write, depth 32 | 28,600 for two copies without batching; about 250,000 by bandwidth | Latency. A batch spends half of its time waiting for a log write and its flush. A growing log also writes as many zeros ahead as data. |
 | 4 KiB read, depth 32 | 99,961, at 0.32 ms per read | The target leaves 0.08 ms for fio, the gateway and the owner, which each have one thread and together add 0.3 ms. Holes, which need no disk, read at 92,000 to 112,000 per second with fio saturated. |
 | 1 MiB write | 979 over written blocks; 761 over new ones | The disk. It is thinly provisioned, and in 2 s the log grows mostly into new blocks. The three runs reached 89%, 91% and 94% of the first roofline. |
-| CPU per million writes on one volume | | Three event loops [poll](../../docs/performance.md#polling). |
+| CPU per million writes on one volume | | Three event loops [poll](measurements-0.5.md#polling). |
 
 A depth-1 writer beside a depth-256 volume on the same two nodes gets 742 (617–819) writes/s with a p99 of 3.1 ms, and that
 volume 33,827 (29,271–34,199). This ran at `44b1481` with `--data-size 512M`, on a second such VM.
@@ -325,9 +325,9 @@ writing the nodes' shared disk at once, which varied from 453 to 915 MiB/s. A tr
 
 ## Fleet size
 
-![Drain time, scan time, connections and memory per node, at 30 to 1,000 nodes](../../docs/images/scaling.png)
+![Drain time, scan time, connections and memory per node, at 30 to 1,000 nodes](scaling.png)
 
-The drains of `bench/scaling --plot docs/images/scaling.png`, one per size on the drain's 32-vCPU VM, at `5bcf6ec` (1,000
+The drains of `bench/scaling --plot journal/decisions/scaling.png`, one per size on the drain's 32-vCPU VM, at `5bcf6ec` (1,000
 nodes: `7508a68`): 20 copies per node, a tenth of the nodes in the rack, no spread, and a roofline of 30 s. The links are
 500 kbit/s to save CPU, which is far below any real rate, so the plot shows growth, not the best ratio.
 

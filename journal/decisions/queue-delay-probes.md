@@ -76,7 +76,7 @@ equal runs, so the rate of the largest volume's host says more.
 ## The kept design on new seeds
 
 512128a, alternately with 8336441 and Ceph, on an idle 32-vCPU EPYC VM without AVX-512: `bench/drain --kinds block --data-size 10G --before 3s`.
-[performance.md](../../docs/performance.md#drain) has each row's options; those from 712 on have fresh data. "Balanced" is what the orchestrator
+[measurements-0.5.md](measurements-0.5.md#drain) has each row's options; those from 712 on have fresh data. "Balanced" is what the orchestrator
 moved before the drain, over the rack's bytes. "Withheld" is the steal time of the whole run, in vCPU seconds. No run of `fhv` had a violation.
 
 | run | seed | ratio | p99 before; during, ms: moved | unmoved | longest gap; detach p99, ms | CPU s per GiB | bytes per byte | balanced | withheld |

@@ -66,7 +66,7 @@ buffer. Fusing the passes by itself saves about 0.4 s per GiB, and no time that 
 
 ## What is missed
 
-[performance.md](../../docs/performance.md#drain) has the results. The profile of the transfers' threads at 25 Gbit/s on the Zen 3, in CPU s per GiB:
+[measurements-0.5.md](measurements-0.5.md#drain) has the results. The profile of the transfers' threads at 25 Gbit/s on the Zen 3, in CPU s per GiB:
 
 | | source | receiver | read-back |
 |---|---|---|---|
