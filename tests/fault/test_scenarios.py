@@ -124,7 +124,8 @@ def test_campaign_with_clones(run_scenario, arguments):
                  "--split-buckets 1 --tree-shard-size 4M --bucket-shard-size 4M", id="large", marks=pytest.mark.large)])
 def test_campaign_with_every_feature_and_erasures(run_scenario, arguments):
     report = run_scenario("campaign --nodes 8 --racks 4 --drain-rack r0 --drain-rack r1 --erase-drained --volumes 3 "
-                          f"--versioned-buckets 1 --object-lock --vhost --tenant --standby {arguments}")
+                          "--versioned-buckets 1 --object-lock --vhost --tenant --standby --bucket-snapshots "
+                          + arguments)
     assert {"rack_erasure", "backup_done", "usage", "version"} <= set(report["events"])
 
 

@@ -8,6 +8,7 @@ import time
 import nbd
 
 from fault_suite.abandoning_tenant import AbandoningBlockTenant
+from fault_suite.bucket_restores import BucketRestoreCycle
 from fault_suite.bucket_space import check_bucket_space
 from fault_suite.clients import BlockClient, FileClient, get_offset, get_size
 from fault_suite.clone_load import start_clone_load
@@ -45,6 +46,7 @@ def add_load_options(parser):
                         help="implies --snapshots, and adds clones of those snapshots and imports of backup streams")
     parser.add_argument("--standby", action="store_true",
                         help="implies --snapshots, and adds passes of `fhv backup run` to a second local cluster")
+    parser.add_argument("--bucket-snapshots", action="store_true", help="snapshot and restore a bucket that splits")
     parser.add_argument("--vhost", action="store_true", help="add a vhost-user-blk client of each disk")
     parser.add_argument("--tenant", action="store_true", help="add a tenant that is billed, suspended and resumed")
     parser.add_argument("--object-lock", action="store_true", help="add locked versions to the --versioned-buckets")
@@ -185,6 +187,8 @@ def start_load(workload, options, operator_count, defers_snapshots=False, erase_
     """`erase_nodes` gets the names of each rack's nodes as soon as its drain has succeeded."""
     if options.tenant:
         MeteredTenant(workload).start()
+    if options.bucket_snapshots:
+        BucketRestoreCycle(workload).start()
     if options.object_lock:
         start_locked_version_loads(workload)
     if options.vhost:

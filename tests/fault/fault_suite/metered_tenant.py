@@ -35,14 +35,8 @@ class MeteredTenant:
         workload.transient_names.update([*self.volume_names, f"tenant_keys.{self.name}"])
         self.clients = [SuspendedBlockClient(workload.history, "metered", disk_name,
                                              workload.get_endpoint("block", RETRY_TIMEOUTS[-1])),
-                        SuspendedBucketClient(workload.history, "metered", bucket_name, self.create_s3_client())]
-        workload.bucket_clients[bucket_name].append(self.clients[1])
+                        workload.add_bucket_client(SuspendedBucketClient, "metered", bucket_name)]
         self.write_all_keys()
-
-    def create_s3_client(self):
-        key = self.workload.access_keys[self.volume_names[1]] = self.workload.cluster.run_json(
-            "key", "create", "--volume", self.volume_names[1])
-        return self.workload.get_endpoint("bucket", RETRY_TIMEOUTS[-1]).create_client(key)
 
     def write_all_keys(self):
         for client in self.clients:

@@ -180,6 +180,14 @@ class Workload:
                 clients.append(FileClient(*identity, self.servers[-1]))
         return clients
 
+    def add_bucket_client(self, client_type, client_name, name):
+        """Returns a retrying client of a bucket that is not in `clients`."""
+        if name not in self.access_keys:
+            self.access_keys[name] = self.cluster.run_json("key", "create", "--volume", name)
+        s3_client = self.get_endpoint("bucket", RETRY_TIMEOUTS[-1]).create_client(self.access_keys[name])
+        self.bucket_clients[name].append(client_type(self.history, client_name, name, s3_client))
+        return self.bucket_clients[name][-1]
+
     def create_nfs_tenants(self, name, retry_timeouts):
         self.cluster.run("export", "set", name, "127.0.0.1,no_root_squash")
         return [NfsTenant(self.history, f"nfs{index}", name, self.get_endpoint("file", retry_timeout))
