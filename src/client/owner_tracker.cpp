@@ -1,5 +1,6 @@
 #include "client/owner_tracker.h"
 
+#include "io/timeouts.h"
 #include "protocol/client_messages.h"
 
 namespace fhv {
@@ -9,14 +10,10 @@ namespace {
 constexpr Duration kMinPollInterval = 400ms, kMaxPollInterval = 1600ms;
 constexpr int kPollCountPerInterval = 8;
 constexpr Duration kUncongestedLatency = 50ms;
-constexpr Duration kMaxReportDelay = 500ms;  // A congested owner that then freezes is still replaced within 3 s.
-constexpr Duration kPollBackoff = 50ms;      // After a poll that failed or brought no progress.
+constexpr Duration kPollBackoff = 50ms;  // After a poll that failed or brought no progress.
 // A poll of the owner that is unanswered for this long is repeated through the other members.
-constexpr Duration kRelayDelay = kMinPollInterval + 2 * kUnresponsiveTimeout;
-// Of late requests. It is below the time after which a node closes a connection whose authentication was dropped.
-constexpr Duration kPathProbeDelay = 3s;
+constexpr Duration kRelayDelay = kMinPollInterval + 2 * kLateRequestTimeout;
 constexpr Duration kDirectPollInterval = 2s;  // While a member relays.
-constexpr Duration kFleetSearchDelay = 3s;    // Longer than a failover, which the members resolve by themselves.
 // Members and hint holders normally learn of a successor by themselves. After this long they may have missed one.
 constexpr Duration kOutdatedMemberTimeout = 30s;
 constexpr Duration kMaxSearchInterval = 15s;
@@ -101,7 +98,7 @@ std::unique_ptr<ScopedAmount> OwnerTracker::watch_late_request() {
 Task<> OwnerTracker::run_late_request_polls() {
   late_since_ = get_time();
   while (late_request_count_ > 0) {
-    if (get_time() >= *late_since_ + std::min(get_congestion_allowance(), kMaxReportDelay))
+    if (get_time() >= *late_since_ + std::min(get_congestion_allowance(), kMaxOwnerReportDelay))
       start_polls(/*has_waiting_request=*/false);
     co_await changed_.wait_for(get_recheck_interval());
   }
@@ -115,7 +112,7 @@ void OwnerTracker::start_polls(bool has_waiting_request) {
   const std::string& owner_name = configuration_.owner.name;
   is_owner_suspected_ |= std::ranges::any_of(poll_deadlines_, [&](const auto& entry) {
     const auto& [key, deadline] = entry;
-    return key.node_name == owner_name && key.generation == generation && now > deadline + kUnresponsiveTimeout;
+    return key.node_name == owner_name && key.generation == generation && now > deadline + kLateRequestTimeout;
   });
 
   const Duration stall = get_stall_duration();
@@ -234,7 +231,7 @@ bool OwnerTracker::are_large_packets_dropped() const {
 void OwnerTracker::start_relayed_polls() {
   const Instant now = get_time();
   const bool is_unresponsive = poller_.is_unresponsive(configuration_.owner.name);
-  const bool is_congested = poller_.get_peak_latency() > kUnresponsiveTimeout;
+  const bool is_congested = poller_.get_peak_latency() > kLateRequestTimeout;
   if (!is_unresponsive && !is_congested && late_since_ && now - *late_since_ >= kPathProbeDelay)
     path_prober_.start_probe(configuration_.owner.name);
   const bool is_unreachable = is_unresponsive && unanswered_since_ && now - *unanswered_since_ > kRelayDelay;

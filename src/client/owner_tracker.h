@@ -10,9 +10,6 @@
 
 namespace fhv {
 
-// A request that is unanswered for this long makes the client report the owner to the mirror.
-inline constexpr Duration kUnresponsiveTimeout = 400ms;
-
 // Follows one volume's owner through moves and failovers. It sends nothing unless a request is late or waits for
 // the owner. The polls do not depend on the number of such requests, and become rarer as the stall lasts.
 //

@@ -2,6 +2,7 @@
 
 #include "base/metrics.h"
 #include "client/proof_batch.h"
+#include "io/timeouts.h"
 #include "rpc/handshake_refusal.h"
 #include "volume/file/commands.h"
 #include "volume/request_class.h"
@@ -11,12 +12,8 @@ namespace {
 
 // After this long without a request, a volume's nodes have probably stopped polling (journal/decisions/shards.md).
 constexpr Duration kIdleDuration = 1ms;
-// A failover is awaited for at least this long, even without a retry timeout. It exceeds the 3 s that a freeze takes.
-constexpr Duration kMinFailoverTimeout = 5s;
 constexpr int kImmediateResendCount = 4;  // Covers a handoff: a refusal, a redirect and a refusal by the new owner.
 constexpr Duration kMaxBackoff = 100ms;
-// For IoCall::awaits_outcome. It is half the time for which a volume stores a mutation's result.
-constexpr Duration kOutcomeTimeout = 12h;
 // An owner that refuses a mutation with this WriteBase::refusal_count reserves its ranges for 256 ms (RecentWrites).
 constexpr std::uint32_t kLongReservationRefusalCount = 9;
 
@@ -115,12 +112,12 @@ Task<Result<IoReply>> RoutedVolume::execute(IoCall call) {
     reroute_delay = std::max(reroute_delay, 2 * (get_time() - send_time));
     // The retry timeout excludes the time for which an owner that served has held a late request.
     const Instant serving_time = tracker_.get_serving_time();
-    const bool was_owner_slow = error.code == ErrorCode::unknown && serving_time > send_time + kUnresponsiveTimeout;
+    const bool was_owner_slow = error.code == ErrorCode::unknown && serving_time > send_time + kLateRequestTimeout;
     if (was_owner_slow) retry_start_time += serving_time - send_time;
     if (failure_count == 1) retry_start_time = get_time();
     const Reaction reaction = classify_failure(request, error);
     if (!co_await wait_before_resend(reaction, report_count, retry_start_time, failure_count,
-                                     awaits_outcome ? kOutcomeTimeout : options_.retry_timeout)) {
+                                     awaits_outcome ? kMutationOutcomeTimeout : options_.retry_timeout)) {
       if (reaction == Reaction::wait_for_failover && !is_outcome_unknown(error.code)) {
         error.code = ErrorCode::unreachable;
       }
@@ -255,7 +252,7 @@ Task<Result<IoReply>> RoutedVolume::send_attempt(IoRequest& request, Duration re
 
   std::unique_ptr<ScopedAmount> late_watch;
   // There is no deadline while the owner answers polls as attached, since it is then slow rather than dead.
-  while (!co_await attempt.reply.wait_for(kUnresponsiveTimeout)) {
+  while (!co_await attempt.reply.wait_for(kLateRequestTimeout)) {
     const Duration unresponsive_duration = get_time() - std::max(send_time, tracker_.get_serving_time());
     if (unresponsive_duration >= get_failover_timeout()) {
       co_return make_error(ErrorCode::timeout, "node {} has not served volume '{}' for {} ms", configuration.owner.name,

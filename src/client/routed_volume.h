@@ -31,7 +31,7 @@ class RoutedVolume final : public VolumeClient {
     BootId owner_boot;
     std::string route_name;
     Instant reroute_time;  // From then on, another route to the same owner supersedes it.
-    bool is_late = false;  // Unanswered for kUnresponsiveTimeout.
+    bool is_late = false;  // Unanswered for kLateRequestTimeout.
   };
   class MutationGuard;
   enum class Reaction : std::uint8_t { fail, resend, wait_for_attachment, wait_for_failover, back_off };

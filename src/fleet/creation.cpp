@@ -21,6 +21,7 @@
 #include "fleet/shards.h"
 #include "fleet/volumes.h"
 #include "io/partial_effect.h"
+#include "io/timeouts.h"
 #include "ownership/bucket_names.h"
 #include "placement/placement.h"
 #include "protocol/claim_messages.h"
@@ -41,7 +42,6 @@ constexpr Duration kRetryTimeout = 15s;  // From the end of the first attempt.
 constexpr Duration kMaxBackoff = 2s;
 // Another creator's claim that lasts this long counts as abandoned, and is cancelled if its owner still can.
 constexpr Duration kAbandonedClaimAge = 3s;
-constexpr Duration kClaimRenewalInterval = 1s;
 constexpr CallOptions kConfirmationCall{.timeout = 20s};
 
 struct Item {

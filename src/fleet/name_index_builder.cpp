@@ -11,6 +11,7 @@
 #include "base/log.h"
 #include "base/try.h"
 #include "fleet/scan.h"
+#include "io/timeouts.h"
 #include "ownership/shards.h"
 #include "placement/registrars.h"
 
@@ -24,7 +25,6 @@ constexpr std::uint64_t kSmallFleetRoleCount = 20'000;  // Up to this many roles
 constexpr Duration kStepTimeout = 3s;
 constexpr Duration kTimeoutPerNode = 2ms;  // This process's share of each new connection.
 constexpr CallOptions kEntryCall{.timeout = 15s};
-constexpr Duration kHeartbeatInterval = 1s;
 
 std::vector<std::string> list_names(const std::vector<Member>& members) {
   const auto names = std::views::transform(members, &Member::name);
@@ -127,7 +127,7 @@ class IndexBuilder {
 
   Task<> send_heartbeats() {
     while (true) {
-      co_await sleep_for(kHeartbeatInterval);
+      co_await sleep_for(kBuilderHeartbeatInterval);
       for (const Member& registrar : next_.registrars)
         std::ignore = transport_.start_request(registrar.name, RebuildNamesRequest{.roster = {next_.epoch}});
     }

@@ -2,6 +2,7 @@
 
 #include "fleet/erasure.h"
 #include "fleet/intent.h"
+#include "io/timeouts.h"
 #include "orchestrator/clearance.h"
 #include "orchestrator/drain_admission.h"
 #include "orchestrator/planners.h"
@@ -14,8 +15,6 @@ namespace {
 constexpr Duration kWitnessTimeout = 1500ms;
 // A copy that is still unresponsive after this long, although it was reported, answers the other members.
 constexpr Duration kIneffectiveReportTimeout = 8s;
-// Longer than the nodes take for any verdict on a peer.
-constexpr Duration kUnreachableCopyTimeout = 30s;
 constexpr std::uint32_t kMaxSeparationAttemptCount = 3;  // A shared rack does not block a drain.
 
 bool has_uninformed_copy(const Planner& planner, const VolumeView& volume) {

@@ -12,8 +12,6 @@ namespace fhv {
 
 inline constexpr Duration kLeaseRenewalInterval = 2s;
 inline constexpr Duration kLeaseDuration = 3 * kLeaseRenewalInterval;
-// A host that loses power closes no connection. Within this time, a client's TCP keepalive has shown that.
-inline constexpr Duration kConnectionLossDetectionTime = 30s;
 
 // What a lease covers. The default is the volume's current content.
 struct LeaseScope {

@@ -1,13 +1,14 @@
 #include "replication/command.h"
 
 #include "base/codec.h"
+#include "io/timeouts.h"
 #include "volume/file/export_rules.h"
 #include "volume/snapshot/executor.h"
 
 namespace fhv {
 namespace {
 
-constexpr std::uint64_t kSlotLifetimeSeconds = 24 * 3600;
+constexpr std::uint64_t kSlotLifetimeSeconds = kStoredResultLifetime / 1s;
 // Each new slot examines this many others, so expired slots are removed faster than new ones appear.
 constexpr std::size_t kExpiryScanCount = 4;
 constexpr std::size_t kExpiryPageSize = 256;

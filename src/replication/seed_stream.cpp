@@ -1,6 +1,7 @@
 #include "replication/seed_stream.h"
 
 #include "base/log.h"
+#include "io/timeouts.h"
 #include "replication/change_checksum.h"
 
 namespace fhv {
@@ -14,7 +15,6 @@ constexpr Duration kSlowReplyTime = 250ms;
 constexpr Duration kStallCheckInterval = 250ms;
 // Writers wait during a congested stall, so it is cut short.
 constexpr Duration kCongestedStallLimit = 750ms;
-constexpr Duration kMaxCongestedStallLimit = 3s;  // A copy that stalls for longer is failed over.
 constexpr Duration kStallLimit = 15s;
 constexpr Duration kEarlyStallWindow = 30s;  // From the start of a stream.
 constexpr CallOptions kForwardOptions{Channel::data, Duration::max()};

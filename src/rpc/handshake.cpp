@@ -6,15 +6,12 @@
 #include <cstring>
 
 #include "base/try.h"
+#include "io/timeouts.h"
 #include "rpc/frame.h"
 
 namespace fhv {
 namespace {
 
-// A client's probes restart the server's idle time, so an idle connection carries those of one end only.
-constexpr int kClientKeepAliveIdleSeconds = 24, kServerKeepAliveIdleSeconds = 60;
-constexpr int kKeepAliveIntervalSeconds = 3;
-constexpr int kUnacknowledgedLimitMs = 25'000;
 // The last packet of a message is resent only by timeout, which is 200 ms at least by default and doubles up to 2 min.
 constexpr int kMinRetransmissionTimeoutUs = 20'000;
 constexpr int kMaxRetransmissionTimeoutMs = 1000;
@@ -207,9 +204,9 @@ void set_tcp_timeouts(const Stream& socket, CallSide side) {
     ::setsockopt(socket.get_descriptor(), level, option, &value, sizeof value);
   };
   set_option(IPPROTO_TCP, TCP_KEEPIDLE,
-             side == CallSide::client ? kClientKeepAliveIdleSeconds : kServerKeepAliveIdleSeconds);
-  set_option(IPPROTO_TCP, TCP_KEEPINTVL, kKeepAliveIntervalSeconds);
-  set_option(IPPROTO_TCP, TCP_USER_TIMEOUT, kUnacknowledgedLimitMs);
+             static_cast<int>((side == CallSide::client ? kClientKeepAliveIdleTime : kServerKeepAliveIdleTime) / 1s));
+  set_option(IPPROTO_TCP, TCP_KEEPINTVL, kKeepAliveInterval / 1s);
+  set_option(IPPROTO_TCP, TCP_USER_TIMEOUT, kUnacknowledgedDataTimeout / 1ms);
   set_option(SOL_SOCKET, SO_KEEPALIVE, 1);
   set_option(IPPROTO_TCP, kMinRetransmissionTimeoutOption, kMinRetransmissionTimeoutUs);
   set_option(IPPROTO_TCP, kMaxRetransmissionTimeoutOption, kMaxRetransmissionTimeoutMs);

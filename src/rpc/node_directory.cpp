@@ -2,13 +2,13 @@
 
 #include "base/log.h"
 #include "io/socket_address.h"
+#include "io/timeouts.h"
 #include "rpc/crypto.h"
 
 namespace fhv {
 namespace {
 
-// Shorter than the timeout after which a peer counts as failed.
-constexpr CallOptions kLookupCall{.timeout = 1s};
+constexpr CallOptions kLookupCall{.timeout = kAddressLookupTimeout};
 constexpr Duration kEntryLifetime = 60s;
 constexpr Duration kAbsenceLifetime = 2s;
 constexpr int kDiscoveryInformantCount = 3;

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <optional>
 
-#include "io/scheduler.h"
+#include "io/timeouts.h"
 
 namespace fhv {
 
@@ -19,7 +19,7 @@ class ReconnectBackoff {
     const Instant now = get_time();
     if (!is_failing(attempt_time)) first_attempt_time_ = attempt_time;
     last_failure_ = failure;
-    const Duration limit = failure == Failure::refusal ? kMaxRefusalDelay : kMaxTimeoutDelay;
+    const Duration limit = failure == Failure::refusal ? kMaxRefusalDelay : kMaxReconnectDelay;
     next_attempt_time_ = now + draw_jitter(std::min(limit, (now - first_attempt_time_) / kDelayDivisor));
   }
   void record_success() { *this = {}; }
@@ -29,7 +29,6 @@ class ReconnectBackoff {
 
  private:
   static constexpr Duration kMaxRefusalDelay = 100ms;
-  static constexpr Duration kMaxTimeoutDelay = 1s;  // Below the time after which a silent node counts as failed.
   static constexpr Duration kFailureLifetime = 10s;
   static constexpr int kDelayDivisor = 4;
 

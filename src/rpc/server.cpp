@@ -4,6 +4,7 @@
 
 #include "base/log.h"
 #include "io/time_slice_queue.h"
+#include "io/timeouts.h"
 #include "rpc/call_metrics.h"
 #include "rpc/echo.h"
 #include "rpc/frame_link.h"
@@ -13,7 +14,6 @@
 namespace fhv {
 namespace {
 
-constexpr Duration kAuthenticationTimeout = 5s;
 // Beyond this the oldest is closed, so stalled peers cannot lock others out. It exceeds three per node of a full fleet.
 constexpr std::size_t kMaxUnauthenticatedCount = 4096;
 constexpr Duration kRejectionLogInterval = 10s;

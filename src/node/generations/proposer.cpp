@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "base/log.h"
+#include "io/timeouts.h"
 #include "node/generations/fleet_query.h"
 #include "node/roles/owner_role.h"
 
@@ -13,8 +14,6 @@ namespace {
 
 constexpr Duration kCatchUpTimeout = 2s;
 constexpr Duration kOutcomeTimeout = 1s;
-constexpr Duration kClaimLifetime = 60s;
-constexpr Duration kCreatorTimeout = 5s;
 
 }  // namespace
 

@@ -1,6 +1,7 @@
 // The two phases of a ballot, and the choice of a recovery successor.
 
 #include "base/log.h"
+#include "io/timeouts.h"
 #include "node/generations/fleet_query.h"
 #include "node/generations/lost_tail.h"
 #include "node/generations/proposer.h"

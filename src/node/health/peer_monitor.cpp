@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "base/metrics.h"
+#include "io/timeouts.h"
 #include "node/health/indirect_probe.h"
 
 namespace fhv {
@@ -13,20 +14,19 @@ constexpr Duration kSharedProbeLifetime = 500ms;
 // silence that the witness must confirm anyway, one late wake-up counts as several.
 constexpr Duration kTickInterval = 50ms;
 constexpr int kMaxTicksPerWakeup = 4;
-constexpr int kUnresponsiveTickLimit = 35;
+constexpr int kUnresponsiveTickLimit = kSilentPeerTimeout / kTickInterval;
 // A probe that is answered sooner costs no echo request. They are sparse at first, since an answer may be on its way.
 constexpr int kEchoTickInterval = 4;
 constexpr int kDenseEchoTick = 16;
 constexpr int kIndirectProbeTickInterval = 10;
 // Bounds the delay by a third node that hears the peer, so that a partition between two copies still ends.
-constexpr int kCongestedTickLimit = 100;
+constexpr int kCongestedTickLimit = kCongestedPeerTimeout / kTickInterval;
 constexpr int kSlowPeerTickLimit = kSlowPeerTimeout / kTickInterval;
 // For a peer that is still silent since an earlier verdict. It covers a return that no probe has noticed yet.
 constexpr int kRepeatedTickLimit = 5;
 constexpr Duration kSilenceLifetime = 5min;
 constexpr Duration kMinWatchInterval = 50ms, kMaxWatchInterval = 5s;
 constexpr CallOptions kWatchCall{.timeout = 3s};
-constexpr Duration kSyncStallLimit = 3s;
 // An overloaded disk stalls for seconds too. A failover adds to its load, and gains nothing while no client waits.
 constexpr Duration kIdleSyncStallLimit = 10s;
 constexpr int kProbeTimesPerSync = 20;

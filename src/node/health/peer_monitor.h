@@ -9,9 +9,6 @@
 
 namespace fhv {
 
-// How long a peer that answers echo requests may leave a call unanswered before it counts as failed.
-inline constexpr Duration kSlowPeerTimeout = 20s;
-
 // True if a call that failed with `error` after `call_duration` does not show whether a new connection is accepted.
 bool is_transient_failure(const Error& error, Duration call_duration);
 

@@ -1,5 +1,7 @@
 #include "node/leases/open_leases.h"
 
+#include "io/timeouts.h"
+
 namespace fhv {
 namespace {
 

@@ -2,6 +2,7 @@
 
 #include "node/moves/destination.h"
 
+#include "io/timeouts.h"
 #include "naming/hint_holders.h"
 #include "node/generations/fleet_query.h"
 #include "node/moves/copy_release.h"
@@ -11,7 +12,6 @@
 namespace fhv {
 namespace {
 
-constexpr Duration kSubscribeInterval = 2s;
 constexpr Duration kSubscribeTimeout = 3s;
 constexpr Duration kHandoffTimeout = 30s;
 // Between the searches of the fleet by a disconnected destination, whose known members may all have lost their records.

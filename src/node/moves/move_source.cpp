@@ -1,6 +1,7 @@
 #include "node/moves/move_source.h"
 
 #include "base/log.h"
+#include "io/timeouts.h"
 #include "node/generations/spare.h"
 #include "placement/topology.h"
 #include "protocol/peer_drain.h"
@@ -8,12 +9,8 @@
 namespace fhv {
 namespace {
 
-// A destination subscribes every two seconds. After this long without that, the owner asks it for the move.
-constexpr Duration kMoveCheckInterval = 10s;
 // An offline move is aborted after this many consecutive checks that find it unsubscribed or stalled.
 constexpr int kMaxOfflineCheckCount = 6;
-// How long a new owner waits for the destination of an offline move to subscribe.
-constexpr Duration kOfflineResumeTimeout = 20s;
 constexpr Duration kReadyTimeout = 2s;
 constexpr Duration kAbortNoticeTimeout = 300ms;
 constexpr Duration kMirrorTimeout = 2s;

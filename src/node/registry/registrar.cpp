@@ -3,15 +3,13 @@
 #include <unordered_set>
 
 #include "base/try.h"
+#include "io/timeouts.h"
 #include "node/metadata.h"
 #include "ownership/bucket_names.h"
 #include "ownership/shards.h"
 
 namespace fhv {
 namespace {
-
-// A builder sends a step every second. Other builders wait for one that has done so within this time.
-constexpr Duration kBuilderTimeout = 3s;
 
 std::size_t hash_text(std::string_view text) { return std::hash<std::string_view>{}(text); }
 

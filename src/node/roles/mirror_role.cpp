@@ -1,6 +1,7 @@
 #include "node/roles/mirror_role.h"
 
 #include "base/log.h"
+#include "io/timeouts.h"
 #include "node/generations/lost_tail.h"
 #include "node/generations/proposer.h"
 #include "replication/copy.h"
@@ -10,8 +11,6 @@ namespace {
 
 constexpr Duration kOwnerCheckInterval = 1s;
 constexpr int kOwnerCheckCount = 7;
-// An unresponsive owner has been replaced by then, so its failure costs none of these checks.
-constexpr Duration kOwnerCheckDelay = 3s;
 constexpr int kStallCheckCount = 4;
 constexpr Duration kMaxReportInterval = 2s;  // Of a client that waits.
 

@@ -2,6 +2,7 @@
 
 #include "fleet/usage.h"
 #include "gateway_fixture.h"
+#include "io/timeouts.h"
 #include "protocol/lease_messages.h"
 
 namespace fhv {
