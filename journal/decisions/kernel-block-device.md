@@ -14,7 +14,9 @@ failed 15 s later. Kubernetes and containers need a host device.
 | A server for each device, on a socket pair, configured over netlink | Chosen. It shares `select_export` and the transmission phase with the gateway, and sends no handshake |
 
 The kernel keeps a string for each device, `NBD_ATTR_BACKEND_IDENTIFIER`. It holds the export name with its id and a random client id,
-so a restarted server has the same writer record and the same fences. No file can disagree with the device.
+so a restarted server has the same writer record and the same fences. No file can disagree with the device. It also holds the epoch of
+the first opening. Without that, a reconnection counted as a new client, and a fenced device wrote its stale page cache once its holder
+had the disk again. Keeping the epoch in the server's memory would not have covered its restart.
 
 ## Timeouts
 

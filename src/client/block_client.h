@@ -49,8 +49,9 @@ class DiskClient {
   bool is_writable() const {
     return !snapshot_ && admits_writer(description_.attachment, holder_, identity_.process, open_epoch_);
   }
-  // Makes every fence since the opening of `predecessor` apply to this client too. Precondition: it has not attached.
-  void inherit_fences(const DiskClient& predecessor) { open_epoch_ = std::min(open_epoch_, predecessor.open_epoch_); }
+  std::uint64_t get_open_epoch() const { return open_epoch_; }
+  // Makes every fence since `open_epoch`, a predecessor's, apply to this client too. Precondition: it has not attached.
+  void inherit_fences(std::uint64_t open_epoch) { open_epoch_ = std::min(open_epoch_, open_epoch); }
   // Asks every further shard for its position, so that bind_connection can give the connection a base in each. Yields
   // after `timeout` at the latest, and continues in the background.
   Task<> prepare_shards(Duration timeout);

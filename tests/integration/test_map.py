@@ -27,6 +27,7 @@ WRITER = """
 echo 0 > /tmp/round
 """
 WRITE_BLOCK = "dd if=/dev/urandom of={} bs=4k count=1 oflag=direct status=none"
+READ_BLOCK = "dd if={} of=/dev/null bs=4k count=1 iflag=direct status=none"
 
 
 def wait_for_writes(host):
@@ -34,8 +35,8 @@ def wait_for_writes(host):
     wait_until(lambda: int(host.run("cat /tmp/writer.log /tmp/round")) >= first_round + 2, "further writes", 120)
 
 
-def get_server_pid(host):
-    [device] = json.loads(host.run("fhv device list --json"))["devices"]
+def get_server_pid(host, path):
+    [device] = [item for item in json.loads(host.run("fhv device list --json"))["devices"] if item["device"] == path]
     return device["server_pid"]
 
 
@@ -54,13 +55,13 @@ def test_ext4_stays_intact_through_a_drain_a_failover_restarts_and_growth(create
         cluster.kill(cluster.wait_until_healthy("root")["owner"])
         wait_for_writes(host)
         for signal_name in ("KILL", "TERM"):
-            host.run(f"kill -{signal_name} {get_server_pid(host)}")
+            host.run(f"kill -{signal_name} {get_server_pid(host, device)}")
             wait_for_writes(host)
 
         # Without its supervisor, the device waits for the next `fhv map`.
-        server_pid = get_server_pid(host)
+        server_pid = get_server_pid(host, device)
         host.run(f"kill -KILL $(cut -d ' ' -f 4 /proc/{server_pid}/stat) {server_pid}")
-        wait_until(lambda: not get_server_pid(host), "the server to exit")
+        wait_until(lambda: not get_server_pid(host, device), "the server to exit")
         assert "no process serves" in host.run(f"fhv unmap {device}", expected_status=3)
         assert host.run("fhv map root --retry-timeout 120s") == device
         wait_for_writes(host)
@@ -108,11 +109,16 @@ def test_device_fails_requests_that_are_refused_fenced_or_for_other_content(clus
         snapshot_device = host.run("fhv map data@first")
         cluster.run("attachment", "take", "data", "--holder", "second")
         host.run(WRITE_BLOCK.format(device), expected_status=1)
+        # Its page cache is stale, so the device stays fenced when its holder has the disk again.
+        cluster.run("attachment", "take", "data", "--holder", "first")
+        host.run(f"kill -KILL {get_server_pid(host, device)}")
+        wait_until(lambda: host.run(READ_BLOCK.format(device), expected_status=None) == "", "a reconnection")
+        host.run(WRITE_BLOCK.format(device), expected_status=1)
         host.run(f"dd if={device} bs=1M iflag=direct status=none | cmp - {snapshot_device}; fhv unmap data@first")
 
         cluster.run("volume", "delete", "data", "--force")
         cluster.create_volume("data", size="16M")
-        host.run(f"kill -KILL {get_server_pid(host)}")
+        host.run(f"kill -KILL {get_server_pid(host, device)}")
         host.run(WRITE_BLOCK.format(device), expected_status=1)
         wait_until(lambda: host.run("pidof fhv", expected_status=None) == "", "the supervisor to exit")
         device = host.run("env --ignore-signal=CHLD fhv map data")

@@ -88,6 +88,8 @@ class DeviceServer {
     FHV_TRY_VALUE(co_return, disk, co_await nbd::open_exported_disk(context_, name));
     FHV_TRY_VALUE(co_return, name_with_id, nbd::get_export_name(*disk));
     mapping_.export_name = nbd::format_export_name(name_with_id);
+    if (!device_) mapping_.open_epoch = disk->get_open_epoch();
+    disk->inherit_fences(mapping_.open_epoch);
     FHV_TRY_VALUE(co_return, sockets, create_socket_pair());
     Connection connection{adopt_socket(std::move(sockets.server_end)), std::move(sockets.kernel_end)};
     const nbd::PeerIdentity peer{.ids = {.writer = {mapping_.client_id}, .peer = {mapping_.client_id}},

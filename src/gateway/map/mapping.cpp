@@ -13,7 +13,7 @@ namespace fhv::map {
 
 // The identifier is shown in /sys/block/nbdN/backend, and a later release must still read it.
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MappingRequest, cluster_directory, path, is_read_only, holder)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Mapping, request, export_name, client_id)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Mapping, request, export_name, client_id, open_epoch)
 
 namespace {
 

@@ -20,8 +20,9 @@ struct MappingRequest {
 
 struct Mapping {
   MappingRequest request;
-  std::string export_name;      // With its id, so that the device never reaches other content.
-  std::uint64_t client_id = 0;  // Identifies the device in the disk's writer records and fences.
+  std::string export_name;       // With its id, so that the device never reaches other content.
+  std::uint64_t client_id = 0;   // Identifies the device in the disk's writer records and fences.
+  std::uint64_t open_epoch = 0;  // Of the first connection. A later fence applies to every reconnection.
 };
 
 struct MappedDevice {

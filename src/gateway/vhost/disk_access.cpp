@@ -26,7 +26,7 @@ Task<Status> DiskAccess::open_export() {
   FHV_TRY_VALUE(co_return, disk, co_await nbd::open_exported_disk(context_, name));
   if (current_ && !has_same_content(*disk, *current_->negotiation.disk))
     co_return make_error(ErrorCode::not_found, "disk '{}' was deleted or restored", name.path);
-  if (current_) disk->inherit_fences(*current_->negotiation.disk);
+  if (current_) disk->inherit_fences(current_->negotiation.disk->get_open_epoch());
   FHV_TRY_VALUE(co_return, peer, nbd::identify_peer(stream_));
   auto next = std::make_shared<Export>(context_);
   FHV_TRY(co_return, co_await nbd::select_export(context_, stream_, std::move(peer), export_name_, std::move(disk),
