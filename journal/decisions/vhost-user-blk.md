@@ -17,6 +17,24 @@ for skipping both, gave 1.5 times the requests per second.
 | Growth | The same reopening, and then a configuration interrupt. The new client inherits the old one's epoch, since a growth otherwise readmitted a fenced guest whose holder had the disk again | Widening the open `DiskClient`, whose attachment a takeover before the growth may have fenced |
 | Many disks in one process | A directory of `.export` files, since the protocol has no export name | Repeated options need a restart for each new VM. A control socket loses its list in a restart |
 
+## The inflight record was replaced
+
+The first three rows describe the first design. Its placeholders were wrong between the stores of a completion: the exchange of two
+placeholders dropped one head, and the final entry could not be told from one of the ring's previous round. Only the record covered
+that, and a migration does not copy it. A test that single-steps the gateway and resumes from a copy of the rings after every instruction
+reproduced the lost request.
+
+| gap | chosen | rejected |
+|---|---|---|
+| The exchange | The other placeholder holds both heads meanwhile, since an id has 16 spare bits | A spare entry: in a full queue the guest may not have read it yet |
+| The final entry before its publication | The event index, stored first, shows that the entry has been taken. The ring has that field with or without the feature | The flags beside the used index, which a device may not set with event indexes. Publishing the index first, which shows the guest a wrong length |
+
+The placeholders then suffice, so the record and its two messages were deleted. A crash between a store and its mark in the dirty log,
+during a migration, remains a gap of the protocol: the mark must follow the store.
+
+The device's limit of 512 requests went to whichever queue waited first, and that queue always waited first again. Each queue now gets
+its equal share beyond the limit. A limit per queue alone was rejected: 256 queues could hold 4 GiB of descriptors.
+
 ## Measurements
 
 `bench/vhost --directory /dev/shm`, on a 32-vCPU VM with a load average of about 45, in requests per second at depth 32. KVM was not

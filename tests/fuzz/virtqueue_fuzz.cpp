@@ -1,4 +1,4 @@
-// Makes the input a guest's memory and its inflight record, and serves the requests that it holds.
+// Makes the input a guest's memory, and serves the requests that it holds.
 
 #include <sys/mman.h>
 
@@ -16,7 +16,6 @@ namespace {
 constexpr std::uint64_t kRegionSize = 256;
 constexpr std::array<std::uint64_t, 3> kRegionAddresses = {0, kRegionSize, ~std::uint64_t{0} - kRegionSize + 1};
 constexpr QueueLayout kLayout{.size = 4, .descriptor_address = 0, .available_address = 64, .used_address = 80};
-constexpr std::size_t kRecordPrefixSize = 8;
 constexpr int kMaxRequestCount = 16;
 
 // Each region ends at the end of a file of one page, so an access beyond it faults or reaches another mapping's page.
@@ -50,8 +49,7 @@ void serve_memory(std::string_view input) {
   const auto take_input = [&](std::size_t size) {
     return std::exchange(input, input.substr(std::min(size, input.size()))).substr(0, size);
   };
-  InflightRecord record{};
-  std::ranges::copy(take_input(kRecordPrefixSize), reinterpret_cast<char*>(&record));
+  const bool uses_event_index = input.size() % 2 == 0;
   std::vector<MemoryRegion> regions;
   regions.reserve(kRegionAddresses.size());
   for (const std::uint64_t address : kRegionAddresses)
@@ -60,8 +58,8 @@ void serve_memory(std::string_view input) {
   memory.set_regions(std::move(regions));
   memory.set_dirty_log(map_region(""));
   memory.set_logging(true);
-  Virtqueue queue(memory, record, kLayout, /*uses_event_index=*/record.used_index % 2 == 0);
-  FHV_CHECK(queue.start_queue().has_value());
+  Virtqueue queue(memory, kLayout, uses_event_index);
+  if (!queue.start_queue()) return;
   for (int count = 0; count < kMaxRequestCount; ++count) {
     const Result<std::optional<DescriptorChain>> chain = queue.take_chain();
     if (!chain || !*chain) return;

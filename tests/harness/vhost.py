@@ -11,8 +11,7 @@ from harness.gateway import Server
 
 GET_FEATURES, SET_FEATURES, SET_MEMORY_TABLE, SET_LOG_BASE = 1, 2, 5, 6
 SET_QUEUE_SIZE, SET_QUEUE_ADDRESSES, GET_QUEUE_BASE, SET_QUEUE_KICK, SET_QUEUE_CALL = 8, 9, 11, 12, 13
-GET_INFLIGHT_MEMORY, SET_INFLIGHT_MEMORY = 31, 32
-READ, WRITE, DISCARD, WRITE_ZEROES = 0, 1, 11, 13
+READ, WRITE, GET_ID, DISCARD, WRITE_ZEROES = 0, 1, 8, 11, 13
 OK, IO_ERROR, UNSUPPORTED, PENDING = 0, 1, 2, 0xff
 HAS_NEXT, IS_WRITABLE, IS_INDIRECT = 1, 2, 4
 LOG_ALL = 1 << 26
@@ -60,7 +59,6 @@ class FrontEnd:
         os.ftruncate(self.memory_file, MEMORY_SIZE)
         self.memory = mmap.mmap(self.memory_file, MEMORY_SIZE)
         self.kick, self.call = os.eventfd(0), os.eventfd(0)
-        self.inflight = None
         self.available_index = 0
         self.connect()
 
@@ -78,15 +76,15 @@ class FrontEnd:
         self.socket = socket.socket(socket.AF_UNIX)
         self.socket.settimeout(60)
         self.socket.connect(str(self.path))
-        self.inflight = self.inflight or self.exchange_message(GET_INFLIGHT_MEMORY,
-                                                               struct.pack("QQHHI", 0, 0, 1, QUEUE_SIZE, 0))
-        self.send_message(SET_INFLIGHT_MEMORY, *self.inflight)
         self.send_message(SET_MEMORY_TABLE, struct.pack("5Q", 1, 0, MEMORY_SIZE, 0, 0), [self.memory_file])
-        self.send_message(SET_QUEUE_SIZE, struct.pack("II", 0, QUEUE_SIZE))
-        self.send_message(SET_QUEUE_ADDRESSES,
-                          struct.pack("II4Q", 0, 0, DESCRIPTOR_ADDRESS, USED_ADDRESS, AVAILABLE_ADDRESS, USED_ADDRESS))
-        self.send_message(SET_QUEUE_CALL, bytes(8), [self.call])
-        self.send_message(SET_QUEUE_KICK, bytes(8), [self.kick])
+        self.start_queue(0, QUEUE_SIZE, DESCRIPTOR_ADDRESS, AVAILABLE_ADDRESS, USED_ADDRESS, self.kick)
+
+    def start_queue(self, index, size, descriptor_address, available_address, used_address, kick):
+        self.send_message(SET_QUEUE_SIZE, struct.pack("II", index, size))
+        self.send_message(SET_QUEUE_ADDRESSES, struct.pack("II4Q", index, 0, descriptor_address, used_address,
+                                                           available_address, used_address))
+        self.send_message(SET_QUEUE_CALL, struct.pack("Q", index), [self.call])
+        self.send_message(SET_QUEUE_KICK, struct.pack("Q", index), [kick])
         self.exchange_message(GET_FEATURES)
 
     def submit_descriptors(self, head, descriptors):
@@ -105,13 +103,13 @@ class FrontEnd:
 
     def submit_request(self, head, request_type, sector, data, data_address=None):
         """For a read, `data` is the initial content of its buffer."""
-        slot = get_slot(head)
+        slot, is_input = get_slot(head), request_type in (READ, GET_ID)
         struct.pack_into("IIQ", self.memory, slot + HEADER_OFFSET, request_type, 0, sector)
         self.memory[slot + STATUS_OFFSET] = PENDING
         self.memory[slot + DATA_OFFSET:slot + DATA_OFFSET + len(data)] = data
         self.submit_descriptors(head, [
             (slot + HEADER_OFFSET, 16, HAS_NEXT, 1),
-            (data_address or slot + DATA_OFFSET, len(data), HAS_NEXT | (IS_WRITABLE if request_type == READ else 0), 2),
+            (data_address or slot + DATA_OFFSET, len(data), HAS_NEXT | (IS_WRITABLE if is_input else 0), 2),
             (slot + STATUS_OFFSET, 1, IS_WRITABLE, 0)])
 
     def list_used_heads(self):

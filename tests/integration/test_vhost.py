@@ -46,8 +46,7 @@ def test_malformed_requests_fail_alone(cluster):
     assert FrontEnd(guest.path).read_sectors(0, BLOCK) == b"a" * BLOCK
 
 
-@pytest.mark.parametrize("is_migrated", [False, True])
-def test_restarted_gateway_completes_each_unfinished_request_once(cluster, is_migrated):
+def test_restarted_gateway_completes_each_unfinished_request_once(cluster):
     gateway, guest = start_gateway(cluster, "--retry-timeout", "60s")
     send_verb(cluster, "detach")
     guest.submit_request(1, WRITE, 0, b"a" * BLOCK)
@@ -55,8 +54,6 @@ def test_restarted_gateway_completes_each_unfinished_request_once(cluster, is_mi
     guest.submit_request(3, WRITE, 8, b"b" * BLOCK)
     guest.wait_for_completions(pending_count=2)
     gateway.kill()
-    if is_migrated:
-        guest.inflight = None  # QEMU migrates a guest whose gateway is down, and takes only the guest's memory along.
     guest.submit_request(4, WRITE, 16, b"c" * BLOCK)
     send_verb(cluster, "attach")
     gateway.start()
@@ -68,6 +65,24 @@ def test_restarted_gateway_completes_each_unfinished_request_once(cluster, is_mi
     guest.socket.close()
     guest.connect()
     assert guest.read_sectors(0, 3 * BLOCK) == b"a" * BLOCK + b"b" * BLOCK + b"c" * BLOCK
+
+
+def test_full_queue_does_not_starve_another(cluster):
+    _, guest = start_gateway(cluster, "--retry-timeout", "10m")
+    send_verb(cluster, "detach")
+    # Every descriptor of a second queue refers to one indirect table, with a read that waits for the disk.
+    queue_size, slot = 1024, vhost.get_slot(vhost.QUEUE_SIZE)
+    descriptor_address, available_address, used_address = (slot + offset for offset in (0x4000, 0x8000, 0xc000))
+    struct.pack_into("QIHH" * 2, guest.memory, slot, slot + vhost.HEADER_OFFSET, 16, vhost.HAS_NEXT, 1,
+                     slot + vhost.DATA_OFFSET, BLOCK + 1, vhost.IS_WRITABLE, 0)
+    for head in range(queue_size):
+        struct.pack_into("QIHH", guest.memory, descriptor_address + 16 * head, slot, 32, vhost.IS_INDIRECT, 0)
+    struct.pack_into(f"HH{queue_size}H", guest.memory, available_address, 0, queue_size, *range(queue_size))
+    guest.start_queue(1, queue_size, descriptor_address, available_address, used_address, os.eventfd(0))
+    wait_until(lambda: struct.unpack_from("I", guest.memory, used_address + 8 * 512)[0], "the 512th placeholder")
+    assert guest.execute_request(vhost.GET_ID, 0, bytes(20)) == OK
+    send_verb(cluster, "attach")
+    wait_until(lambda: struct.unpack_from("H", guest.memory, used_address + 2)[0] == queue_size, "every read")
 
 
 def test_refusal_reaches_the_guest_without_a_retry_timeout(cluster):

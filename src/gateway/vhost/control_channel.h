@@ -32,8 +32,6 @@ enum class MessageType : std::uint32_t {
   set_back_end_channel = 21,
   get_configuration = 24,
   set_configuration = 25,
-  get_inflight_memory = 31,
-  set_inflight_memory = 32,
 };
 
 struct ControlMessage {

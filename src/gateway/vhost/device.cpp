@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <linux/virtio_config.h>
-#include <sys/mman.h>
 
 #include <map>
 
@@ -23,9 +22,9 @@ constexpr std::uint64_t kEventIndex = 1ULL << VIRTIO_RING_F_EVENT_IDX;
 constexpr std::uint64_t kTransportFeatures =
     kLogAll | kHasProtocolFeatures | kEventIndex | 1ULL << VIRTIO_RING_F_INDIRECT_DESC | 1ULL << VIRTIO_F_VERSION_1;
 constexpr std::uint64_t kMultipleQueues = 1 << 0, kSharedLog = 1 << 1, kAcknowledgements = 1 << 3,
-                        kBackEndChannel = 1 << 5, kConfiguration = 1 << 9, kInflightMemory = 1 << 12;
+                        kBackEndChannel = 1 << 5, kConfiguration = 1 << 9;
 constexpr std::uint64_t kProtocolFeatures =
-    kMultipleQueues | kSharedLog | kAcknowledgements | kBackEndChannel | kConfiguration | kInflightMemory;
+    kMultipleQueues | kSharedLog | kAcknowledgements | kBackEndChannel | kConfiguration;
 constexpr std::uint64_t kQueueIndexMask = 0xff, kHasNoDescriptor = 0x100;
 static_assert(kQueueIndexMask + 1 == kMaxQueueCount);
 constexpr std::size_t kMaxConfigurationSize = 256;
@@ -43,11 +42,6 @@ struct RegionDescription {
 };
 struct FileRange {
   std::uint64_t size, offset;
-};
-struct InflightDescription {
-  FileRange range;
-  std::uint16_t queue_count, queue_size;
-  std::uint32_t padding;
 };
 struct ConfigurationRange {
   std::uint32_t offset, size, flags;
@@ -93,7 +87,6 @@ class Device {
     QueueLayout layout;
     std::uint16_t base = 0;
     UniqueDescriptor call;
-    std::unique_ptr<InflightRecord> private_record;  // For a front end that shares no inflight memory.
     std::optional<QueueServer> server;
   };
 
@@ -130,10 +123,6 @@ class Device {
       }
       case get_configuration:
         return read_configuration(message);
-      case get_inflight_memory:
-        return create_inflight_memory(message);
-      case set_inflight_memory:
-        return omit_reply(map_inflight_memory(message));
       // A queue runs from its kick to get_queue_base, as older front ends expect. The configuration has no writable
       // field.
       case set_queue_enabled:
@@ -189,7 +178,7 @@ class Device {
     return make_error(ErrorCode::invalid_argument, "queue index {} exceeds {}", index, kMaxQueueCount - 1);
   }
 
-  // A migration takes no inflight memory along, so a queue stops only without a request in progress.
+  // A queue stops only without a request in progress, which could otherwise take effect after a migration.
   Task<Status> drain_queue(const ControlMessage& message) {
     FHV_TRY_VALUE(co_return, state, message.parse_payload<QueueState>());
     FHV_TRY_VALUE(co_return, queue, find_queue(state.index));
@@ -200,7 +189,7 @@ class Device {
     co_return Status();
   }
 
-  // A queue that starts takes its position from the used ring and the inflight record, since the front end's base is
+  // A queue that starts takes its position from the used ring and its placeholders, since the front end's base is
   // wrong after a crash of the gateway.
   Reply handle_queue_state(const ControlMessage& message) {
     FHV_TRY_VALUE(return, state, message.parse_payload<QueueState>());
@@ -237,14 +226,7 @@ class Device {
 
   Status start_queue(std::size_t index, Queue& queue, UniqueDescriptor kick) {
     if (queue.server) return make_error(ErrorCode::invalid_argument, "queue {} has started already", index);
-    const std::span<char> shared_records = inflight_memory_.get_bytes();
-    InflightRecord* record = nullptr;
-    if (index < shared_records.size() / sizeof(InflightRecord)) {
-      record = reinterpret_cast<InflightRecord*>(shared_records.data()) + index;
-    } else {
-      record = (queue.private_record = std::make_unique<InflightRecord>()).get();
-    }
-    Virtqueue virtqueue(resources_.memory, *record, queue.layout, (features_ & kEventIndex) != 0);
+    Virtqueue virtqueue(resources_.memory, queue.layout, (features_ & kEventIndex) != 0);
     FHV_TRY(return, virtqueue.start_queue());
     queue.server.emplace(resources_, std::move(virtqueue), std::move(kick), queue.call);
     return {};
@@ -261,33 +243,6 @@ class Device {
     return ControlReply{make_reply(range).payload + configuration.substr(range.offset, range.size)};
   }
 
-  static Reply create_inflight_memory(const ControlMessage& message) {
-    FHV_TRY_VALUE(return, description, message.parse_payload<InflightDescription>());
-    description.range = {std::min<std::size_t>(description.queue_count, kMaxQueueCount) * sizeof(InflightRecord), 0};
-    ControlReply reply = make_reply(description);
-    reply.descriptor = UniqueDescriptor(::memfd_create("fhv-inflight", MFD_CLOEXEC | MFD_ALLOW_SEALING));
-    if (!reply.descriptor || ::ftruncate(reply.descriptor.get(), static_cast<off_t>(description.range.size)) != 0 ||
-        ::fcntl(reply.descriptor.get(), F_ADD_SEALS, F_SEAL_SHRINK) != 0)
-      return make_system_error(errno, "create the inflight memory");
-    return reply;
-  }
-
-  Status map_inflight_memory(ControlMessage& message) {
-    FHV_TRY_VALUE(return, range, message.parse_payload<FileRange>());
-    if (has_running_queue() || range.offset % alignof(InflightRecord) != 0) {
-      return make_error(ErrorCode::invalid_argument,
-                        "the inflight memory at offset {} is misaligned, or arrives while a queue runs", range.offset);
-    }
-    FHV_TRY_VALUE(return, file, message.take_descriptor());
-    FHV_TRY_VALUE(return, mapping, SharedMapping::map_file(file.get(), range.offset, range.size));
-    inflight_memory_ = std::move(mapping);
-    return {};
-  }
-
-  bool has_running_queue() const {
-    return std::ranges::any_of(queues_, [](const auto& entry) { return entry.second.server.has_value(); });
-  }
-
   // A front end that has reconnected reads no configuration by itself, although the disk can have grown meanwhile.
   // QEMU 7 mixes up its replies if this arrives while it awaits one, so the socket must have been idle.
   Task<> announce_growth() {
@@ -295,7 +250,8 @@ class Device {
       co_await sleep_for(kGrowthPollInterval);
       co_await resources_.disk.follow_growth();
       const bool is_idle = last_message_time_ <= get_time() - kGrowthPollInterval;
-      if (announced_size_ == resources_.disk.get_size() || !back_end_channel_ || !is_idle || !has_running_queue())
+      if (announced_size_ == resources_.disk.get_size() || !back_end_channel_ || !is_idle ||
+          resources_.running_queue_count == 0)
         continue;
       if (send_configuration_change(back_end_channel_.get())) announced_size_ = resources_.disk.get_size();
     }
@@ -306,7 +262,6 @@ class Device {
   Instant last_message_time_ = Instant::max();  // The maximum during a message.
   std::uint64_t features_ = 0;
   std::uint64_t announced_size_ = 0;
-  SharedMapping inflight_memory_;
   DeviceResources resources_;
   std::map<std::size_t, Queue> queues_;
 };

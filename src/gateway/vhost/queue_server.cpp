@@ -7,12 +7,12 @@
 #include "base/log.h"
 #include "base/metrics.h"
 #include "base/try.h"
-#include "io/scoped_amount.h"
 
 namespace fhv::vhost {
 namespace {
 
-// Per device. Further requests wait in the guest's memory.
+// Per device. Beyond them, a queue gets only its equal share, so the device has at most about twice as much. Further
+// requests wait in the guest's memory.
 constexpr std::size_t kMaxRequestCount = 512;
 constexpr std::size_t kMaxBufferedBytes = 32 * kMiB;
 constexpr std::size_t kMaxBatchSize = 128;  // Then the thread's other queues get their turn.
@@ -48,16 +48,26 @@ void signal_event(const UniqueDescriptor& call) {
 
 QueueServer::QueueServer(DeviceResources& resources, Virtqueue queue, UniqueDescriptor kick,
                          const UniqueDescriptor& call)
-    : resources_(resources), queue_(std::move(queue)), kick_(std::move(kick)), call_(call) {
+    : resources_(resources),
+      running_queue_(resources.running_queue_count, 1, resources.changed),
+      queue_(std::move(queue)),
+      kick_(std::move(kick)),
+      call_(call) {
   signal_event(call_);  // The previous server can have ended between a completion and its notification.
   notifier_.spawn(send_notifications());
   receiver_.spawn(take_requests());
 }
 
+bool QueueServer::exceeds_share(std::size_t device_amount, std::size_t queue_amount, std::size_t limit) const {
+  return device_amount >= limit && queue_amount >= limit / resources_.running_queue_count;
+}
+
 // The kick is never read: each write to an eventfd is an edge, and its counter has 64 bits.
 Task<> QueueServer::take_requests() {
   for (std::size_t batch_size = 0; !is_draining_ || queue_.has_unfinished_requests();) {
-    if (resources_.request_count >= kMaxRequestCount || !resources_.memory.is_writable()) {
+    // A new request would overtake those that wait for a buffer.
+    if (exceeds_share(resources_.request_count, request_count_, kMaxRequestCount) || buffer_waiter_count_ != 0 ||
+        !resources_.memory.is_writable()) {
       co_await resources_.changed.wait();
       continue;
     }
@@ -72,6 +82,7 @@ Task<> QueueServer::take_requests() {
 
 Task<> QueueServer::serve_request(DescriptorChain chain) {
   const ScopedAmount counter(resources_.request_count, 1, resources_.changed);
+  const ScopedAmount queue_counter(request_count_, 1, resources_.changed);
   const Result<BlockRequest> request = parse_request(resources_.memory, chain);
   Result<Bytes> reply = request ? Result<Bytes>() : std::unexpected(request.error());
   if (request) reply = co_await execute_request(chain, *request);
@@ -89,7 +100,12 @@ Task<Result<Bytes>> QueueServer::execute_request(const DescriptorChain& chain, B
   if (request.type == get_id) co_return format_serial_number(fmt::format("{:016x}", disk.get_volume_id().value));
   if (request.type == flush || request.length == 0) co_return Bytes();
   const std::size_t buffer_size = request.type == zero ? 0 : request.length;
-  while (buffer_size != 0 && resources_.buffered_bytes >= kMaxBufferedBytes) co_await resources_.changed.wait();
+  const auto must_wait = [&] { return exceeds_share(resources_.buffered_bytes, buffered_bytes_, kMaxBufferedBytes); };
+  if (buffer_size != 0 && must_wait()) {
+    const ScopedAmount waiter(buffer_waiter_count_, 1, resources_.changed);
+    while (must_wait()) co_await resources_.changed.wait();
+  }
+  const ScopedAmount queue_buffer(buffered_bytes_, buffer_size, resources_.changed);
   const ScopedAmount buffer(resources_.buffered_bytes, buffer_size, resources_.changed);
   if (request.type == read) co_return co_await disk.read_range(request.offset, request.length);
   std::optional<Bytes> data;

@@ -3,6 +3,7 @@
 #include "gateway/vhost/block_request.h"
 #include "gateway/vhost/disk_access.h"
 #include "io/event_loop.h"
+#include "io/scoped_amount.h"
 
 namespace fhv::vhost {
 
@@ -10,6 +11,7 @@ namespace fhv::vhost {
 struct DeviceResources {
   DiskAccess& disk;
   GuestMemory memory;
+  std::size_t running_queue_count = 0;
   std::size_t request_count = 0;   // In progress.
   std::size_t buffered_bytes = 0;  // Their data.
   Signal changed;                  // A request has ended, or the memory has become writable.
@@ -27,12 +29,17 @@ class QueueServer {
   Task<> drain_queue();
 
  private:
+  bool exceeds_share(std::size_t device_amount, std::size_t queue_amount, std::size_t limit) const;
   Task<> take_requests();
   Task<> serve_request(DescriptorChain chain);
   Task<Result<Bytes>> execute_request(const DescriptorChain& chain, BlockRequest request);
   Task<> send_notifications();
 
   DeviceResources& resources_;
+  const ScopedAmount running_queue_;
+  std::size_t request_count_ = 0;  // This queue's part of those of `resources_`.
+  std::size_t buffered_bytes_ = 0;
+  std::size_t buffer_waiter_count_ = 0;
   Virtqueue queue_;
   WatchedDescriptor kick_;
   const UniqueDescriptor& call_;

@@ -24,14 +24,11 @@ std::size_t get_used_offset(std::size_t entry) { return kEntriesOffset + entry *
 // It exceeds the length of every completion. A later release must recognize it.
 std::uint32_t get_placeholder_length(std::uint16_t index) { return 0xf4170000 | index; }
 
+// The id of a placeholder that is being exchanged with the first one. Its upper half has the head of that one, plus 1.
+std::uint32_t make_exchange_id(std::uint16_t head, std::uint16_t first_head) { return head | (first_head + 1U) << 16; }
+
 std::atomic_ref<std::uint16_t> get_field(const MappedRange& ring, std::size_t offset) {
   return std::atomic_ref(*reinterpret_cast<std::uint16_t*>(ring.data + offset));
-}
-
-// The next process must see the record's stores in program order, wherever this one is killed.
-template <typename T>
-void store_in_order(T& field, T value) {
-  std::atomic_ref(field).store(value, std::memory_order_release);
 }
 
 }  // namespace
@@ -41,45 +38,60 @@ Status Virtqueue::map_rings() {
     return make_error(ErrorCode::invalid_argument, "queue size {} is not a power of 2 up to {}", layout_.size,
                       kMaxQueueSize);
   }
-  const auto map_ring = [&](MappedRange& ring, std::uint64_t address, std::size_t length) -> Status {
+  const auto map_ring = [&](MappedRange& ring, std::uint64_t address, std::size_t length,
+                            std::size_t alignment) -> Status {
     const std::optional<MappedRange> range = memory_.find_front_end_range(address, length);
-    if (!range || reinterpret_cast<std::uintptr_t>(range->data) % alignof(std::uint16_t) != 0)
+    if (!range || reinterpret_cast<std::uintptr_t>(range->data) % alignment != 0)
       return make_error(ErrorCode::invalid_argument, "the ring at {:#x} is misaligned or outside the memory", address);
     ring = *range;
     return {};
   };
-  FHV_TRY(return, map_ring(descriptors_, layout_.descriptor_address, layout_.size * sizeof(vring_desc)));
-  FHV_TRY(return, map_ring(available_, layout_.available_address, get_available_offset(layout_.size + 1)));
-  return map_ring(used_, layout_.used_address, get_used_offset(layout_.size) + sizeof(std::uint16_t));
+  FHV_TRY(return, map_ring(descriptors_, layout_.descriptor_address, layout_.size * sizeof(vring_desc),
+                           VRING_DESC_ALIGN_SIZE));
+  FHV_TRY(return, map_ring(available_, layout_.available_address, get_available_offset(layout_.size + 1),
+                           VRING_AVAIL_ALIGN_SIZE));
+  return map_ring(used_, layout_.used_address, get_used_offset(layout_.size) + sizeof(std::uint16_t),
+                  VRING_USED_ALIGN_SIZE);
 }
 
 Status Virtqueue::start_queue() {
   FHV_TRY(return, map_rings());
   notified_used_index_ = used_index_ = get_field(used_, kIndexOffset).load();
-  if (record_.used_index != used_index_)
-    store_in_order<std::uint8_t>(record_.is_inflight[record_.last_completed_head % kMaxQueueSize], 0);
-  store_in_order(record_.used_index, used_index_);
+  placeholder_heads_.resize(layout_.size);
+  placeholder_indexes_.resize(layout_.size);
   load_placeholders();
-  for (std::uint32_t head = 0; head < layout_.size; ++head) {
-    if (record_.is_inflight[head] != 0) unfinished_heads_.push_back(head);
+  next_available_index_ = used_index_;
+  for (const std::uint16_t head : unfinished_heads_) {
+    FHV_TRY(return, mark_in_progress(head));
+    ++next_available_index_;
   }
-  next_available_index_ = used_index_ + unfinished_heads_.size();
   return {};
 }
 
-// A record that is not new already has every placeholder's head.
 void Virtqueue::load_placeholders() {
-  placeholder_heads_.resize(layout_.size);
-  placeholder_indexes_.resize(layout_.size);
   const std::uint16_t submitted_count = get_field(available_, kIndexOffset).load() - used_index_;
+  // The first entry can be a completion that was not published. complete_chain has then stored the event index.
+  const std::uint16_t taken_count = get_field(used_, get_used_offset(layout_.size)).load() - used_index_;
+  const bool is_first_taken = taken_count != 0 && taken_count <= submitted_count;
   for (std::uint32_t count = 0; count < std::min<std::uint32_t>(submitted_count, layout_.size); ++count) {
     const std::uint16_t index = used_index_ + count;
     vring_used_elem entry{};
     std::memcpy(&entry, used_.data + get_used_offset(index % layout_.size), sizeof entry);
     std::atomic_signal_fence(std::memory_order_seq_cst);  // As in GuestMemory::read_bytes.
-    if (entry.len == get_placeholder_length(index) && entry.id < layout_.size)
-      store_in_order<std::uint8_t>(record_.is_inflight[entry.id], 1);
+    if (entry.len != get_placeholder_length(index) && (count != 0 || !is_first_taken)) return;
+    unfinished_heads_.push_back(entry.id);
+    if (entry.id >> 16 != 0) unfinished_heads_.front() = (entry.id >> 16) - 1;
   }
+}
+
+// Gives `head` the placeholder at `next_available_index_`, without storing it.
+Status Virtqueue::mark_in_progress(std::uint16_t head) {
+  if (head >= layout_.size || placeholder_indexes_[head]) {
+    return make_error(ErrorCode::invalid_argument, "descriptor {} is in use, or outside the queue of size {}", head,
+                      layout_.size);
+  }
+  placeholder_indexes_[head] = next_available_index_;
+  return {};
 }
 
 void Virtqueue::store_placeholder(std::uint16_t index, std::uint16_t head) {
@@ -89,7 +101,7 @@ void Virtqueue::store_placeholder(std::uint16_t index, std::uint16_t head) {
 }
 
 Result<std::optional<DescriptorChain>> Virtqueue::take_chain() {
-  // start_queue cannot store them, since it can precede the dirty log.
+  // start_queue cannot store them, since it can precede the dirty log. In this order, they finish an exchange.
   if (!std::exchange(has_stored_placeholders_, true)) {
     std::uint16_t index = used_index_;
     for (const std::uint16_t head : unfinished_heads_) store_placeholder(index++, head);
@@ -106,11 +118,7 @@ Result<std::optional<DescriptorChain>> Virtqueue::take_chain() {
       if (available_index.load() == next_available_index_) return std::nullopt;
     }
     chain.head = get_field(available_, get_available_offset(next_available_index_ % layout_.size)).load();
-    if (chain.head >= layout_.size || record_.is_inflight[chain.head] != 0) {
-      return make_error(ErrorCode::invalid_argument, "descriptor {} is in use, or outside the queue of size {}",
-                        chain.head, layout_.size);
-    }
-    store_in_order<std::uint8_t>(record_.is_inflight[chain.head], 1);
+    FHV_TRY(return, mark_in_progress(chain.head));
     store_placeholder(next_available_index_++, chain.head);
   }
   if (!read_chain(chain)) chain = {.head = chain.head};
@@ -145,13 +153,14 @@ bool Virtqueue::read_chain(DescriptorChain& chain) const {
 }
 
 void Virtqueue::complete_chain(std::uint16_t head, std::uint32_t written_size) {
-  if (placeholder_indexes_[head] != used_index_)
-    store_placeholder(placeholder_indexes_[head], placeholder_heads_[used_index_ % layout_.size]);
+  const std::uint16_t index = *std::exchange(placeholder_indexes_[head], std::nullopt);
+  const std::uint16_t first_head = placeholder_heads_[used_index_ % layout_.size];
+  // The used ring has this field even without the feature, and the guest then ignores it.
+  store_used_field(get_used_offset(layout_.size), next_available_index_);
+  if (index != used_index_) store_used_entry(index, make_exchange_id(first_head, head), get_placeholder_length(index));
   store_used_entry(used_index_, head, written_size);
-  store_in_order(record_.last_completed_head, head);
+  if (index != used_index_) store_placeholder(index, first_head);
   store_used_field(kIndexOffset, ++used_index_);
-  store_in_order<std::uint8_t>(record_.is_inflight[head], 0);
-  store_in_order(record_.used_index, used_index_);
 }
 
 bool Virtqueue::consume_notification() {
@@ -162,11 +171,12 @@ bool Virtqueue::consume_notification() {
   return vring_need_event(event_index, used_index_, previous_index) != 0;
 }
 
-void Virtqueue::store_used_entry(std::uint16_t index, std::uint16_t head, std::uint32_t length) {
-  const vring_used_elem entry{head, length};
+// The length makes a placeholder valid, so it is stored last.
+void Virtqueue::store_used_entry(std::uint16_t index, std::uint32_t id, std::uint32_t length) {
   const std::size_t offset = get_used_offset(index % layout_.size);
-  std::atomic_signal_fence(std::memory_order_seq_cst);  // A placeholder must not precede its flag in the record.
-  std::memcpy(used_.data + offset, &entry, sizeof entry);
+  auto& entry = *reinterpret_cast<vring_used_elem*>(used_.data + offset);
+  std::atomic_ref(entry.id).store(id, std::memory_order_release);
+  std::atomic_ref(entry.len).store(length, std::memory_order_release);
   memory_.mark_dirty({used_.guest_address + offset, sizeof entry});
 }
 

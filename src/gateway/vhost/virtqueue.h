@@ -2,8 +2,9 @@
 
 // The device's side of a split virtqueue (Virtio 1.2, section 2.7).
 //
-// Each request in progress has a placeholder in the used ring, beyond its index, where the guest does not read. A
-// migration copies those but not the InflightRecord, and a gateway that has crashed cannot drain the queue before it.
+// Each request in progress has a placeholder in the used ring, beyond its index, where the guest does not read. The
+// guest's memory is all that a restart of the gateway or a migration keeps. After every single store, it shows which
+// requests have been taken and not completed, so the process can be killed anywhere.
 
 #include <deque>
 #include <vector>
@@ -13,15 +14,6 @@
 namespace fhv::vhost {
 
 inline constexpr std::uint32_t kMaxQueueSize = 1024;
-
-// Which requests of a queue have been taken and not completed. The front end keeps this memory for the next gateway
-// process, possibly of a later release, so its layout is fixed. It starts as zeros.
-struct InflightRecord {
-  // If the used ring's index differs, a completion of `last_completed_head` was interrupted after its publication.
-  std::uint16_t used_index;
-  std::uint16_t last_completed_head;
-  std::uint8_t is_inflight[kMaxQueueSize];  // NOLINT(modernize-avoid-c-arrays): by the index of the head descriptor.
-};
 
 struct QueueLayout {
   std::uint32_t size = 0;
@@ -40,11 +32,12 @@ struct DescriptorChain {
 
 class Virtqueue {
  public:
-  // `memory` and `record` must outlive this.
-  Virtqueue(GuestMemory& memory, InflightRecord& record, const QueueLayout& layout, bool uses_event_index)
-      : memory_(memory), record_(record), layout_(layout), uses_event_index_(uses_event_index) {}
+  // `memory` must outlive this.
+  Virtqueue(GuestMemory& memory, const QueueLayout& layout, bool uses_event_index)
+      : memory_(memory), layout_(layout), uses_event_index_(uses_event_index) {}
 
-  // Continues where the previous user of the rings and the record has ended, and takes its unfinished requests again.
+  // Continues where the previous user of the rings has ended, and takes its unfinished requests again. Fails if the
+  // guest has corrupted their placeholders.
   Status start_queue();
   // Must follow each change of the memory's regions. After a failure, the object must not be used.
   Status map_rings();
@@ -63,12 +56,12 @@ class Virtqueue {
  private:
   bool read_chain(DescriptorChain& chain) const;
   void load_placeholders();
+  Status mark_in_progress(std::uint16_t head);
   void store_placeholder(std::uint16_t index, std::uint16_t head);
-  void store_used_entry(std::uint16_t index, std::uint16_t head, std::uint32_t length);
+  void store_used_entry(std::uint16_t index, std::uint32_t id, std::uint32_t length);
   void store_used_field(std::size_t offset, std::uint16_t value);
 
   GuestMemory& memory_;
-  InflightRecord& record_;
   const QueueLayout layout_;
   const bool uses_event_index_;
   MappedRange descriptors_, available_, used_;
@@ -78,8 +71,8 @@ class Virtqueue {
   std::deque<std::uint16_t> unfinished_heads_;
   bool has_stored_placeholders_ = false;
   // Private copies, since the guest can overwrite the placeholders.
-  std::vector<std::uint16_t> placeholder_heads_;    // By the used ring's entry.
-  std::vector<std::uint16_t> placeholder_indexes_;  // By head.
+  std::vector<std::uint16_t> placeholder_heads_;                   // By the used ring's entry.
+  std::vector<std::optional<std::uint16_t>> placeholder_indexes_;  // By head, for those in progress.
 };
 
 }  // namespace fhv::vhost
