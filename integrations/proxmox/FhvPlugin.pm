@@ -12,7 +12,7 @@ use Fcntl ();
 use File::Basename qw(dirname);
 use File::Path qw(make_path);
 use JSON::PP qw(decode_json);
-use List::Util qw(any min sum0);
+use List::Util qw(any max min sum0);
 use POSIX ();
 use Time::HiRes qw(sleep);
 
@@ -72,6 +72,10 @@ sub list_devices ($scfg, $disk_name) {
 sub list_snapshot_names ($scfg, $image) {
     my $snapshots = run_fhv($scfg, 'snapshot', 'list', format_disk_name($scfg, $image))->{snapshots};
     return map { $_->{name} =~ /\A([A-Za-z0-9._:-]+)\z/ } $snapshots->@*;
+}
+
+sub has_disk ($scfg, $image) {
+    return run_fhv_ignoring('not_found', $scfg, 'volume', 'show', format_disk_name($scfg, $image));
 }
 
 sub create_disk ($scfg, $image, @options) {
@@ -175,11 +179,8 @@ sub list_images ($class, $storeid, $scfg, $vmid = undef, $volume_ids = undef, $c
 
 # It looks up single names, since a listing scans the cluster.
 sub find_free_diskname ($class, $storeid, $scfg, $vmid, @) {
-    my $is_used = sub ($image) {
-        return run_fhv_ignoring('not_found', $scfg, 'volume', 'show', format_disk_name($scfg, $image));
-    };
     for my $index (0 .. $MAX_DISK_INDEX) {
-        return "vm-$vmid-disk-$index" if !any { $is_used->("$_-$vmid-disk-$index") } qw(vm base);
+        return "vm-$vmid-disk-$index" if !any { has_disk($scfg, "$_-$vmid-disk-$index") } qw(vm base);
     }
     die "guest $vmid has every disk index up to $MAX_DISK_INDEX in storage '$storeid'\n";
 }
@@ -191,16 +192,23 @@ sub alloc_image ($class, $storeid, $scfg, $vmid, $format, $image, $size_kib, @) 
 }
 
 sub free_image ($class, $storeid, $scfg, $image, @) {
-    $class->deactivate_volume($storeid, $scfg, $image);
-    $class->volume_snapshot_delete($scfg, $storeid, $image, $_) for list_snapshot_names($scfg, $image);
-    run_fhv($scfg, 'volume', 'delete', format_disk_name($scfg, $image));
+    $class->deactivate_volume($storeid, $scfg, $image, $_) for undef, list_snapshot_names($scfg, $image);
+    run_fhv($scfg, 'volume', 'delete', format_disk_name($scfg, $image), '--with-snapshots');
     return;
 }
 
 # Disks cannot be renamed, so the template is a clone. The original is deleted last.
+#
+# The template of an interrupted attempt can be outdated, and an existing template can be in use, so each attempt takes
+# the next of the names NAME, NAME.1, NAME.2 and so on. Once the original is gone, the last of them is the result.
 sub create_base ($class, $storeid, $scfg, $image, @) {
     die "image '$image' is already a template\n" if ($class->parse_volname($image))[5];
-    my $template = $image =~ s/\Avm-/base-/r;
+    my $first_template = $image =~ s/\Avm-/base-/r;
+    my $format_template = sub ($index) { $index == 0 ? $first_template : "$first_template.$index" };
+    my @volume_ids = map { $_->{volid} } $class->list_images($storeid, $scfg)->@*;
+    my $last_index = max(-1, map { /:\Q$first_template\E(?:\.([1-9]\d*))?\z/ ? $1 // 0 : () } @volume_ids);
+    return $format_template->($last_index) if $last_index >= 0 && !has_disk($scfg, $image);
+    my $template = $format_template->($last_index + 1);
     my $source = format_disk_name($scfg, $image, $CLONE_SOURCE);
     $class->deactivate_volume($storeid, $scfg, $image);
     run_fhv_ignoring('not_found', $scfg, 'snapshot', 'delete', $source);    # Of an interrupted attempt.

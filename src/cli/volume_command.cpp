@@ -117,8 +117,10 @@ Task<Status> run_delete(const Arguments& arguments, Transport& transport) {
     co_return make_error(ErrorCode::invalid_argument, "--id {:?} must be the hexadecimal id of the only named volume",
                          id_text);
   }
+  DeletionMode mode = arguments.has_value("--with-snapshots") ? DeletionMode::with_snapshots : DeletionMode::plain;
+  if (arguments.has_value("--force")) mode = DeletionMode::forced;
   co_return co_await delete_in_order(arguments, names, [&](std::size_t index) {
-    return delete_user_volume(transport, names[index], arguments.has_value("--force"), get_initiator(), id);
+    return delete_user_volume(transport, names[index], mode, get_initiator(), id);
   });
 }
 
@@ -208,11 +210,11 @@ const CommandRegistration kAcceptLoss({
 const CommandRegistration kDelete({
     .name = "volume delete",
     .summary = "Delete volumes and their data, stopping at the first failure",
-    .parameters = {{.name = "NAME", .help = "The volumes", .is_required = true, .is_repeated = true},
-                   {.name = "--force",
-                    .help = "Also if a client may use it, or it has snapshots",
-                    .type = ValueType::flag},
-                   {.name = "--id", .help = "The volume's id, needed if several volumes have the name"}},
+    .parameters =
+        {{.name = "NAME", .help = "The volumes", .is_required = true, .is_repeated = true},
+         {.name = "--with-snapshots", .help = "Also if it has snapshots, unless one is open", .type = ValueType::flag},
+         {.name = "--force", .help = "Also if a client may use it, or it has snapshots", .type = ValueType::flag},
+         {.name = "--id", .help = "The volume's id, needed if several volumes have the name"}},
     .run = run_with_transport<run_delete>,
 });
 

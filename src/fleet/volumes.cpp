@@ -100,7 +100,7 @@ Error add_retirement_remedy(Error error, const LocatedVolume& located) {
 }
 
 // Appends to `reservations` those that it makes for the volume's name.
-Task<Status> send_deletion(Transport& transport, LocatedVolume located, std::string initiator, bool deletes_snapshots,
+Task<Status> send_deletion(Transport& transport, LocatedVolume located, std::string initiator, DeletionMode mode,
                            std::vector<NameEntry>& reservations) {
   const VolumeProperties properties = located.get_configuration().properties;
   // The records of a lost disk's clients are lost too.
@@ -112,7 +112,8 @@ Task<Status> send_deletion(Transport& transport, LocatedVolume located, std::str
   for (bool is_name_reserved = false;; is_name_reserved = true) {
     const Result<VolumeStatus> reply = co_await send_owner_verb(transport, located, [&](VerbRequest& request) {
       request.verb = Verb::erase;
-      request.deletes_snapshots = deletes_snapshots;
+      request.deletes_snapshots = mode != DeletionMode::plain;
+      request.checks_clients = mode != DeletionMode::forced;
       request.is_name_reserved = is_name_reserved;
       request.initiator = initiator;
     });
@@ -125,10 +126,9 @@ Task<Status> send_deletion(Transport& transport, LocatedVolume located, std::str
 }
 
 Task<Status> delete_located_volume(Transport& transport, LocatedVolume located, std::string initiator,
-                                   bool deletes_snapshots = false) {
+                                   DeletionMode mode = DeletionMode::plain) {
   std::vector<NameEntry> reservations;
-  const Status status =
-      co_await send_deletion(transport, std::move(located), std::move(initiator), deletes_snapshots, reservations);
+  const Status status = co_await send_deletion(transport, std::move(located), std::move(initiator), mode, reservations);
   // After `not_found`, another caller has deleted the disk, possibly without a reservation.
   if (status || is_outcome_unknown(status.error().code) || status.error().code == ErrorCode::not_found)
     co_return status;
@@ -494,7 +494,7 @@ Task<Status> delete_unreported_volume(Transport& transport, std::string name, st
 }
 
 Task<Status> delete_volume(Transport& transport, std::string name, std::string initiator, VolumeId expected_id,
-                           bool deletes_snapshots) {
+                           DeletionMode mode) {
   Result<LocatedVolume> located = co_await find_unique_volume(transport, name, expected_id);
   if (!located && located.error().code == ErrorCode::not_found && !expected_id) {
     co_return co_await delete_unreported_volume(transport, name, initiator, std::move(located.error()));
@@ -507,9 +507,9 @@ Task<Status> delete_volume(Transport& transport, std::string name, std::string i
   FHV_TRY(co_return, co_await record_name_state(transport, located->view.nodes, located->get_configuration(),
                                                 NameState::deleting));
   // Otherwise the root's owner refuses unless the bucket is closed, or no key opens it.
-  if (has_range_shards(properties) && deletes_snapshots)
+  if (has_range_shards(properties) && mode == DeletionMode::forced)
     FHV_TRY(co_return, co_await close_serving_ranges(transport, *located));
-  FHV_TRY(co_return, co_await delete_located_volume(transport, *located, initiator, deletes_snapshots));
+  FHV_TRY(co_return, co_await delete_located_volume(transport, *located, initiator, mode));
   const Status recorded =
       co_await record_name_state(transport, located->view.nodes, located->get_configuration(), NameState::deleted);
   if (!recorded) {

@@ -81,14 +81,19 @@ Task<Result<LocatedVolume>> inspect_volume(Transport& transport, std::string nam
 // Yields the current configuration with its history, from any member that holds it.
 Task<Result<Configuration>> fetch_history(Transport& transport, const VolumeView& volume);
 
+enum class DeletionMode : std::uint8_t {
+  plain,           // Fails with `busy` if the volume has a snapshot or a client.
+  with_snapshots,  // Fails with `busy` if it has a client.
+  forced,
+};
+
 // The following operations are sent to the owner, and retried for up to 10 s while the generation changes.
 // A volume whose copies are both retired can be deleted too, if every node other than its copies answers.
 // So can the shards of a root of which no record is left, if every node answers.
 // The root is deleted first, and an orchestrator deletes the shards that this call does not reach.
-// It selects the volume as find_unique_volume does. Without `deletes_snapshots`, it fails with `busy` if the volume has
-// any.
+// It selects the volume as find_unique_volume does.
 Task<Status> delete_volume(Transport& transport, std::string name, std::string initiator, VolumeId expected_id = {},
-                           bool deletes_snapshots = false);
+                           DeletionMode mode = DeletionMode::plain);
 // The part of that for a name that find_volume did not find. Yields `absence` if there is nothing to delete.
 Task<Status> delete_unreported_volume(Transport& transport, std::string name, std::string initiator, Error absence);
 // True if both copies are retired.

@@ -109,8 +109,9 @@ ApiHandler::Response ApiHandler::patch_volume(ApiRequest& request) {
 ApiHandler::Response ApiHandler::delete_volume(ApiRequest& request) {
   const bool is_forced = request.query.read_flag("force").value_or(false);
   FHV_TRY(co_return, request.query.finish());
-  FHV_TRY(co_return, co_await delete_user_volume(transport_, request.parameters[0], is_forced, request.initiator,
-                                                 request.volume_id));
+  FHV_TRY(co_return, co_await delete_user_volume(transport_, request.parameters[0],
+                                                 is_forced ? DeletionMode::forced : DeletionMode::plain,
+                                                 request.initiator, request.volume_id));
   co_return ApiReply{dump_json({{"deleted", request.parameters}})};
 }
 

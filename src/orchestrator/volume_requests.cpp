@@ -12,6 +12,7 @@
 #include "fleet/names.h"
 #include "fleet/reserved_names.h"
 #include "fleet/scan.h"
+#include "fleet/snapshots.h"
 #include "fleet/suspension.h"
 #include "fleet/tenant_scope.h"
 #include "fleet/usage.h"
@@ -166,6 +167,16 @@ Task<Status> check_tenant_change(Transport& transport, VolumeProperties current,
                                    "a change of the tenant");
 }
 
+Task<Status> check_snapshots_unused(Transport& transport, LocatedVolume located) {
+  const std::string name = located.get_configuration().properties.name;
+  FHV_TRY_VALUE(co_return, catalog, co_await snapshot::list_snapshots(transport, name, located.id));
+  for (const snapshot::SnapshotInfo& info : catalog.snapshots) {
+    if (!is_complete(info)) continue;
+    FHV_TRY(co_return, co_await check_snapshot_unused(transport, located, info.cut, name + "@" + info.name));
+  }
+  co_return Status();
+}
+
 }  // namespace
 
 Result<CreateRequest> make_create_request(SpecFields fields, std::vector<RequestedNodes> shard_nodes) {
@@ -305,7 +316,7 @@ Task<Result<VolumeStatus>> update_user_volume(Transport& transport, std::string 
   co_return status;
 }
 
-Task<Status> delete_user_volume(Transport& transport, std::string name, bool is_forced, std::string initiator,
+Task<Status> delete_user_volume(Transport& transport, std::string name, DeletionMode mode, std::string initiator,
                                 VolumeId id) {
   const Status name_check = check_unreserved_name(name);
   Result<LocatedVolume> located = co_await find_unique_volume(transport, name, id);
@@ -314,9 +325,9 @@ Task<Status> delete_user_volume(Transport& transport, std::string name, bool is_
                                                 name_check ? located.error() : name_check.error());
   if (!located) co_return std::unexpected(std::move(located.error()));
   if (!is_lost(*located)) FHV_TRY(co_return, name_check);
-  if (!is_forced) FHV_TRY(co_return, co_await check_volume_unused(transport, *located));
-  FHV_TRY(co_return, co_await delete_volume(transport, std::move(name), std::move(initiator), located->id,
-                                            /*deletes_snapshots=*/is_forced));
+  if (mode != DeletionMode::forced) FHV_TRY(co_return, co_await check_volume_unused(transport, *located));
+  if (mode == DeletionMode::with_snapshots) FHV_TRY(co_return, co_await check_snapshots_unused(transport, *located));
+  FHV_TRY(co_return, co_await delete_volume(transport, std::move(name), std::move(initiator), located->id, mode));
   if (const VolumeProperties& properties = located->get_configuration().properties;
       properties.kind != VolumeKind::bucket)
     co_await release_quota(transport, properties.tenant);

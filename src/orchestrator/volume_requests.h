@@ -32,8 +32,9 @@ Task<std::vector<Status>> create_user_volumes(Transport& transport, std::vector<
 Task<Result<VolumeStatus>> update_user_volume(Transport& transport, std::string name, PropertyChange change,
                                               std::string initiator);
 
-// Refuses a reserved name and, unless `is_forced`, a volume that a client has open. `id` is as for find_unique_volume.
-Task<Status> delete_user_volume(Transport& transport, std::string name, bool is_forced, std::string initiator,
+// Refuses a reserved name and, unless `mode` is forced, a volume or a snapshot that a client has open. `id` is as for
+// find_unique_volume.
+Task<Status> delete_user_volume(Transport& transport, std::string name, DeletionMode mode, std::string initiator,
                                 VolumeId id = {});
 
 // Declares that every NBD client of the disk `name` has stopped, and yields its new attachment. If the disk was deleted

@@ -12,10 +12,11 @@ DEVICE = "/dev/fhv/store/vm-103-disk-0"
 READ_BLOCK = f"dd if={DEVICE} bs=4k count=1 iflag=direct status=none | tr -d '\\0'"
 
 
-def call_plugin(host, method, launcher=""):
+def call_plugin(host, method, launcher="", expected_status=0):
     configuration = f'{{"fhv-prefix" => "pve", "fhv-cluster" => "{CLUSTER_DIRECTORY}"}}'
     host.run(f"""{launcher} {PERL} -MFhvPlugin -e '
-        PVE::Storage::Custom::FhvPlugin->{method}("store", {configuration}, "vm-103-disk-0")'""")
+        PVE::Storage::Custom::FhvPlugin->{method}("store", {configuration}, "vm-103-disk-0")'""",
+             expected_status=expected_status)
 
 
 def write_block(host, text):
@@ -35,6 +36,10 @@ def test_images_snapshots_templates_and_a_migration(cluster):
         cluster.run("drain", "--node", cluster.get_volume("pve.vm-103-disk-0")["owner"])
         write_block(source, "source")
         assert destination.run(READ_BLOCK) == "source"
+        cluster.run("snapshot", "create", "pve.vm-103-disk-0@kept")
+        call_plugin(destination, "free_image", expected_status=None)  # The source has the disk open.
+        assert "kept" in cluster.run("snapshot", "list", "pve.vm-103-disk-0").stdout
+        call_plugin(destination, "activate_volume")
         call_plugin(source, "deactivate_volume")
         write_block(destination, "destination")
         source.run(f"test ! -L {DEVICE}")

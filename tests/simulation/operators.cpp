@@ -130,8 +130,9 @@ Task<> Operators::run_action(Transport& transport, OperatorAction action, Config
       co_return;
     }
     case OperatorAction::erase:
-      co_await delete_volume(transport, temporary.name, "operator", {},
-                             /*deletes_snapshots=*/may_split(temporary) && random_.draw_chance(0.5));
+      co_await delete_volume(
+          transport, temporary.name, "operator", {},
+          may_split(temporary) && random_.draw_chance(0.5) ? DeletionMode::forced : DeletionMode::plain);
       co_return;
     case OperatorAction::update:
       if (may_have_shards(configuration.properties) && random_.draw_chance(0.7))

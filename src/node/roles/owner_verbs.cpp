@@ -18,7 +18,8 @@ Task<Status> check_no_snapshots(Volume& volume) {
   const auto name = co_await run_cached_read(store, [&] { return snapshot::find_any_snapshot_name(store, id); });
   if (!name) co_return volume.attach_status(name.error());
   if (!*name) co_return Status();
-  co_return volume.refuse(ErrorCode::busy, "volume '{}' has snapshots, such as '{}'; delete them, or pass --force",
+  co_return volume.refuse(ErrorCode::busy,
+                          "volume '{}' has snapshots, such as '{}'; delete them, or pass --with-snapshots or --force",
                           volume.get_name(), **name);
 }
 
@@ -40,12 +41,10 @@ Task<Status> check_name_reusable(Volume& volume) {
 }
 
 Task<Status> check_deletable(Volume& volume, const VerbRequest& request, Duration time_without_renewal) {
-  if (!request.deletes_snapshots) {
-    FHV_TRY(co_return, co_await check_no_snapshots(volume));
-    // A client can have arrived since the caller's check.
-    if (!has_parent(volume.get_configuration().properties))
-      FHV_TRY(co_return, co_await check_no_stored_clients(volume, time_without_renewal));
-  }
+  if (!request.deletes_snapshots) FHV_TRY(co_return, co_await check_no_snapshots(volume));
+  // A client can have arrived since the caller's check.
+  if ((!request.deletes_snapshots || request.checks_clients) && !has_parent(volume.get_configuration().properties))
+    FHV_TRY(co_return, co_await check_no_stored_clients(volume, time_without_renewal));
   if (request.is_name_reserved) co_return Status();
   co_return co_await check_name_reusable(volume);
 }

@@ -69,6 +69,18 @@ write_text($clones[0], 'changed');
 $plugin->free_image('store', $scfg, $template, 1);
 is_deeply([map { read_text($_) } @clones], ['changed', 'template'], 'clones are independent');
 
+my $interrupted = $plugin->alloc_image('store', $scfg, 104, 'raw', undef, 1024);
+{
+    no warnings qw(once redefine);
+    local *PVE::Storage::Custom::FhvPlugin::free_image = sub { };    # As if the process had ended before it.
+    $plugin->create_base('store', $scfg, $interrupted);
+}
+write_text($interrupted, 'later');
+my $repeated = $plugin->create_base('store', $scfg, $interrupted);
+is(read_text($repeated), 'later', 'a repeated conversion has the current content');
+is($plugin->create_base('store', $scfg, $interrupted), $repeated, 'and so has one after the deletion of the image');
+$plugin->free_image('store', $scfg, s/\Astore://r) for list_ids(104)->@*;
+
 $plugin->free_image('store', $scfg, s/\Astore://r) for list_ids(undef, ['store:vm-100-disk-1', 'store:vm-101-disk-0',
     'store:vm-102-disk-0'])->@*;
 is_deeply(list_ids(), ['store:vm-103-disk-0'], 'images are freed, and those of other prefixes are not listed');

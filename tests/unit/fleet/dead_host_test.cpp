@@ -112,7 +112,7 @@ TEST_F(DeadHost, PlainDeletionFreesTheNameOfAnErasedVolume) {
   stop_nodes(list_members());
   for (const Member& member : list_members()) restart_with_disk(member, {});
   ASSERT_FALSE(create_first_volume());
-  EXPECT_TRUE(caller->run_task(delete_user_volume(get_transport(), "v0", false, "test")));
+  EXPECT_TRUE(caller->run_task(delete_user_volume(get_transport(), "v0", DeletionMode::plain, "test")));
   EXPECT_TRUE(caller->run_task(create_volume(get_transport(), {{"v0", VolumeKind::file}}, "test")));
 }
 
@@ -120,7 +120,7 @@ TEST_F(DeadHost, DiskGetsTheNameOfAnErasedVolumeAfterItsDeletionAndAReset) {
   stop_nodes(list_members());
   for (const Member& member : list_members()) restart_with_disk(member, {});
   ASSERT_FALSE(create_first_volume());
-  EXPECT_TRUE(caller->run_task(delete_user_volume(get_transport(), "v0", false, "test")));
+  EXPECT_TRUE(caller->run_task(delete_user_volume(get_transport(), "v0", DeletionMode::plain, "test")));
   ASSERT_FALSE(create_first_volume());  // A TCP client of the erased disk could reconnect.
   EXPECT_TRUE(caller->run_task(reset_disk_clients(get_transport(), "v0")));
   EXPECT_TRUE(create_first_volume());
@@ -131,11 +131,11 @@ TEST_F(DeadHost, KeyVolumeCanBeDeletedOnlyOnceItIsLost) {
   const std::string& name = spec.properties.name;
   ASSERT_TRUE(caller->run_task(create_volume(get_transport(), spec, "test")));
   configuration = caller->run_task(find_volume(get_transport(), name)).value().get_configuration();
-  ASSERT_FALSE(caller->run_task(delete_user_volume(get_transport(), name, true, "test")));
+  ASSERT_FALSE(caller->run_task(delete_user_volume(get_transport(), name, DeletionMode::forced, "test")));
 
   retire_members({configuration.owner, configuration.mirror}, {.are_nodes_powered_off = true});
 
-  EXPECT_TRUE(caller->run_task(delete_user_volume(get_transport(), name, true, "test")));
+  EXPECT_TRUE(caller->run_task(delete_user_volume(get_transport(), name, DeletionMode::forced, "test")));
   EXPECT_TRUE(caller->run_task(create_volume(get_transport(), spec, "test")));
 }
 

@@ -11,7 +11,7 @@ namespace {
 class DeletionRecord : public StaleInventoryFixture {
  protected:
   Status delete_first_volume(VolumeId id = {}) {
-    return caller->run_task(delete_volume(get_transport(), "v0", "test", id, /*deletes_snapshots=*/true));
+    return caller->run_task(delete_volume(get_transport(), "v0", "test", id, DeletionMode::forced));
   }
 
   // Returns the id of a second volume v0. The witness of the first has missed its deletion, whose holders are stopped.

@@ -30,7 +30,8 @@ class LateClient : public SimulatedFleet {
 
   // The step that follows the caller's check.
   std::string_view send_deletion(bool is_forced = false) {
-    const Status status = caller->run_task(delete_volume(get_transport(), "data", "test", {}, is_forced));
+    const Status status = caller->run_task(
+        delete_volume(get_transport(), "data", "test", {}, is_forced ? DeletionMode::forced : DeletionMode::plain));
     return status ? "success" : get_error_name(status.error().code);
   }
 

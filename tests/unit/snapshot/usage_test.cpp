@@ -40,7 +40,8 @@ class UsageTest : public SnapshotFixture {
   }
 
   Status delete_disk(bool is_forced = false) {
-    return caller->run_task(delete_user_volume(get_transport(), "disk", is_forced, "test"));
+    return caller->run_task(
+        delete_user_volume(get_transport(), "disk", is_forced ? DeletionMode::forced : DeletionMode::plain, "test"));
   }
 
   // Without a `writer`, the command is that of a gateway before version 0.4.

@@ -35,7 +35,9 @@ class WriterRecordTest : public SnapshotFixture {
   Result<IoReply> execute_mutation(const block::Command& command) {
     return caller->run_task(open_disk().get_root().execute({.command = encode(command), .is_mutation = true}));
   }
-  Status delete_disk() { return caller->run_task(delete_user_volume(get_transport(), "disk", false, "test")); }
+  Status delete_disk() {
+    return caller->run_task(delete_user_volume(get_transport(), "disk", DeletionMode::plain, "test"));
+  }
   static bool is_refused_for_writer(const Status& status) {
     return !status && status.error().message.contains("attachment reset");
   }
@@ -113,7 +115,7 @@ TEST_F(WriterRecordTest, HandshakeFailsIfTheDiskIsDeletedBeforeItsRecord) {
     const std::unique_ptr<Client> client = create_client(transport, {});
     SocketConnection connection(nullptr, /*is_pipelined=*/true);
     const auto disk = (co_await block::DiskClient::open_disk(*client, "disk", {}, 1s, false)).value();
-    const Status deleted = co_await delete_user_volume(transport, "disk", false, "test");
+    const Status deleted = co_await delete_user_volume(transport, "disk", DeletionMode::plain, "test");
     EXPECT_TRUE(deleted);
     disk->bind_connection(connection, {.writer = {1}, .peer = {1}});
     co_return co_await disk->record_writer(1s, /*waits_if_detached=*/false);
@@ -126,7 +128,7 @@ TEST_F(WriterRecordTest, HandshakeFailsIfTheDiskIsDeletedBeforeItsRecord) {
 TEST_F(WriterRecordTest, DeletionOfADiskThatOnlyTheNameIndexListsReservesItsName) {
   const QueryNamesRequest request{.updates = {{.volume = {1}, .name = "lost"}}};
   ASSERT_TRUE(caller->run_task(query_current_index(get_transport(), request)));
-  ASSERT_TRUE(caller->run_task(delete_user_volume(get_transport(), "lost", true, "test")));
+  ASSERT_TRUE(caller->run_task(delete_user_volume(get_transport(), "lost", DeletionMode::forced, "test")));
   ASSERT_FALSE(create_disk({{.name = "lost", .size_bytes = kShardSize}}));
   ASSERT_TRUE(caller->run_task(reset_disk_clients(get_transport(), "lost")));
   EXPECT_TRUE(create_disk({{.name = "lost", .size_bytes = kShardSize}}));
