@@ -2,7 +2,7 @@
 
 #include "base/codec.h"
 #include "io/timeouts.h"
-#include "volume/file/export_rules.h"
+#include "volume/kind_traits.h"
 #include "volume/snapshot/executor.h"
 
 namespace fhv {
@@ -50,13 +50,8 @@ std::string expire_records(Transaction& transaction, const std::string& start, s
 
 std::uint64_t get_volume_seconds(Transaction& transaction) { return transaction.get_volume_time_ms() / 1000; }
 
-CommandExecutor get_executor(VolumeKind kind) {
-  if (kind == VolumeKind::block) return execute_block_command;
-  return kind == VolumeKind::file ? execute_file_command : execute_bucket_command;
-}
-
 Result<Bytes> execute_request(Transaction& transaction, const Configuration& configuration, const IoRequest& request) {
-  const CommandExecutor execute = get_executor(transaction.get_properties().kind);
+  const CommandExecutor execute = get_kind_traits(transaction.get_properties().kind).execute_command;
   if (!request.snapshot_command.empty())
     return snapshot::execute_snapshot_command(transaction, configuration, request.snapshot_command, request.data,
                                               execute);
@@ -139,9 +134,7 @@ Result<Bytes> run_mutation(OwnerTransaction& transaction, const Configuration& c
   FHV_TRY(return, check_not_evicted(transaction, id, volume_seconds));
   Result<Bytes> result = execute_request(transaction, configuration, request);
   if (!result) return result;
-  // A client that may not write must not use the tree's space for stored results either.
-  if (configuration.properties.kind == VolumeKind::file && !id.is_ordered && file::is_export_refusal(*result))
-    return result;
+  if (!id.is_ordered && !get_kind_traits(configuration.properties.kind).is_result_stored(*result)) return result;
   if (!stored) expire_records<SlotValue>(transaction, make_slot_key({draw_random()}, 0), volume_seconds);
   SlotValue slot{id.number, volume_seconds, *result};
   if (!id.is_ordered) {

@@ -29,7 +29,7 @@ enum class RequestRecordType : char { eviction = 'q', slot = 'r' };
 std::string expire_record_page(Transaction& transaction, RequestRecordType type, const std::string& cursor);
 
 // Returns the request's result. A repeated mutation returns its stored result and leaves `transaction` without
-// operations; a new one adds some, unless a tree's export rules refuse it. A repeat whose slot has been reused
+// operations; a new one adds some, unless KindTraits::is_result_stored is false. A repeat whose slot has been reused
 // fails with `fenced`.
 Result<Bytes> run_command(OwnerTransaction& transaction, const Configuration& configuration, const IoRequest& request);
 

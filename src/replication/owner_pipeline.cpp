@@ -5,6 +5,7 @@
 #include "base/metrics.h"
 #include "io/scoped_amount.h"
 #include "replication/copy.h"
+#include "volume/kind_traits.h"
 
 namespace fhv {
 namespace {
@@ -263,7 +264,7 @@ Task<> OwnerPipeline::track_replication(Future<Result<Bytes>> reply, Sequence th
   }
   commit(through);
   if (committed_ < configuration_.start_sequence || std::exchange(is_active_, true)) co_return;
-  if (configuration_.properties.kind != VolumeKind::block) scope_.spawn(run_periodic_maintenance());
+  if (get_kind_traits(configuration_.properties.kind).has_deadlines) scope_.spawn(run_periodic_maintenance());
   last_renewal_time_ = get_time();
   events_.on_active();
 }

@@ -1,10 +1,11 @@
-// The owner pipeline's removal of expired request records, which count against a file tree's quota, and its
+// The owner pipeline's removal of expired request records, which can count against a volume's quota, and its
 // updates of an idle volume's stored clock.
 
 #include "base/try.h"
 #include "replication/owner_pipeline.h"
 #include "replication/space_check.h"
 #include "store/cached_reads.h"
+#include "volume/kind_traits.h"
 #include "volume/snapshot/executor.h"
 
 namespace fhv {
@@ -22,12 +23,12 @@ Task<> OwnerPipeline::run_periodic_maintenance() {
       return expire_record_page(transaction, type, cursor);
     });
   };
-  const bool is_tree = configuration_.properties.kind == VolumeKind::file;
+  const bool sweeps_records = get_kind_traits(configuration_.properties.kind).charges_stored_results;
   co_await sleep_for(kFirstSweepDelay);
   while (is_serving()) {
-    if (is_tree) co_await sweep_records(RequestRecordType::eviction);
+    if (sweeps_records) co_await sweep_records(RequestRecordType::eviction);
     co_await sleep_for(kSweepInterval);
-    if (is_tree) co_await sweep_records(RequestRecordType::slot);
+    if (sweeps_records) co_await sweep_records(RequestRecordType::slot);
     co_await commit_pages([this](OwnerTransaction& transaction, const std::string&) {
       clock_.update_stored_time(transaction);
       return std::string();

@@ -6,7 +6,7 @@
 #include "replication/intact_changes.h"
 #include "store/remote_extent.h"
 #include "store/snapshots.h"
-#include "volume/file/data_shard.h"
+#include "volume/kind_traits.h"
 
 namespace fhv {
 namespace {
@@ -120,7 +120,7 @@ std::vector<ExtentRange> OwnerTransaction::list_extents(ExtentRange range, std::
 }
 
 std::vector<RemoteExtent> OwnerTransaction::list_remote_extents(ExtentRange range) {
-  if (!file::has_data_shards(get_properties()) || !check_range(range)) return {};
+  if (!get_kind_traits(get_properties().kind).has_remote_extents(get_properties()) || !check_range(range)) return {};
   const ContentView view{get_volume_id(), snapshot_};
   return read_range(make_address_range(range), [=](Store& store) { return store.list_remote_extents(view, range); });
 }

@@ -83,10 +83,10 @@ bool RecentWrites::must_await_reservation(const Footprint& ranges, Instant now, 
   return true;
 }
 
-void RecentWrites::add_arrival(const bucket::KeyBounds& bounds, Sequence sequence) {
+void RecentWrites::add_arrival(const KeyAccess::Bounds& bounds, Sequence sequence) {
   if (arrivals_.size() == kMaxArrivalCount) {
     arrivals_.erase(arrivals_.begin(), arrivals_.begin() + kMaxArrivalCount / 2);
-    arrivals_.front().bounds = bucket::make_full_bounds();
+    arrivals_.front().bounds = KeyAccess::make_full_bounds();
   }
   arrivals_.push_back({bounds, sequence});
   all_.add_write({}, sequence);

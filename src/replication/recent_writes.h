@@ -62,11 +62,11 @@ class RecentWrites {
   };
 
   struct Arrival {
-    bucket::KeyBounds bounds;
+    KeyAccess::Bounds bounds;
     Sequence sequence = 0;
   };
 
-  void add_arrival(const bucket::KeyBounds& bounds, Sequence sequence);
+  void add_arrival(const KeyAccess::Bounds& bounds, Sequence sequence);
   bool precedes_arrival(const WriteBase& base, const std::vector<std::string>& keys) const;
   void add_reservation(const WriteBase& base, const Footprint& footprint, Sequence sequence, Instant now);
   std::optional<Sequence> resolve_base(const WriteBase& base) const;

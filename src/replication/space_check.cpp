@@ -3,9 +3,7 @@
 #include "base/try.h"
 #include "replication/intact_changes.h"
 #include "store/snapshots.h"
-#include "volume/block/commands.h"
-#include "volume/bucket/records.h"
-#include "volume/file/client_records.h"
+#include "volume/kind_traits.h"
 
 namespace fhv {
 namespace {
@@ -54,8 +52,7 @@ Result<Demand> measure_demand(Store& store, const Configuration& configuration,
                               const std::vector<Operation>& operations) {
   const VolumeId volume = configuration.volume;
   Demand demand;
-  // A writer attaches before it can overwrite or trim, which stores the attachment, and again as the request's result.
-  if (configuration.properties.kind == VolumeKind::block) demand.key_allowance += 2 * block::kMaxAttachmentSize;
+  demand.key_allowance += get_kind_traits(configuration.properties.kind).extra_key_allowance;
   const Sequence snapshot = find_newest_snapshot(store.get_copy(volume));
   for (const Operation& operation : operations) {
     const std::uint64_t size = operation.data.size();
@@ -87,25 +84,6 @@ Result<Demand> measure_demand(Store& store, const Configuration& configuration,
   return demand;
 }
 
-// Only an operator issues access keys, so they are few. They use what tenants' deletions leave of the reserve.
-// So do the changes of a range, which can then leave a full node. One that receives keys checks the space itself.
-bool changes_access_key_or_range(VolumeKind kind, const std::vector<Operation>& operations) {
-  return kind == VolumeKind::bucket && std::ranges::any_of(operations, [](const Operation& operation) {
-           return operation.key.starts_with(std::to_underlying(bucket::Table::keys)) ||
-                  operation.key.starts_with(std::to_underlying(bucket::Table::range));
-         });
-}
-
-// A tree on a full node must be mountable, and must count as exported afterwards.
-Result<bool> stores_first_export_rules(Store& store, const Configuration& configuration,
-                                       const std::vector<Operation>& operations) {
-  const std::string key = file::make_export_rules_key();
-  if (configuration.properties.kind != VolumeKind::file || std::ranges::count(operations, key, &Operation::key) == 0)
-    return false;
-  FHV_TRY_VALUE(return, rules, store.get_value(configuration.volume, key));
-  return !rules;
-}
-
 }  // namespace
 
 StoreUsage intersect_usage(const StoreUsage& left, const StoreUsage& right) {
@@ -124,9 +102,10 @@ Status check_space(Store& store, const Configuration& configuration, const std::
                    const StoreUsage& usage) {
   const std::uint64_t payload_bytes = get_payload_size(operations);
   if (payload_bytes <= usage.free_bytes) return {};
-  if (changes_access_key_or_range(configuration.properties.kind, operations)) return {};
-  FHV_TRY_VALUE(return, is_first_export, stores_first_export_rules(store, configuration, operations));
-  if (is_first_export) return {};
+  FHV_TRY_VALUE(
+      return, space_class,
+            get_kind_traits(configuration.properties.kind).classify_space(store, configuration.volume, operations));
+  if (space_class == SpaceClass::exempt) return {};
   FHV_TRY_VALUE(return, demand, measure_demand(store, configuration, operations));
   const std::uint64_t added_bytes = demand.get_added_bytes();
   if (added_bytes > usage.free_bytes) {

@@ -25,8 +25,11 @@ Footprint compute_granted_ranges(VolumeKind kind, const Bytes& command);
 // The object keys of a command to a split bucket. A range does not know the writes that preceded a slice, so the slice
 // counts as a write of all its keys.
 struct KeyAccess {
+  using Bounds = bucket::KeyBounds;
+  static Bounds make_full_bounds() { return bucket::make_full_bounds(); }
+
   std::vector<std::string> written;
-  bucket::KeyBounds arrived;
+  Bounds arrived;
 };
 KeyAccess compute_key_access(const VolumeProperties& properties, const Bytes& command);
 bool has_overlap(const Footprint& footprint, const WrittenRange& range);
