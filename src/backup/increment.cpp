@@ -4,6 +4,8 @@
 #include "backup/import.h"
 #include "backup/tree_changes.h"
 #include "client/snapshot_client.h"
+#include "fleet/feature_level.h"
+#include "fleet/scan.h"
 #include "fleet/snapshots.h"
 #include "io/partial_effect.h"
 #include "ownership/shards.h"
@@ -244,29 +246,39 @@ class IncrementImporter {
       return write_batch(std::move(batch));
     };
     FHV_TRY(co_return, co_await input.copy_extents(properties_, kWindowBytes, writer, hole));
+    if (!deferred_punches_.empty()) do_shards_defer_punches_ = co_await are_all_nodes_upgraded();
     std::vector<Task<Status>> punches;
     punches.reserve(deferred_punches_.size());
-    for (const DeferredPunches& deferred : deferred_punches_) punches.push_back(write_punches(deferred));
+    for (const ShardPunches& deferred : deferred_punches_) punches.push_back(write_punches(deferred));
     co_return co_await await_first_failure(std::move(punches), kMaxPunchBatchCount);
   }
 
-  struct DeferredPunches {
+  // A node of 0.4 could otherwise take over a shard, and commit the import without its punches.
+  Task<bool> are_all_nodes_upgraded() {
+    const Result<NodeStatus> owner = co_await transport_.call(root_->get_configuration().owner.name, GetNodeRequest{});
+    if (owner && owner->intent.common_node_level >= FeatureLevel::release_0_5) co_return true;
+    const NodeTable nodes = co_await query_nodes(transport_, transport_.list_nodes());
+    co_await record_node_level(transport_, nodes);
+    co_return require_upgraded_nodes(nodes, FeatureLevel::release_0_5, "deferring punches").has_value();
+  }
+
+  struct ShardPunches {
     std::uint32_t shard_index = 0;
     std::vector<ExtentRange> ranges;
   };
 
-  // A rollback must allocate each punched range again, so no punch precedes a write that can fill a node. The extents
-  // of a stream are disjoint, so their order does not affect the content.
+  // A rollback must allocate each punched range again, so no punch precedes a write that can fill a node, even if the
+  // shards apply it at once. The extents of a stream are disjoint, so their order does not affect the content.
   void defer_punches(ShardBatch& batch) {
     const auto is_punch = [](const Operation& operation) { return operation.type == Operation::Type::punch_extent; };
-    DeferredPunches deferred{batch.shard_index};
+    ShardPunches deferred{batch.shard_index};
     for (const Operation& operation : batch.operations) {
       if (is_punch(operation)) deferred.ranges.push_back({operation.object, operation.offset, operation.length});
     }
     if (std::erase_if(batch.operations, is_punch) > 0) deferred_punches_.push_back(std::move(deferred));
   }
 
-  Task<Status> write_punches(const DeferredPunches& deferred) {
+  Task<Status> write_punches(const ShardPunches& deferred) {
     ShardBatch batch{deferred.shard_index};
     for (const ExtentRange& range : deferred.ranges)
       batch.operations.push_back({.type = Operation::Type::punch_extent,
@@ -278,7 +290,8 @@ class IncrementImporter {
 
   Task<Status> write_batch(ShardBatch batch) {
     if (batch.operations.empty()) co_return Status();
-    IoCall call = make_call(WriteImport{number_, std::move(batch.operations), header_.id_bound});
+    IoCall call =
+        make_call(WriteImport{number_, std::move(batch.operations), header_.id_bound, do_shards_defer_punches_});
     call.data = Bytes::concatenate(batch.payload);
     FHV_TRY(co_return, co_await shards_[batch.shard_index]->execute(std::move(call)));
     co_return Status();
@@ -291,7 +304,8 @@ class IncrementImporter {
   CutNumber number_ = 0;
   VolumeProperties properties_;  // As of the lock.
   std::vector<std::shared_ptr<VolumeClient>> shards_;
-  std::vector<DeferredPunches> deferred_punches_;
+  std::vector<ShardPunches> deferred_punches_;
+  bool do_shards_defer_punches_ = false;
 };
 
 }  // namespace

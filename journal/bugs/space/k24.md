@@ -1,6 +1,6 @@
 # A restore that loses its space or a shard midway refuses I/O until an operator acts
 
-**Status:** fixed in 0.5.0 for space that another volume takes. A shard without a majority stops I/O with or without a restore. Open for the rollback below.
+**Status:** fixed in 0.5.0. A shard without a majority stops I/O with or without a restore.
 
 **Found by:** a model-run review of the documented limits.
 
@@ -11,13 +11,14 @@ likewise. So does a rollback without space for the discarded ranges, if an impor
 **Cause:** A restore overwrites the volume in place. Partly restored content must not be served, and the earlier content
 is gone.
 
-**Fix:** Both copies [reserve the space](../../decisions/space-ledger.md#reservations) before the restore begins. A rollback reserves it only when it begins: reserving it
-before the punches would refuse an import that fits, because of a rollback that is almost never needed.
+**Fix:** Both copies [reserve the space](../../decisions/space-ledger.md#reservations) before the restore begins. An import's rollback needs none for
+discarded ranges: the shards only store the punches, and apply them after the commit, without the importer. While a node runs 0.4, they
+apply them at once.
 
 **Failed attempts:** The [check before the first write](restore_begins_without_space.md) reserves nothing, and counts
 the [backfill](restore_space_check_omissions.md) of no other volume. A trial build let a restore also use the 5% of a node that is kept
-for overwrites. The restore still stopped.
+for overwrites. The restore still stopped. Reserving a rollback's space before the punches would refuse an import that fits.
 
 **Cost:** The reservation of a command that is killed before the restore begins lasts 30 s.
 
-**Test:** `ReservedRestore`.
+**Test:** `ReservedRestore` and `DiscardingImport`.

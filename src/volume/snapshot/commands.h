@@ -270,6 +270,7 @@ inline bool is_copied(const ShardRestore& restore) {
 struct ShardStatus {
   CutNumber last_restore = 0;  // The latest that has begun.
   std::optional<ShardRestore> restore;
+  bool has_deferred_punches = false;
 };
 
 struct DescribeShard {
@@ -396,6 +397,16 @@ struct WriteImport {
   CutNumber number = 0;
   std::vector<Operation> operations;
   std::uint64_t id_bound = 0;  // For a file tree, as in TreeChanges. Its later ids are higher.
+  // The shard stores the punches, and applies them only after the commit. Every node must have release_0_5.
+  bool defers_punches = false;
+};
+
+// Removes some of the shard's deferred punches, and applies them if they belong to the import that has locked it.
+// Yields whether any remain. It precedes EndRestore, and is not sent while an import is open.
+struct ResolvePunches {
+  static constexpr Access kAccess = Access::administrator_write;
+  using Reply = bool;
+  CutNumber number = 0;  // Of the restore.
 };
 
 struct TreeChanges {
@@ -435,12 +446,13 @@ struct RecordReaders {
   std::vector<ReaderChange> changes;
 };
 
-using Command = std::variant<List, Create, Delete, Restore, ReadAt, MapChanges, IssueCut, CommitCut, FailCreation,
-                             ConfirmSynchronization, ReportRestoreFailure, Synchronize, Cut, CheckCut, DescribeShard,
-                             BeginRestore, EndRestore, ReadDifference, WriteDifference, ReportShardFailure, DescribeCut,
-                             BeginImport, AdvanceImport, WriteImport, MeasureRestore, RecordReaders,
-                             file::DescribeDataShard, file::AppendBlob, file::ReadBlobRanges, file::ListBlobRanges,
-                             file::FreeBlobRanges, ListTreeChanges, EndLockCheck, ConfirmSettlement, FenceWriters>;
+using Command =
+    std::variant<List, Create, Delete, Restore, ReadAt, MapChanges, IssueCut, CommitCut, FailCreation,
+                 ConfirmSynchronization, ReportRestoreFailure, Synchronize, Cut, CheckCut, DescribeShard, BeginRestore,
+                 EndRestore, ReadDifference, WriteDifference, ReportShardFailure, DescribeCut, BeginImport,
+                 AdvanceImport, WriteImport, MeasureRestore, RecordReaders, file::DescribeDataShard, file::AppendBlob,
+                 file::ReadBlobRanges, file::ListBlobRanges, file::FreeBlobRanges, ListTreeChanges, EndLockCheck,
+                 ConfirmSettlement, FenceWriters, ResolvePunches>;
 
 // The codec is instantiated once, here.
 Bytes encode_command(const Command& command);

@@ -69,5 +69,7 @@ Result<TreeChanges> run_command(Transaction& transaction, const ListTreeChanges&
 Result<CutNumber> run_command(Transaction& transaction, const BeginImport& command);
 Result<EmptyReply> run_command(Transaction& transaction, const AdvanceImport& command);
 Result<EmptyReply> run_command(Transaction& transaction, const WriteImport& command, const Bytes& data);
+Result<bool> run_command(Transaction& transaction, const ResolvePunches& command);
+bool has_deferred_punches(Transaction& transaction);
 
 }  // namespace fhv::snapshot

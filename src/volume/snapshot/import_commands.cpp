@@ -2,8 +2,9 @@
 //
 //   checking   The shards refuse I/O, and the importer compares them with the base.
 //   writing    The importer writes the stream. An abort now starts an ordinary restore of the base.
-//   committed  The root's owner ends the restore, and each shard cuts the new snapshot as it does. No write can come
-//              between those cuts, so they need no hold.
+//   committed  The root's owner has the shards apply the stream's punches, which a rollback would need space to undo.
+//              It then ends the restore, and each shard cuts the new snapshot as it does. No write can come between
+//              those cuts, so they need no hold.
 //   aborted    Nothing was written, and the root's owner ends the restore.
 
 #include "ownership/shards.h"
@@ -13,6 +14,23 @@
 #include "volume/snapshot/path.h"
 
 namespace fhv::snapshot {
+namespace {
+
+constexpr std::size_t kMaxPunchCountPerRecord = 256;
+
+void store_punches(Transaction& transaction, CutNumber import_number, std::span<const ExtentRange> ranges) {
+  for (std::size_t index = 0; index < ranges.size(); index += kMaxPunchCountPerRecord) {
+    const auto part = ranges.subspan(index, std::min(kMaxPunchCountPerRecord, ranges.size() - index));
+    transaction.put_value(make_key(KeyType::punches, fmt::format("{:x}.{:x}", transaction.get_sequence(), index)),
+                          encode(DeferredPunches{import_number, {part.begin(), part.end()}}));
+  }
+}
+
+std::vector<KeyValue> scan_punch_records(Transaction& transaction, std::size_t max_count) {
+  return transaction.scan_keys(make_key(KeyType::punches), make_key(KeyType::punches, "\xff"), max_count);
+}
+
+}  // namespace
 
 Result<CutNumber> run_command(Transaction& transaction, const BeginImport& command) {
   const VolumeProperties& properties = transaction.get_properties();
@@ -58,6 +76,7 @@ Result<EmptyReply> run_command(Transaction& transaction, const WriteImport& comm
   if (is_tree) FHV_TRY(return, file::raise_ids_above(transaction, command.id_bound));
   const std::uint64_t size = is_tree ? kMaxObjectSize : get_local_size(properties);
   std::size_t position = 0;
+  std::vector<ExtentRange> deferred_ranges;
   for (const Operation& operation : command.operations) {
     const bool is_record = is_tree && file::is_backup_key(operation.key);
     if (is_record && operation.type == Operation::Type::put_key) {
@@ -78,12 +97,30 @@ Result<EmptyReply> run_command(Transaction& transaction, const WriteImport& comm
     if (is_write) {
       transaction.write_extent(object, operation.offset, data.slice(position, operation.length));
       position += operation.length;
+    } else if (command.defers_punches) {
+      deferred_ranges.push_back({object, operation.offset, operation.length});
     } else {
       transaction.punch_extent({object, operation.offset, operation.length});
     }
   }
+  store_punches(transaction, command.number, deferred_ranges);
   return EmptyReply{};
 }
+
+Result<bool> run_command(Transaction& transaction, const ResolvePunches& command) {
+  FHV_TRY_VALUE(return, restore, find_record<ShardRestore>(transaction, make_key(KeyType::restore)));
+  if (!restore || restore->number != command.number) return false;
+  const std::vector<KeyValue> rows = scan_punch_records(transaction, 2);
+  if (rows.empty()) return false;
+  FHV_TRY_VALUE(return, punches, decode<DeferredPunches>(rows.front().value));
+  if (restore->is_import && restore->number == punches.import_number) {
+    for (const ExtentRange& range : punches.ranges) transaction.punch_extent(range);
+  }
+  transaction.delete_key(rows.front().key);
+  return rows.size() > 1;
+}
+
+bool has_deferred_punches(Transaction& transaction) { return !scan_punch_records(transaction, 1).empty(); }
 
 ChangeBatch make_initial_keys(SnapshotInfo snapshot, Sequence sequence, bool is_root, std::uint64_t allocated_bytes) {
   snapshot.cut = 1;

@@ -4,6 +4,7 @@
 //
 //   on the root     sn NAME   SnapshotInfo     sc   CatalogState    so CUT LEASE   Reader
 //   on each shard   sk CUT    CutRecord        ss   ShardState      sr   ShardRestore      sl   LossState
+//                   sp SEQUENCE INDEX   DeferredPunches
 
 #include "base/codec.h"
 #include "base/try.h"
@@ -18,6 +19,7 @@ enum class KeyType : char {
   loss_state = 'l',
   name = 'n',
   reader = 'o',
+  punches = 'p',
   restore = 'r',
   shard_state = 's'
 };
@@ -26,6 +28,11 @@ struct CutRecord {
   CutNumber cut = 0;
   Sequence sequence = 0;                         // An element of the store's snapshot set.
   std::optional<std::uint64_t> allocated_bytes;  // Of the content that it sees. Version 0.3 stored none.
+};
+
+struct DeferredPunches {
+  CutNumber import_number = 0;
+  std::vector<ExtentRange> ranges;
 };
 
 struct ShardState {

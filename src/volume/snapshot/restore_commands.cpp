@@ -229,7 +229,7 @@ Result<ShardStatus> run_command(Transaction& transaction, const DescribeShard& c
   }
   FHV_TRY_VALUE(return, state, load_state<ShardState>(transaction, KeyType::shard_state));
   FHV_TRY_VALUE(return, restore, find_record<ShardRestore>(transaction, make_key(KeyType::restore)));
-  return ShardStatus{state.last_restore, std::move(restore)};
+  return ShardStatus{state.last_restore, std::move(restore), has_deferred_punches(transaction)};
 }
 
 Result<EmptyReply> run_command(Transaction& transaction, const BeginRestore& command) {
@@ -255,7 +255,7 @@ Result<EmptyReply> run_command(Transaction& transaction, const BeginRestore& com
 Result<EmptyReply> run_command(Transaction& transaction, const EndRestore& command) {
   FHV_TRY_VALUE(return, restore, find_record<ShardRestore>(transaction, make_key(KeyType::restore)));
   if (!restore || restore->number != command.number) return EmptyReply{};
-  if (!is_copied(*restore)) {
+  if (!is_copied(*restore) || (command.makes_cut && has_deferred_punches(transaction))) {
     return make_error(ErrorCode::fenced, "restore {} of volume '{}' has not copied everything", command.number,
                       get_display_name(transaction.get_properties()));
   }

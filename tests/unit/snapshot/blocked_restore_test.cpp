@@ -187,6 +187,53 @@ TEST_F(BlockedRestore, LaterDataIsFreedForTheDataOfEarlierAddresses) {
   EXPECT_TRUE(read_text(open_disk(), 0, kDiskSize) == content + std::string(kDiskSize - content.size(), '\0'));
 }
 
+class DiscardingImport : public BlockedRestore {
+ protected:
+  // Leaves an open import that has discarded every second sector of `content`.
+  void SetUp() override {
+    BlockedRestore::SetUp();
+    ASSERT_TRUE(write_text(open_disk(), 0, content));
+    const SnapshotInfo base = create("base").value();
+    close_clients();
+    const SnapshotInfo next{.name = "next", .id = SnapshotId{1}, .size_bytes = kDiskSize};
+    number = send_to_shard(0, BeginImport{base.name, base.id, next}).value();
+    ASSERT_TRUE(send_to_shard(0, AdvanceImport{number, ImportStage::writing}));
+    WriteImport punches{.number = number, .defers_punches = true};
+    for (std::uint64_t offset = 0; offset < content.size(); offset += 2 * kSectorSize)
+      punches.operations.push_back({.type = Operation::Type::punch_extent, .offset = offset, .length = kSectorSize});
+    ASSERT_TRUE(send_to_shard(0, punches));
+  }
+
+  void restart_with_full_stores() {
+    for (SimulatedHost& host : cluster->hosts) {
+      host.crash(false);
+      host.store_options.capacity_bytes = content.size();
+    }
+    cluster->start_hosts();
+    cluster->simulator.run_for(2min);
+  }
+
+  std::string content = std::string(3 * kMiB, 'a');
+  CutNumber number = 0;
+};
+
+TEST_F(DiscardingImport, RollbackNeedsNoSpace) {
+  restart_with_full_stores();
+  ASSERT_FALSE(list().state.restore);
+  EXPECT_TRUE(read_text(open_disk(), 0, content.size()) == content);
+  EXPECT_FALSE(send_to_shard(0, DescribeShard{}).value().has_deferred_punches);
+}
+
+TEST_F(DiscardingImport, NodesApplyThePunchesAfterTheCommit) {
+  ASSERT_TRUE(send_to_shard(0, AdvanceImport{number, ImportStage::committed}));
+  restart_with_full_stores();
+  ASSERT_FALSE(list().state.restore);
+  for (std::uint64_t offset = 0; offset < content.size(); offset += 2 * kSectorSize)
+    content.replace(offset, kSectorSize, kSectorSize, '\0');
+  block::DiskClient& snapshot = *try_open_disk({}, "disk@next").value();
+  EXPECT_TRUE(read_text(snapshot, 0, content.size()) == content);
+}
+
 TEST_F(BlockedRestore, RestoreThatDoesNotFitIsRefusedBeforeItsFirstWrite) {
   const std::string content(3 * kMiB, 'a');
   block::DiskClient& disk = open_disk();

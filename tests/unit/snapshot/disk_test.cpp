@@ -47,11 +47,6 @@ class DiskSnapshot : public SnapshotFixture {
     for (; !stops_writer; co_await sleep_for(20ms)) std::ignore = co_await disk.write_range(offset, data);
   }
 
-  template <typename Request>
-  Result<typename Request::Reply> send_to_shard(std::uint32_t index, Request command) {
-    return caller->run_task(execute_on_volume(get_transport(), get_shard(index).volume, std::move(command)));
-  }
-
   // Returns the ranges of `name` that have changed since `earlier`, as offsets and lengths.
   using Ranges = std::vector<std::pair<std::uint64_t, std::uint64_t>>;
   Ranges list_changes(std::string name, const SnapshotInfo& earlier) {
@@ -64,13 +59,6 @@ class DiskSnapshot : public SnapshotFixture {
   Task<> unblock_link_when_due() {
     while (get_time() < unblock_time_) co_await sleep_for(1ms);
     cluster->network.unblock_link("n0", "n4");
-  }
-
-  template <typename Request>
-  static Task<Result<typename Request::Reply>> execute_on_volume(Transport& transport, VolumeId id, Request command) {
-    const std::unique_ptr<Client> client = create_client(transport, {});
-    FHV_TRY_VALUE(co_return, volume, co_await client->open_volume_by_id(id));
-    co_return co_await execute_command(*volume, std::move(command));
   }
 
   static Task<Result<Ranges>> fetch_changes(Transport& transport, std::string name, SnapshotInfo earlier) {

@@ -86,11 +86,23 @@ class SnapshotFixture : public ShardFixture {
     return command.empty() ? std::nullopt : std::optional(decode_command(command).value());
   }
 
+  template <typename Request>
+  Result<typename Request::Reply> send_to_shard(std::uint32_t index, Request command) {
+    return caller->run_task(execute_on_volume(get_transport(), get_shard(index).volume, std::move(command)));
+  }
+
   std::uint64_t acknowledged_counter = 0;
   Duration write_interval{};
   bool stops_writer = false;
 
  private:
+  template <typename Request>
+  static Task<Result<typename Request::Reply>> execute_on_volume(Transport& transport, VolumeId id, Request command) {
+    const std::unique_ptr<Client> client = create_client(transport, {});
+    FHV_TRY_VALUE(co_return, volume, co_await client->open_volume_by_id(id));
+    co_return co_await execute_command(*volume, std::move(command));
+  }
+
   static Task<Result<Counters>> fetch_counters(Transport& transport, std::string name) {
     const std::unique_ptr<Client> client = create_client(transport, {10s});
     FHV_TRY_VALUE(co_return, disk, co_await block::DiskClient::open_disk(*client, name, {}, 10s));
