@@ -2,6 +2,7 @@
 
 #include <fmt/ranges.h>
 
+#include "base/log.h"
 #include "base/try.h"
 #include "fleet/completeness.h"
 #include "fleet/drain_members.h"
@@ -208,19 +209,19 @@ Task<Result<DeletionCopies>> list_needed_deletion_copies(Transport& transport, c
 // What other nodes must still take over from nodes that have no role.
 struct Handover {
   DeletionCopies deletion_copies;
-  bool needs_registrars = false;
+  RegistrarLoss registrar_loss = RegistrarLoss::none;
 };
 
 Task<Result<Handover>> plan_handover(Transport& transport, const FleetView& view, const ErasureRequest& request) {
   FHV_TRY(co_return, co_await check_roles(transport, view, request));
   FHV_TRY_VALUE(co_return, copies, co_await list_needed_deletion_copies(transport, view.nodes, request.node_names));
-  FHV_TRY_VALUE(co_return, is_index_needed, co_await needs_registrars(transport, request.node_names, view.nodes));
+  FHV_TRY_VALUE(co_return, registrar_loss, co_await assess_registrar_loss(transport, request.node_names, view.nodes));
   FHV_TRY(co_return, co_await hand_over_entries(transport, view.nodes, request.node_names));
-  co_return Handover{std::move(copies), is_index_needed};
+  co_return Handover{std::move(copies), registrar_loss};
 }
 
 Status check_handover_complete(const Handover& handover) {
-  if (handover.needs_registrars)
+  if (handover.registrar_loss == RegistrarLoss::quorum)
     return make_error(ErrorCode::busy, "the name index has yet to be rebuilt on other nodes");
   if (handover.deletion_copies.empty()) return {};
   return make_error(ErrorCode::busy, "{} records of deleted volumes have yet to be copied",
@@ -252,8 +253,16 @@ Task<Status> copy_deletions(Transport& transport, DeletionCopies copies) {
 
 Task<Status> complete_handover(Transport& transport, const FleetView& view, const ErasureRequest& request) {
   FHV_TRY_VALUE(co_return, handover, co_await plan_handover(transport, view, request));
-  if (handover.needs_registrars || request.is_removal)
+  if (handover.registrar_loss == RegistrarLoss::quorum || request.is_removal) {
     FHV_TRY(co_return, co_await release_registrars(transport, request.node_names, view.nodes));
+  } else if (handover.registrar_loss == RegistrarLoss::rack_tolerance) {
+    // No name depends on it, so a failure does not keep the nodes from being erased.
+    if (const Status status = co_await release_registrars(transport, request.node_names, view.nodes); !status) {
+      log_message(LogLevel::warning,
+                  "until an orchestrator rebuilds the name index, a rack's outage can block creations: {}",
+                  status.error().message);
+    }
+  }
   if (check_handover_complete(handover)) co_return Status();
   FHV_TRY(co_return, co_await copy_deletions(transport, std::move(handover.deletion_copies)));
   const FleetView later_view = co_await scan_answering_nodes(transport, view.nodes);

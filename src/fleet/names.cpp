@@ -114,6 +114,15 @@ std::vector<Member> list_remaining_registrars(const NameRoster& roster, const st
   return others;
 }
 
+// True if those of `registrars` outside any one rack are a majority of `roster_size`.
+bool tolerates_rack_outage(const std::vector<Member>& registrars, std::size_t roster_size, const NodeTable& nodes) {
+  std::map<std::string, std::size_t> counts_by_rack;
+  std::size_t max_count = 0;
+  for (const Member& registrar : registrars)
+    max_count = std::max(max_count, ++counts_by_rack[nodes.find_node(registrar.name)->entry.rack]);
+  return 2 * (registrars.size() - max_count) > roster_size;
+}
+
 Task<Status> record_reservation(Transport& transport, NameEntry reservation) {
   QueryNamesRequest request{.updates = {std::move(reservation)}};
   request.roster = co_await discover_roster(transport);
@@ -269,12 +278,17 @@ Task<Result<bool>> release_lost_name(Transport& transport, std::string name) {
   co_return true;
 }
 
-Task<Result<bool>> needs_registrars(Transport& transport, std::set<std::string> node_names, NodeTable nodes) {
+Task<Result<RegistrarLoss>> assess_registrar_loss(Transport& transport, std::set<std::string> node_names,
+                                                  NodeTable nodes) {
   FHV_TRY_VALUE(co_return, roster, co_await fetch_latest_roster(transport, nodes));
   nodes.mark_as_draining(node_names);
-  const std::size_t remaining_count = list_remaining_registrars(roster, node_names, nodes).size();
-  co_return has_registrar(roster, node_names) && !is_quorum_after_restarts(roster, remaining_count) &&
-      !choose_registrars({nodes.begin(), nodes.end()}, roster.registrars).empty();
+  const std::vector<Member> rebuilt = choose_registrars({nodes.begin(), nodes.end()}, roster.registrars);
+  if (!has_registrar(roster, node_names) || rebuilt.empty()) co_return RegistrarLoss::none;
+  const std::vector<Member> remaining = list_remaining_registrars(roster, node_names, nodes);
+  if (!is_quorum_after_restarts(roster, remaining.size())) co_return RegistrarLoss::quorum;
+  const bool loses_tolerance = !tolerates_rack_outage(remaining, roster.registrars.size(), nodes) &&
+                               tolerates_rack_outage(rebuilt, rebuilt.size(), nodes);
+  co_return loses_tolerance ? RegistrarLoss::rack_tolerance : RegistrarLoss::none;
 }
 
 Task<Status> release_registrars(Transport& transport, std::set<std::string> node_names, NodeTable nodes) {

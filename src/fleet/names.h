@@ -45,9 +45,15 @@ Task<Result<std::vector<std::string>>> list_unreported_volumes(Transport& transp
 // `unreachable` if a node that is not retired may have one. It calls reserve_name if the volume can have been a disk.
 Task<Result<bool>> release_lost_name(Transport& transport, std::string name);
 
-// Yields true if one of `node_names` is a registrar, the registrars that are neither those nor draining would lack a
-// quorum after a restart, and enough nodes remain for a rebuild. Fails like fetch_latest_roster.
-Task<Result<bool>> needs_registrars(Transport& transport, std::set<std::string> node_names, NodeTable nodes);
+// What the name index would lose without some nodes and all draining ones, and keep if it were rebuilt.
+enum class RegistrarLoss : std::uint8_t {
+  none,
+  rack_tolerance,  // A majority during the outage of any one rack.
+  quorum,          // A quorum after a restart.
+};
+// Yields `none` unless one of `node_names` is a registrar. Fails like fetch_latest_roster.
+Task<Result<RegistrarLoss>> assess_registrar_loss(Transport& transport, std::set<std::string> node_names,
+                                                  NodeTable nodes);
 
 // Moves the name index off `node_names`, which have no role, so that they can be switched off.
 Task<Status> release_registrars(Transport& transport, std::set<std::string> node_names, NodeTable nodes);

@@ -290,6 +290,18 @@ TEST_F(Erasure, SeparateDrainsLeaveAMajorityOfTheRegistrars) {
   EXPECT_TRUE(caller->run_task(create_volume(get_transport(), make_spec("later"), "test")));
 }
 
+TEST_F(Erasure, SeparateDrainsLeaveAMajorityOfTheRegistrarsOutsideEachRack) {
+  std::vector<Member> nodes = list_other_nodes();
+  nodes.resize(6);
+  for (const Member& node : std::span(nodes).first(5)) {
+    EXPECT_EQ(run_drain({node}), "");
+    stop_node(node);
+  }
+  stop_node(nodes.back());
+  const auto created = caller->run_task(create_volume(get_transport(), make_spec("later"), "test"));
+  EXPECT_TRUE(created) << created.error().message;
+}
+
 TEST_F(Erasure, NodesAreNotDrainedWhileTheyAreAMajorityOfTheRegistrars) {
   std::vector<Member> nodes = list_other_nodes();
   nodes.resize(7);
