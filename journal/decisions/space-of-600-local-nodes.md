@@ -33,4 +33,5 @@ segments of 16 MiB, and used only 4,006 MiB in 0.4.0 and 4,047 MiB in 0.5.0.
 
 **Decision:** On a tmpfs, a segment is allocated in advance only if its stream has created another within 5 s. A position also goes to
 [four keepers instead of nine](failover-calls.md). With both, the peak of 120 nodes with 8,000 disks fell from 14,816 to 6,377 MiB;
-the second alone gave 14,786. On a disk, allocation keeps a segment contiguous, so nodes that share one still need `--capacity`.
+the second alone gave 14,786. On a disk, allocation keeps a segment contiguous, so the same rule applies there only once
+the node can use less than half of the file system, and fewer than 1,024 segments are free. A node with a disk of its own never meets that.

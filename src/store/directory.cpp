@@ -236,6 +236,11 @@ std::uint64_t Directory::get_available_bytes() const {
   return usage.f_blocks == 0 ? kUnlimitedSpace : usage.f_bavail * usage.f_frsize;
 }
 
+std::uint64_t Directory::get_file_system_size() const {
+  struct statvfs usage{};
+  return ::fstatvfs(root_->get_descriptor(), &usage) == 0 ? usage.f_blocks * usage.f_frsize : 0;
+}
+
 // The store works without these files, so a failure is ignored.
 void Directory::adjust_inode_reserve() const {
   struct statvfs usage{};

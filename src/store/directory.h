@@ -35,6 +35,7 @@ class Directory {
   std::filesystem::path get_segment_path(SegmentId segment) const;
   // Returns 0 if the file system does not answer.
   std::uint64_t get_available_bytes() const;
+  std::uint64_t get_file_system_size() const;  // 0 if it is unknown.
   // Fails with `io_error` if the device cannot read the format file either, so that other read errors prove no damage.
   Status check_device() const;
 

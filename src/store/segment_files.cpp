@@ -21,6 +21,7 @@ constexpr int kDeletionPauseFactor = 15;
 constexpr Duration kMaxDeletionPause = 25ms;
 constexpr std::uint64_t kDeletionStepSize = 4 * kMiB;
 constexpr Duration kBusyCreationInterval = 5s;
+constexpr std::uint64_t kAmpleSegmentCount = 1024;
 constexpr Duration kSampleInterval = 100ms;
 constexpr Duration kSpaceRetryInterval = 1s;
 constexpr Duration kErrorLogInterval = 10s;
@@ -62,7 +63,10 @@ Task<SegmentFile> SegmentFiles::create_segment(SegmentId segment) {
   // On a tmpfs, allocation takes memory, and saves time only for a stream that fills its segments quickly.
   const bool is_busy = get_time() < std::exchange(creation_times_.at(segment < kFirstBulkSegment ? 0 : 1), get_time()) +
                                         kBusyCreationInterval;
-  const bool needs_allocation = is_busy || !directory_.is_in_memory();
+  // On a disk it keeps a segment contiguous, but many stores that share one would fill it with empty segments.
+  const bool is_contended = get_sample().capacity_bytes < directory_.get_file_system_size() / 2 &&
+                            get_available_bytes() < kAmpleSegmentCount * get_layout().segment_size;
+  const bool needs_allocation = is_busy || !(directory_.is_in_memory() || is_contended);
   for (;;) {
     std::optional<SegmentId> recycled;
     if (auto& candidates = recycled_.empty() ? pending_deletions_ : recycled_; !candidates.empty()) {
