@@ -42,7 +42,7 @@ The first design, in commit bc6486d, gave each shard an equal share. A disk of 4
 range. Shares by demand were rejected on paper: at a few requests per second and shard, random arrivals stall in one bucket while the
 others are full. Asking the root before each request adds a round trip. Instead a shard reports afterwards, at most every 2 ms, and the
 root's bucket answers with a delay. In simulation, 40 shards, 3, one or the root alone get 400 IOPS within 5%, at depths 1 and 64. The equal
-share remains for a shard that cannot reach the root, so a partition can let a disk exceed its limit, up to twice.
+share remains for a shard that cannot reach the root, and the root [reserves it](../bugs/limits/k27.md).
 
 ## Measurements
 

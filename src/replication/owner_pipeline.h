@@ -68,7 +68,7 @@ class OwnerPipeline {
 
   // For a root: counts what another shard has served towards the limits. Returns when the next request may start.
   Instant charge_shard(std::uint64_t request_count, std::uint64_t byte_count);
-  // For a further shard: replaces the limits of the configuration, and starts no request before `next_start`.
+  // Replaces the limits of the configuration, and starts no request before `next_start`.
   void set_limits(RateLimits limits, Instant next_start);
   // When the limits let this pipeline's next request start.
   Instant get_next_start() const;

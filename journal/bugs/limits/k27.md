@@ -1,6 +1,6 @@
 # Partitioned shards can double a rate limit
 
-**Status:** open. The [debt that ended with each generation](generation_clears_limit_debt.md) is fixed.
+**Status:** fixed in 0.5.0 for disks. The shards of a bucket or a tree vary in number and have no share.
 
 **Found by:** a review of the code.
 
@@ -9,11 +9,15 @@ its three shards cut off from the root wrote 1.7 times its limit.
 
 **Cause:** The root cannot tell a partitioned shard from an idle one.
 
-**Fix:** Partial. After a failed report, a shard reports through the root's mirror or witness. With only the link to the
+**Fix:** After a failed report, a shard reports through the root's mirror or witness. With only the link to the
 root's owner cut, a simulated disk now stays within 5% of its limit, instead of 94% above it. Without any path, the root
-would have to reserve the share of every silent shard: idle shards would have to report for ever, or a busy one would lose
-the whole limit that it gets today. That was not built.
+reserves the shard's share. It polls the shards that have not reported, but only while the disk uses more than half a share, so an idle disk
+sends nothing.
 
-**Cost:** While no member answers, each retry of a report takes up to 1 s longer. No request waits for it.
+**Failed attempts:** Rejected unbuilt: reserving the share of every silent shard, with which one busy shard gets only its share, and reports
+from idle shards, which never end.
 
-**Test:** `LimitedDisk.ShardsReportThroughAnotherMemberOfTheRoot`. `test_open_bugs.py` in `tests/known_bugs` shows the rest.
+**Cost:** While no member answers, each retry of a report takes up to 1 s longer. No request waits for it. A busy disk sends up to 20 polls a
+second, exceeds its limit until the next round, and loses the share of a shard that is down.
+
+**Test:** `LimitedDisk`, and `test_shards_that_are_cut_off_share_the_bandwidth_limit`.

@@ -36,7 +36,11 @@ OwnerPipelineEvents OwnerRole::make_pipeline_events() {
       .on_failure = [this](const Error& error) { handle_pipeline_failure(error); },
       .on_unrepairable_corruption =
           [this] { evacuation_.spawn_unless_running(volume_, [this] { return evacuate_copy(volume_, false); }); },
-      .on_charge = [this](std::size_t byte_count) { limit_reporter_.record_request(byte_count); },
+      .on_charge =
+          [this](std::size_t byte_count) {
+            limit_reporter_.record_request(byte_count);
+            share_reserver_.record_charge(0, 1, byte_count);
+          },
       .on_snapshot_work =
           [this] {
             snapshot_work_.notify_change();

@@ -20,6 +20,8 @@ class OwnerRole {
   bool is_active() const { return pipeline_->is_active(); }
   bool is_serving() const { return pipeline_->is_serving(); }
   const std::shared_ptr<OwnerPipeline>& get_pipeline() const { return pipeline_; }
+  const LimitReporter& get_limit_reporter() const { return limit_reporter_; }
+  ShareReserver& get_share_reserver() { return share_reserver_; }
   MoveSource& get_moves() { return moves_; }
   OwnerVerbs& get_verbs() { return verbs_; }
   TreeOffload& get_tree_offload() { return tree_offload_; }
@@ -69,6 +71,7 @@ class OwnerRole {
   MoveSource moves_;
   OwnerVerbs verbs_;
   LimitReporter limit_reporter_{volume_, *pipeline_};
+  ShareReserver share_reserver_{volume_, *pipeline_};
   SnapshotWork snapshot_work_{volume_};
   TreeOffload tree_offload_{volume_, *pipeline_};
   RangeWork range_work_{volume_};

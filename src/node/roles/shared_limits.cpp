@@ -1,5 +1,6 @@
 #include "node/roles/shared_limits.h"
 
+#include "io/task_pool.h"
 #include "node/handlers/handlers.h"
 #include "node/roles/owner_role.h"
 
@@ -9,20 +10,28 @@ namespace {
 constexpr CallOptions kRootCall{.timeout = 500ms};
 constexpr Duration kMinReportInterval = 2ms;
 constexpr std::size_t kSearchWindowSize = 32;  // Nodes that are asked for the root at a time.
+constexpr Duration kMinPollInterval = 1s, kPollIntervalPerShard = 50ms;
+constexpr Duration kPollTimeout = 1500ms;  // It includes the search for a shard that has moved.
+constexpr std::size_t kMaxRunningPollCount = 64;
 
 Task<Result<ChargeLimitsReply>> handle_charge(HandlerContext& context, ChargeLimitsRequest request) {
-  Volume* root = context.volumes.find_volume(request.root);
-  if (root == nullptr) {
+  Volume* volume = context.volumes.find_volume(request.volume);
+  if (volume == nullptr) {
     co_return make_error(ErrorCode::not_found, "node {} has no record of volume {:016x}", context.node.self.name,
-                         request.root.value);
+                         request.volume.value);
   }
   if (std::exchange(request.needs_relay, false)) {
-    const std::string owner_name = root->get_configuration().owner.name;
+    const std::string owner_name = volume->get_configuration().owner.name;
     co_return co_await context.node.transport.call(owner_name, request, kRootCall);
   }
-  if (root->get_owner() == nullptr || !root->get_owner()->is_active()) co_return root->refuse_in_state("account for");
-  const Instant start = root->get_owner()->get_pipeline()->charge_shard(request.request_count, request.byte_count);
-  const VolumeProperties& properties = root->get_configuration().properties;
+  if (volume->get_owner() == nullptr || !volume->get_owner()->is_active())
+    co_return volume->refuse_in_state("account for");
+  if (has_parent(volume->get_configuration().properties))
+    co_return ChargeLimitsReply{.is_using_share = volume->get_owner()->get_limit_reporter().is_using_share()};
+  volume->get_owner()->get_share_reserver().record_charge(request.shard_index, request.request_count,
+                                                          request.byte_count);
+  const Instant start = volume->get_owner()->get_pipeline()->charge_shard(request.request_count, request.byte_count);
+  const VolumeProperties& properties = volume->get_configuration().properties;
   const Instant now = get_time();
   co_return ChargeLimitsReply{properties.iops_limit, properties.bandwidth_limit,
                               static_cast<std::uint64_t>((std::max(start, now) - now) / 1us)};
@@ -63,13 +72,15 @@ Task<Result<ChargeLimitsReply>> LimitReporter::send_report() {
   if (!root_) co_await locate_root();
   ChargeLimitsRequest request = std::exchange(unreported_, {});
   if (!root_) co_return make_error(ErrorCode::unreachable, "no node knows the root of volume '{}'", volume_.get_name());
-  request.root = root_->volume;
+  request.volume = root_->volume;
+  request.shard_index = get_shard_index(volume_.get_configuration().properties);
   // Every request to a data shard follows one to its root or to a range.
   if (root_->properties.kind != VolumeKind::block && is_data_shard(volume_.get_configuration().properties))
     request.request_count = 0;
   if (receiver_) co_return co_await call_member(*receiver_, request);
   Result<ChargeLimitsReply> reply = co_await call_member(Role::owner, request);
-  request = {.root = request.root};  // The owner may have charged a request whose reply was lost.
+  request = {.volume = request.volume,
+             .shard_index = request.shard_index};  // The owner may have charged a request whose reply was lost.
   if (!reply) reply = co_await call_member(Role::mirror, request);
   if (!reply) reply = co_await call_member(Role::witness, request);
   co_return reply;
@@ -111,6 +122,66 @@ Task<bool> LimitReporter::ask_for_root(std::vector<std::string> node_names) {
     if (!root_ || status->configuration.generation > root_->generation) root_ = std::move(status->configuration);
   }
   co_return is_found;
+}
+
+void ShareReserver::record_charge(std::uint32_t shard_index, std::uint64_t request_count, std::uint64_t byte_count) {
+  const VolumeProperties& properties = volume_.get_configuration().properties;
+  if ((properties.iops_limit == 0 && properties.bandwidth_limit == 0) || properties.kind != VolumeKind::block ||
+      has_parent(properties) || count_shards(properties) == 1)
+    return;
+  request_count_ += request_count;
+  byte_count_ += byte_count;
+  reporting_indexes_.insert(shard_index);
+  if (!std::exchange(is_running_, true)) volume_.spawn(run_polls());
+}
+
+Task<> ShareReserver::run_polls() {
+  const VolumeProperties properties = volume_.get_configuration().properties;
+  const std::uint32_t shard_count = count_shards(properties);
+  const RateLimits share = get_limit_share(properties);
+  const Duration interval = std::max(kMinPollInterval, shard_count * kPollIntervalPerShard);
+  // A volume that is held to one share uses about that much, so half of it keeps the reservation.
+  const auto needs_poll = [&](std::uint64_t amount, std::uint64_t rate) {
+    return rate != 0 && 2 * static_cast<double>(amount) > static_cast<double>(rate) * (interval / 1.0s);
+  };
+  std::uint64_t reserved_count = 0;
+  const auto subtract_shares = [&](std::uint64_t limit, std::uint64_t rate) {
+    return std::max(limit - std::min(limit, reserved_count * rate), rate);
+  };
+  do {
+    co_await sleep_for(interval);
+    const bool is_busy = needs_poll(request_count_, share.iops) || needs_poll(byte_count_, share.bandwidth);
+    std::vector<Task<Status>> polls;
+    for (std::uint32_t index = 1; is_busy && index < shard_count; ++index) {
+      if (!reporting_indexes_.contains(index)) polls.push_back(poll_shard(index, reserved_count));
+    }
+    request_count_ = byte_count_ = reserved_count = 0;
+    reporting_indexes_.clear();
+    std::ignore = co_await await_first_failure(std::move(polls), kMaxRunningPollCount);
+    pipeline_.set_limits({subtract_shares(properties.iops_limit, share.iops),
+                          subtract_shares(properties.bandwidth_limit, share.bandwidth)},
+                         Instant::min());
+  } while (reserved_count != 0 || !reporting_indexes_.empty());
+  is_running_ = false;
+}
+
+Task<Status> ShareReserver::poll_shard(std::uint32_t index, std::uint64_t& reserved_count) {
+  const std::optional<bool> is_unused = co_await await_with_timeout(confirm_share_unused(index), kPollTimeout);
+  if (!is_unused.value_or(false)) ++reserved_count;
+  co_return Status();
+}
+
+Task<bool> ShareReserver::confirm_share_unused(std::uint32_t index) {
+  const Configuration& root = volume_.get_configuration();
+  const ChargeLimitsRequest poll{get_shard_id(root.volume, root.properties, index)};
+  const Result<std::shared_ptr<VolumeClient>> shard = co_await root_.open_shard(poll.volume);
+  if (!shard) co_return false;
+  const auto call_owner = [&] {
+    return volume_.get_node().transport.call((*shard)->get_configuration().owner.name, poll, kRootCall);
+  };
+  Result<ChargeLimitsReply> reply = co_await call_owner();
+  if (!reply && co_await (*shard)->wait_until_attached(kRootCall.timeout)) reply = co_await call_owner();
+  co_return reply && !reply->is_using_share;
 }
 
 void add_limit_handler(Dispatcher& dispatcher, HandlerContext& context) {

@@ -2,6 +2,9 @@
 
 // The limits of a sharded volume are one token bucket, on the owner of its root (journal/decisions/shards.md).
 
+#include <set>
+
+#include "node/roles/owner_work.h"
 #include "protocol/limit_messages.h"
 #include "replication/owner_pipeline.h"
 
@@ -18,6 +21,7 @@ class LimitReporter {
 
   // No effect unless the volume is a further shard with a limit.
   void record_request(std::size_t byte_count);
+  bool is_using_share() const { return is_running_ && (!root_ || !receiver_); }
 
  private:
   Task<> run_reports();
@@ -32,6 +36,30 @@ class LimitReporter {
   ChargeLimitsRequest unreported_;
   std::optional<Configuration> root_;           // The latest known.
   std::optional<Role> receiver_ = Role::owner;  // The root's member that gets the reports. Empty after a failure.
+  bool is_running_ = false;
+};
+
+// On the root of a disk, lowers the limits by the shares of the shards that may be serving without reporting. An idle
+// shard does not report either, so it polls them, but only while the others use more than one share.
+class ShareReserver {
+ public:
+  ShareReserver(Volume& volume, OwnerPipeline& pipeline) : volume_(volume), pipeline_(pipeline) {}
+
+  // For each charge to the root's limits. No effect unless the volume is the root of a sharded disk with a limit.
+  void record_charge(std::uint32_t shard_index, std::uint64_t request_count, std::uint64_t byte_count);
+
+ private:
+  Task<> run_polls();
+  Task<Status> poll_shard(std::uint32_t index, std::uint64_t& reserved_count);
+  // Yields true only if the shard's owner answers that it does not use its share.
+  Task<bool> confirm_share_unused(std::uint32_t index);
+
+  Volume& volume_;
+  OwnerPipeline& pipeline_;
+  LocalVolume root_{volume_};
+  // Since the previous poll.
+  std::uint64_t request_count_ = 0, byte_count_ = 0;
+  std::set<std::uint32_t> reporting_indexes_;
   bool is_running_ = false;
 };
 

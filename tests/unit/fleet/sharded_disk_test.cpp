@@ -8,7 +8,9 @@
 #include "fleet/retirement.h"
 #include "fleet/snapshots.h"
 #include "orchestrator/json.h"
+#include "protocol/limit_messages.h"
 #include "shard_fixture.h"
+#include "support/function_filter.h"
 #include "support/manual_connection.h"
 
 namespace fhv {
@@ -154,6 +156,33 @@ TEST_F(LimitedDisk, ShardsReportThroughAnotherMemberOfTheRoot) {
   for (int count = 0; count < 4; ++count) caller->spawn(run_reads(0, 1, root_read_count));
   const double shard_iops = measure_iops(1, kShardCount, 256);
   EXPECT_NEAR(shard_iops + static_cast<double>(root_read_count) / 20, kIopsLimit, 0.05 * kIopsLimit);
+}
+
+TEST_F(LimitedDisk, RootReservesTheSharesOfShardsThatCannotReport) {
+  ASSERT_GT(measure_iops(0, kShardCount, 64), 0.9 * kIopsLimit);
+  FunctionFilter filter;
+  filter.is_rejected = [&](const ReceivedCall& call) {
+    return call.method == std::to_underlying(Method::charge_limits) &&
+           decode<ChargeLimitsRequest>(call.body).value().volume == disk->get_volume_id();
+  };
+  cluster->network.set_call_filter(&filter);
+  const auto measure_total_iops = [&] {
+    std::uint64_t root_read_count = 0;
+    for (int count = 0; count < 4; ++count) caller->spawn(run_reads(0, 1, root_read_count));
+    const double shard_iops = measure_iops(1, kShardCount, 256);
+    return shard_iops + static_cast<double>(root_read_count) / 20;
+  };
+  std::ignore = measure_total_iops();  // The first poll follows after 2 s.
+  EXPECT_NEAR(measure_total_iops(), kIopsLimit, 0.15 * kIopsLimit);
+  cluster->network.set_call_filter(nullptr);
+  std::ignore = measure_iops(0, 1, 4);
+  EXPECT_NEAR(measure_iops(0, 1, 4), kIopsLimit, 0.05 * kIopsLimit);
+}
+
+TEST_F(LimitedDisk, RootReservesTheSharesOfShardsThatItCannotReach) {
+  for (const char* name : {"n2", "n3"}) cluster->network.block_link("n0", name);
+  std::ignore = measure_iops(0, 1, 4);
+  EXPECT_NEAR(measure_iops(0, 1, 4), static_cast<double>(kIopsLimit) / kShardCount, 1);
 }
 
 TEST_F(ShardedDisk, ShowsAShardThatNoNodeReported) {
