@@ -127,7 +127,7 @@ def test_stalled_get_survives_an_overwrite(endpoint):
     body = bucket.client.get_object(Bucket="overwritten", Key="a")["Body"]
     start = body.read(MEBIBYTE)
     bucket.put_object("a", 2 * MEBIBYTE)
-    time.sleep(6)  # Longer than the grace period of a replaced blob.
+    time.sleep(19)  # Longer than the grace period of a replaced blob.
     assert start + body.read() == expected
     bucket.wait_for_reclamation()
     bucket.verify_objects()

@@ -5,6 +5,7 @@ import contextlib
 import hashlib
 import os
 import re
+import shutil
 import time
 import urllib.request
 from pathlib import Path
@@ -12,6 +13,7 @@ from pathlib import Path
 import pytest
 
 from harness import reserve_port, wait_until
+from harness.gateway import freeze_gateway
 from harness.s3 import S3Endpoint, expect_s3_error, move_continuously
 
 MIB = 1 << 20
@@ -23,7 +25,7 @@ def endpoint(create_module_cluster):
 
 
 def wait_for_allocated_bytes(cluster, name, limit):
-    wait_until(lambda: cluster.get_volume(name)["allocated_bytes"] < limit, f"{name} to shrink below {limit} bytes", 30)
+    wait_until(lambda: cluster.get_volume(name)["allocated_bytes"] < limit, f"{name} to shrink below {limit} bytes")
 
 
 def test_quota_is_enforced_and_can_grow(endpoint):
@@ -65,9 +67,25 @@ def test_stalled_get_survives_an_overwrite(endpoint):
     start = body.read(MIB)
     client.put_object(Bucket="overwritten", Key="a", Body=new)
     assert client.get_object(Bucket="overwritten", Key="a")["Body"].read() == new
-    time.sleep(6)  # Longer than the grace period of a replaced blob.
+    time.sleep(19)  # Longer than the grace period of a replaced blob.
     assert start + body.read() == old
     wait_for_allocated_bytes(endpoint.cluster, "overwritten", 3 * MIB)
+
+
+def test_get_outlasts_a_stall_of_its_gateway_and_a_deletion(cluster):
+    if shutil.disk_usage(cluster.root).free < 10 << 30:
+        pytest.skip("nodes with less than 8 GiB free keep a deleted object for only 4 s")
+    reader, writer = S3Endpoint(cluster), S3Endpoint(cluster)
+    key = reader.create_bucket("data")
+    client, content = writer.create_client(key), os.urandom(64 * MIB)
+    client.put_object(Bucket="data", Key="key", Body=content)
+    with contextlib.closing(reader.connect()) as connection:
+        connection.request("GET", "/data/key", headers=dict(reader.sign_request(key, "GET", "/data/key")[0].headers))
+        response = connection.getresponse()
+        with freeze_gateway(reader.gateway):  # Before the get has taken a lease.
+            client.delete_object(Bucket="data", Key="key")
+            time.sleep(6)
+        assert response.read() == content
 
 
 def test_cache_never_serves_an_outdated_object(cluster):

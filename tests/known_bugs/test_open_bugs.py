@@ -1,7 +1,5 @@
 """The bugs of docs/known-issues.md. A fix moves its test to the others."""
 
-import contextlib
-import http.client
 import os
 import shutil
 import subprocess
@@ -11,33 +9,11 @@ import pytest
 
 from fault_suite.disks import LoopDisk
 from harness.block_writer import connect_nbd
-from harness.gateway import freeze_gateway
-from harness.s3 import S3Endpoint
 from known_bugs.expectations import expect_equal, parametrize_trigger
 
 MIB = 1 << 20
 
 pytestmark = pytest.mark.large
-
-
-@parametrize_trigger("a get keeps its version only after its first second", is_strict=False)
-def test_get_outlasts_a_stall_of_its_gateway_and_a_deletion(cluster, has_trigger):
-    reader, writer = S3Endpoint(cluster), S3Endpoint(cluster)
-    key = reader.create_bucket("data")
-    writer.create_client(key).put_object(Bucket="data", Key="key", Body=bytes(64 * MIB))
-    with contextlib.closing(reader.connect()) as connection:
-        connection.request("GET", "/data/key", headers=dict(reader.sign_request(key, "GET", "/data/key")[0].headers))
-        response = connection.getresponse()
-        assert response.status == 200
-        time.sleep(0 if has_trigger else 3)
-        with freeze_gateway(reader.gateway):
-            writer.create_client(key).delete_object(Bucket="data", Key="key")
-            time.sleep(6)
-        try:
-            size = len(response.read())
-        except http.client.IncompleteRead as error:
-            size = len(error.partial)
-    expect_equal(size, 64 * MIB)
 
 
 @pytest.mark.root

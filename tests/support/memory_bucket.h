@@ -14,7 +14,8 @@ class MemoryBucket final : public VolumeClient {
 
   Task<Result<IoReply>> execute(IoCall call) override {
     const PendingKeys no_pending_keys;
-    OwnerTransaction transaction(store_, configuration_, call.is_mutation ? &no_pending_keys : nullptr, kTiB, &clock_);
+    OwnerTransaction transaction(store_, configuration_, call.is_mutation ? &no_pending_keys : nullptr, free_bytes,
+                                 &clock_);
     Result<Bytes> result = execute_bucket_command(transaction, call.command, call.data);
     // The executor must keep every command within the transaction's limits.
     FHV_CHECK(!transaction.get_error());
@@ -49,6 +50,7 @@ class MemoryBucket final : public VolumeClient {
   }
 
   std::size_t max_operation_count = 0;  // Of any one mutation.
+  std::uint64_t free_bytes = kTiB;
 
  private:
   Configuration configuration_;

@@ -1,6 +1,6 @@
 # A short partition or a clock jump cut a get short
 
-**Status:** open. It remains for a partition or a stall that begins in a get's first second.
+**Status:** fixed in 0.5.0, on nodes with 8 GiB free.
 
 **Found by:** a model-run review of the source.
 
@@ -12,7 +12,8 @@ wall-clock time.
 
 **Fix:** A get that lasts a second holds a lease from then on. The lease has two periods of 10 s, and the second starts
 only when the owner finds the first one expired. It thus outlasts the 15 s for which a gateway retries, and a clock jump
-of less than the one-hour limit.
+of less than the one-hour limit. For a partition that begins in the first second, the grace period is 17 s. With less than 8 GiB free it stays
+4 s, since holding four times as much deleted data would refuse puts on a small node.
 
 **Failed attempts:** A prototype requested the lease at the start of every get, and the script passed 6 of 6 times. It was
 dropped: it adds a lease and a release to every get of over 1 MiB, and a partition can still begin before that lease is stored.
@@ -20,10 +21,7 @@ Awaiting the lease would make gets fail on a bucket that takes no writes. The cl
 The owner could remember which blobs it has just returned, and keep those for 16 s. That was not built: it cannot tell a finished get from a stalled one, so each object that is
 read and then deleted would stay four times as long, either outside the quota or as overhead that refuses puts.
 
-**Cost:** Such a get writes once per 3 s, and replaced data stays 20 s after it, not 10 s. A partition that begins in a
-get's first second still has only the grace period: a lease from the start would make every get of over 1 MiB a write,
-and keep every version that was read.
+**Cost:** Such a get writes once per 3 s. A deleted object of over 1 MiB stays 17 s instead of 4 s, and 20 s after a get whose gateway failed.
 
 **Test:** `GetKeepsAVersionThatIsDeletedDuringAPartition` in `tests/unit/bucket/gateway_fault_test.cpp`, and
-`ReaderLeaseOutlastsAPartitionAndAClockJump` in `tests/unit/bucket/overhead_test.cpp`. For the remainder, `test_open_bugs.py` in
-`tests/known_bugs`.
+`ReaderLeaseOutlastsAPartitionAndAClockJump` in `tests/unit/bucket/overhead_test.cpp`. For the first second, `test_get_outlasts_a_stall_of_its_gateway_and_a_deletion`.

@@ -20,8 +20,9 @@ constexpr Duration kMaxPacingDuration = 5s;
 constexpr Duration kPacingDelay = 20ms;
 constexpr Duration kMaxPacingDelay = 200ms;
 constexpr int kMaxExtensionCount = 16;
-constexpr Duration kFirstRenewalDelay = std::chrono::milliseconds(bucket::kRetirementGraceMs / 4);
+constexpr Duration kFirstRenewalDelay = std::chrono::milliseconds(bucket::kMinRetirementGraceMs / 4);
 constexpr Duration kRenewalInterval = 3s;
+static_assert(kFirstRenewalDelay + kContinuationTimeout < std::chrono::milliseconds(bucket::kRetirementGraceMs));
 static_assert(kRenewalInterval + kContinuationTimeout < std::chrono::milliseconds(2 * bucket::kReaderLeaseMs));
 
 }  // namespace

@@ -11,7 +11,7 @@ constexpr std::size_t kMaxSlotCount = 192;
 constexpr std::size_t kMaxPipeliningSlotCount = 128;
 constexpr int kMaxStageCount = 32;
 constexpr int kMaxOpenCount = 8;
-constexpr Duration kLateReplyDelay = std::chrono::milliseconds(bucket::kRetirementGraceMs / 4);
+constexpr Duration kLateReplyDelay = std::chrono::milliseconds(bucket::kMinRetirementGraceMs / 4);
 constexpr Duration kShardPollInterval = 1s;
 constexpr Duration kShardPollTimeout = 2s;
 

@@ -17,6 +17,8 @@ constexpr std::uint64_t kLocalIdFlag = 1ULL << 46;       // Followed by SplitSta
 // A deletion must work on a full node, so a retired blob is indexed only with this much space. Otherwise it stays
 // behind if its key changes ranges, which ends the gets that read it.
 constexpr std::uint64_t kMinFreeBytesForIndex = kMiB;
+// It holds what is overwritten during the shorter grace period at 2 GB/s, so the longer one refuses no put.
+constexpr std::uint64_t kMinFreeBytesForGrace = 8 * kGiB;
 constexpr std::size_t kMaxReaderCount = 32;
 
 BlobId get_generation_bits(const Transaction& transaction) {
@@ -80,7 +82,8 @@ void remove_reader(Bucket& bucket, BlobId id, BlobRecord& blob, std::uint64_t re
   if (blob.readers.empty()) {
     blob.reader_expiry_ms = 0;
     bucket.set_retained_bytes(blob, 0);
-    expiry_ms = std::min(expiry_ms, bucket.get_time_ms() + kRetirementGraceMs);
+    expiry_ms = std::min(expiry_ms, bucket.get_time_ms() + kMinRetirementGraceMs);
+    if (blob.state == State::retired) expiry_ms = std::max(expiry_ms, get_grace_end_ms(bucket, blob));
   }
   store_blob(bucket, id, blob, expiry_ms);
 }
@@ -177,6 +180,11 @@ void release_blob(Bucket& bucket, BlobId id, BlobRecord& blob, State state, std:
   store_blob(bucket, id, blob, expiry_ms);
 }
 
+std::uint64_t get_grace_end_ms(Bucket& bucket, const BlobRecord& blob) {
+  const bool has_space = bucket.get_transaction().get_free_bytes() >= kMinFreeBytesForGrace;
+  return blob.retired_ms + (has_space ? kRetirementGraceMs : kMinRetirementGraceMs);
+}
+
 void retire_blob(Bucket& bucket, std::string_view key, const ObjectInfo& info) {
   auto blob = load_blob(bucket, info.blob, State::published);
   if (!blob) return;
@@ -187,8 +195,9 @@ void retire_blob(Bucket& bucket, std::string_view key, const ObjectInfo& info) {
   blob->object_size = info.size;
   if (blob->reader_expiry_ms + kReaderLeaseMs <= now_ms) blob->reader_expiry_ms = 0;
   if (blob->reader_expiry_ms != 0) bucket.set_retained_bytes(*blob, info.size);
-  store_blob(bucket, info.blob, *blob,
-             std::clamp(blob->reader_expiry_ms, now_ms + kRetirementGraceMs, now_ms + kReaderLeaseMs));
+  const std::uint64_t lease_end_ms =
+      std::clamp(blob->reader_expiry_ms, now_ms + kMinRetirementGraceMs, now_ms + kReaderLeaseMs);
+  store_blob(bucket, info.blob, *blob, blob->reader_expiry_ms != 0 ? lease_end_ms : get_grace_end_ms(bucket, *blob));
 }
 
 Handled<BlobReply> handle_command(Bucket& bucket, StageBlob& command) {

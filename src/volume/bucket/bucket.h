@@ -205,6 +205,8 @@ void erase_blob(Bucket& bucket, BlobId id, const BlobRecord& blob);
 void release_blob(Bucket& bucket, BlobId id, BlobRecord& blob, BlobRecord::State state, std::uint64_t expiry_ms);
 // Keeps the blob of a replaced or deleted object for the gets in progress.
 void retire_blob(Bucket& bucket, std::string_view key, const ObjectInfo& info);
+// Until then, a get that has no lease yet can still read the retired `blob`.
+std::uint64_t get_grace_end_ms(Bucket& bucket, const BlobRecord& blob);
 Handled<BlobReply> handle_command(Bucket& bucket, StageBlob& command);
 Handled<WriteChunk::Reply> handle_command(Bucket& bucket, WriteChunk& command);
 Handled<NoReply> handle_command(Bucket& bucket, AdmitChunk& command);

@@ -46,7 +46,8 @@ inline constexpr std::uint64_t kMinimumCharge = kKiB;  // An object, part or upl
 
 // The lifetimes of blobs that no object refers to.
 inline constexpr std::uint64_t kLeaseMs = 60'000;             // From StageBlob, or from RenewBlob.
-inline constexpr std::uint64_t kRetirementGraceMs = 4000;     // From the object's deletion, for a reader to renew it.
+inline constexpr std::uint64_t kRetirementGraceMs = 17'000;   // From the object's deletion, for a reader to renew it.
+inline constexpr std::uint64_t kMinRetirementGraceMs = 4000;  // The same if the copies are short of space.
 inline constexpr std::uint64_t kReaderLeaseMs = 10'000;       // A reader's RenewBlob lasts two such periods.
 inline constexpr std::uint64_t kMaxRetirementMs = 3'600'000;  // From the object's deletion, however often renewed.
 inline constexpr std::uint64_t kUploadIdleMs = 7 * 86'400'000ULL;  // From a multipart upload's last part.

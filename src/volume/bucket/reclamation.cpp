@@ -58,11 +58,12 @@ bool delete_parts(Bucket& bucket, BlobId upload, std::uint64_t& cursor, std::int
 void reclaim_blob(Bucket& bucket, BlobId id, BlobRecord& blob, std::int64_t& budget) {
   // Only the range that serves the key may end the blob (R23).
   if (!blob.object_key.empty() && is_in_transit(bucket, blob.object_key))
-    return store_blob(bucket, id, blob, bucket.get_time_ms() + kRetirementGraceMs);
+    return store_blob(bucket, id, blob, bucket.get_time_ms() + kMinRetirementGraceMs);
   // The second period starts only now, so a reader can still renew its lease after an outage of the bucket.
   if (blob.state == State::retired && std::exchange(blob.reader_expiry_ms, 0) != 0 &&
       blob.expiry_ms < blob.retired_ms + kMaxRetirementMs) {
-    return store_blob(bucket, id, blob, bucket.get_time_ms() + kReaderLeaseMs);
+    return store_blob(bucket, id, blob,
+                      std::max(bucket.get_time_ms() + kReaderLeaseMs, get_grace_end_ms(bucket, blob)));
   }
   bucket.set_retained_bytes(blob, 0);
   unindex_blob(bucket, id, blob);

@@ -76,6 +76,22 @@ TEST_F(BucketTest, KeepsReplacedBlobOnlyWhileRenewed) {
   expect_empty();
 }
 
+TEST_F(BucketTest, KeepsReplacedBlobForTheShorterGracePeriodIfSpaceIsShort) {
+  for (const auto& [free_bytes, grace_ms] : {std::pair(kTiB, kRetirementGraceMs), {kGiB, kMinRetirementGraceMs}}) {
+    bucket_.free_bytes = free_bytes;
+    const BlobId blob = stage_blob(2 * kChunkSize, 'a');
+    execute_ok(PutObject{.key = "key", .blob = blob});
+    execute_ok(DeleteObjects{{"key"}});
+    // Another get's lease does not shorten it.
+    execute_ok(RenewBlob{.blob = blob, .reader = 1});
+    execute_ok(RenewBlob{.blob = blob, .reader = 1, .is_release = true});
+    reclaim_after(grace_ms - 1);
+    execute_ok(ReadChunk{blob, {0, 1}});
+    reclaim_after(1);
+    EXPECT_EQ(get_outcome(ReadChunk{blob, {0, 1}}), Outcome::blob_expired);
+  }
+}
+
 TEST_F(BucketTest, ReclaimsAbandonedBlobsAndUploads) {
   const BlobId blob = stage_blob(2 * kChunkSize, 'a');
   const BlobId upload = execute_ok(CreateUpload{"key"}).reply.blob;

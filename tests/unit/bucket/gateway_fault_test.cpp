@@ -124,7 +124,7 @@ TEST_F(GatewayFault, VersionStaysOnlyUntilItsLastGetHasEnded) {
   create_bucket("data");
   ASSERT_TRUE(run_task(put_object(*process->gateway, key, "a", 'o')));
   const bucket::BlobId blob = execute("data", bucket::GetObject{"a"}).value().reply.info.blob;
-  for (const Duration duration : {3s, 12s}) {
+  for (const Duration duration : {3s, 25s}) {
     process->caller->spawn([](Gateway& gateway, AccessKey access_key, bucket::BlobId id, Duration timeout) -> Task<> {
       BucketHandle handle(gateway, access_key, "data");
       EXPECT_TRUE(co_await handle.open_volume());
@@ -135,7 +135,7 @@ TEST_F(GatewayFault, VersionStaysOnlyUntilItsLastGetHasEnded) {
   }
   cluster->simulator.run_for(2s);
   ASSERT_TRUE(execute("data", bucket::DeleteObjects{{"a"}}));
-  cluster->simulator.run_for(9s);
+  cluster->simulator.run_for(22s);
   EXPECT_TRUE(execute("data", bucket::ReadChunk{blob, {0, 1}}));
   cluster->simulator.run_for(7s);
   EXPECT_FALSE(execute("data", bucket::ReadChunk{blob, {0, 1}}));
