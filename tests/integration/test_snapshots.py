@@ -125,6 +125,20 @@ def test_deletion_refuses_an_open_snapshot_and_frees_its_space(cluster, shard_si
     assert head.pread(4 * MIB, 0) == read_export(gateway, f"disk@a/{snapshot_id}") == contents["c"]
 
 
+def test_deletion_with_snapshots_deletes_nothing_while_a_client_has_one_open(cluster):
+    create_disk(cluster, "1M")
+    for name in ("first", "second"):
+        cluster.run("snapshot", "create", f"disk@{name}")
+    gateway = cluster.start_gateway("nbd")
+    for export_name in ("disk", "disk@second"):
+        handle = connect_nbd(gateway, export_name)
+        expect_refusal(cluster, "busy", export_name, "volume", "delete", "--with-snapshots", "disk")
+        handle.shutdown()
+    assert list_names(cluster) == ["first", "second"]
+    cluster.run("volume", "delete", "--with-snapshots", "disk")
+    assert cluster.get_volume("disk") is None
+
+
 def test_volume_with_snapshots_is_deleted_only_by_force(cluster):
     create_disk(cluster, "1M")
     cluster.run("snapshot", "create", "disk@kept")

@@ -8,11 +8,10 @@
 
 **Cause:** After the reply, `__fuse_copy_file_range` drops every page that the range touches, dirty or not.
 
-**Fix:** A copy fails with `EINVAL` if its target is open for reading and writing and has been paged in, and with `EIO` if
-its first page is read during the copy. That leaves a target's first page fault, with its round trip and a store, all between
-the reply and the copying thread's wake-up.
+**Fix:** In 0.4.0, a copy failed with `EINVAL` if its target had been paged in, and so xfstests' `fsx` failed. With the
+[capabilities](../../decisions/file-capabilities.md) of 0.5.0 it succeeds.
 
-**Cost:** Programs must fall back to `write` for a mapped target.
+**Cost:** None.
 
 **Test:** `tests/integration/test_file_mappings.py`: `test_stores_survive_the_same_mounts_changes_to_their_page`, which
-asserts the refusal and the intact stores.
+asserts the copy and the intact stores.

@@ -1,6 +1,6 @@
 # The data of a failed gateway is freed later than promised
 
-**Status:** fixed for moves and failovers. The manual now promises the 20 s.
+**Status:** fixed for moves and failovers. The manual now promises the longer delay.
 
 **Found by:** a model-run comparison of the promises with those of 0.3.0, which did not have it.
 

@@ -10,8 +10,7 @@ with `no_space`, and the disk refused all I/O.
 **Cause:** A rollback must allocate each discarded range again, and the import's later writes had taken that space.
 
 **Fix:** The importer sends its punches only after the whole stream is verified and written. Before that, a rollback
-only overwrites and frees. An importer that is killed during those punches can still leave a restore that lacks space
-([K24](k24.md)).
+only overwrites and frees. Since 0.5.0, the shards apply them only after the commit ([K24](k24.md)).
 
 **Failed attempts:** None.
 

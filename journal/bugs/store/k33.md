@@ -1,6 +1,6 @@
 # Index damage beyond the parity ends the process
 
-**Status:** open.
+**Status:** a [documented limit](../../../docs/internals/formats.md#recovery).
 
 **Found by:** a review of the documented limits.
 
