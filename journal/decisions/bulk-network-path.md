@@ -78,3 +78,20 @@ With all of this, `bench/move --directory /dev/shm --only contiguous` at a load 
 host. Those two are the scheduler's weights, not measurements. At nice 5, on two CPUs beside two spinning processes, pulls
 of 1 MiB kept 327 of 1,371 MiB/s (one run), which is the expected quarter. The queues between the loop and the threads
 have no lock, which a preempted thread of low priority could hold while tenants wait.
+
+## The cipher without AVX-512
+
+On a Zen 3, OpenSSL's cipher was the largest item of a drain's profile: 0.9 of the transfer threads' 3.5 s per GiB. That CPU has VAES and VPCLMULQDQ on 256 bits,
+which OpenSSL 3.0 and Multi-Buffer 1.3 use only together with AVX-512, and the kernel has no kernel TLS. So `avx2_aes_gcm.cpp` is own code. It has no table and no branch
+on a key or on data. The tests compare it with OpenSSL for every size up to 2 KiB, random keys and associated data, and in place; the tests of the record layer run it against OpenSSL's on such a CPU.
+It has had no independent review.
+
+| 32-vCPU Zen 3 VM | OpenSSL | own |
+|---|---|---|
+| Records of 16 KiB on one idle CPU, s per GiB | 0.26 | 0.14 to encrypt, 0.12 to decrypt |
+| `bench/drain --no-aged --link-rate 25gbit --data-size 10G`, without the wait for balancing: ratio | 2.62, 2.71 | 2.30, 2.43 |
+| Its CPU s per GiB, with the tenants' requests | 6.7, 6.9 | 5.9, 6.1 |
+| Of that, the sending and receiving threads | 3.1, 3.2 | 2.7, 2.7 |
+| The same with `--load none`: ratio; CPU s per GiB | 1.76; 4.9 | 1.79; 4.9 |
+
+The last row is one run each, and shows no gain; its threads took 2.9 and 2.7 s per GiB, and other work as much more.
