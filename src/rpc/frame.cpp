@@ -4,6 +4,7 @@
 #include <cstring>
 
 #include "rpc/crypto.h"
+#include "rpc/loop_saturation.h"
 
 namespace fhv {
 namespace {
@@ -18,6 +19,7 @@ thread_local Traffic foreground_traffic;
 std::atomic<std::uint64_t> bulk_received_bytes;
 
 void count_received_frame(const FrameHeader& header) {
+  if (header.channel == Channel::data) count_tenant_message();
   if (is_foreground(header.channel)) {
     foreground_traffic.received_bytes += header.body_size + kFrameOverhead;
   } else {
