@@ -18,7 +18,6 @@
 #include "io/descriptor.h"
 #include "io/disk_queue.h"
 #include "io/poll_policy.h"
-#include "io/thread_load.h"
 #include "io/worker_pool.h"
 
 namespace fhv {
@@ -27,8 +26,6 @@ namespace {
 constexpr std::size_t kMaxEventCount = 256;
 constexpr std::uint32_t kWatchedEvents = EPOLLIN | EPOLLOUT | EPOLLRDHUP | EPOLLET;
 constexpr std::size_t kDirectIoAlignment = 4096;
-
-thread_local Duration thread_idle_time;
 
 sigset_t get_termination_signals() {
   sigset_t signals;
@@ -109,9 +106,7 @@ struct EventLoop::State {
     }
     if (!has_events && disk_queue) disk_queue->submit_pending();
     if (!has_events) dispatch_events(deadline ? std::max(*deadline - now, 0ns) : Duration::max());
-    const Duration duration = get_now() - start;
-    poll_policy.record_wait(duration);
-    thread_idle_time += duration;
+    poll_policy.record_wait(get_now() - start);
   }
 
   // A function that is posted meanwhile causes another wake-up, so senders cannot keep the loop here.
@@ -254,10 +249,6 @@ std::uint64_t EventLoop::draw_random() { return state_->random_engine(); }
 void EventLoop::record_foreground_message(MessageEvent event) { state_->poll_policy.record_foreground_message(event); }
 
 void EventLoop::record_deep_queue() { state_->poll_policy.record_deep_queue(); }
-
-std::optional<Duration> get_loop_idle_time() {
-  return dynamic_cast<EventLoop*>(&Scheduler::get_current()) ? std::optional(thread_idle_time) : std::nullopt;
-}
 
 bool is_termination_pending() {
   sigset_t signals;

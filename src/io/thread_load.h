@@ -35,7 +35,5 @@ class ThreadLoads {
 Duration get_thread_cpu_time();
 // How long the calling thread has run or has waited for a CPU.
 Duration get_thread_runnable_time();
-// How long the current scheduler has waited for events, if it is an EventLoop. Defined beside that class.
-std::optional<Duration> get_loop_idle_time();
 
 }  // namespace fhv

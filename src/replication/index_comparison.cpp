@@ -9,7 +9,6 @@
 #include "replication/data_digest.h"
 #include "replication/intact_changes.h"
 #include "replication/key_comparison.h"
-#include "rpc/loop_saturation.h"
 #include "store/cached_reads.h"
 
 namespace fhv {
@@ -170,7 +169,6 @@ Task<Result<Comparison>> compare_with_source(RepairSource& source, AddressRange 
 // Compares several chunks at once if `source` answers quickly, so that the comparison keeps up with a fast transfer.
 // Yields the equal prefix, or else the result of the first chunk.
 Task<Result<Comparison>> compare_chunks(RepairSource& source, AddressRange range, Sequence data_after) {
-  co_await yield_to_tenants();
   if (std::optional<Address> equal_end = co_await match_key_prefix(source, range))
     co_return Comparison{std::move(*equal_end), Verdict::equal};
   if (range.start.space != Address::Space::extents || source.comparison_time == Duration() ||

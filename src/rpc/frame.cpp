@@ -4,7 +4,6 @@
 #include <cstring>
 
 #include "rpc/crypto.h"
-#include "rpc/loop_saturation.h"
 
 namespace fhv {
 namespace {
@@ -19,7 +18,6 @@ thread_local Traffic foreground_traffic;
 std::atomic<std::uint64_t> bulk_received_bytes;
 
 void count_received_frame(const FrameHeader& header) {
-  if (header.channel == Channel::data) count_tenant_message();
   if (is_foreground(header.channel)) {
     foreground_traffic.received_bytes += header.body_size + kFrameOverhead;
   } else {

@@ -11,7 +11,6 @@
 #include "replication/index_comparison.h"
 #include "replication/quarantine.h"
 #include "replication/verify.h"
-#include "rpc/loop_saturation.h"
 #include "store/cached_reads.h"
 
 namespace fhv {
@@ -298,7 +297,6 @@ Task<Result<PullChangesReply>> pull_quarantined_copy(HandlerContext& context, Vo
 }
 
 Task<Result<PullChangesReply>> handle_pull(HandlerContext& context, PullChangesRequest request) {
-  if (request.may_stage && !request.is_repair) co_await yield_to_tenants();
   if (Volume* volume = request.may_stage ? nullptr : find_quarantined_volume(context, request.target.volume))
     co_return co_await pull_quarantined_copy(context, *volume, std::move(request));
   if (Status prepared = prepare_source(context, request.target, request.range.through); !prepared) {
@@ -324,7 +322,6 @@ Task<Result<PullChangesReply>> handle_pull(HandlerContext& context, PullChangesR
 }
 
 Task<Result<CompareIndexReply>> handle_compare_index(HandlerContext& context, CompareIndexRequest request) {
-  co_await yield_to_tenants();
   const std::function<Status()> prepare = [&] {
     return prepare_source(context, request.target, request.range.through);
   };

@@ -11,7 +11,6 @@
 #include "replication/repair.h"
 #include "replication/space_check.h"
 #include "replication/transfer/change_codec.h"
-#include "rpc/loop_saturation.h"
 #include "store/background_job.h"
 #include "store/packed_changes.h"
 
@@ -212,7 +211,6 @@ Task<> GapFill::start_pulls() {
       last_staying_time_ = get_time();
       continue;
     }
-    if (!job_.is_repair) co_await yield_to_tenants();
     std::shared_ptr<Chunk> chunk;
     for (std::size_t count = 0; count < pipelines_.size() && !chunk; ++count) {
       Pipeline& pipeline = pipelines_[turn++ % pipelines_.size()];
