@@ -60,7 +60,7 @@ Task<> Destination::run_tasks() {
 }
 
 void Destination::begin_move(const MovePlan& plan, std::uint64_t total_bytes) {
-  job_ = {.total_bytes = total_bytes, .last_progress = get_time()};
+  job_ = {.total_bytes = total_bytes, .start_time = get_time(), .last_progress = get_time()};
   errors_ = {};
   machine_.begin_move(role_return_.find_retained_sequence());
   volume_.update_record([&](Record& record) { record.incoming_move = plan; });
@@ -126,7 +126,7 @@ Task<> Destination::run_move() {
   // A new generation starts a new connection. An obsolete move stays hidden from scans until the owner refuses it.
   if (!is_move_obsolete(*get_move_status(), volume_.get_configuration()))
     errors_.record_connection_state(/*is_connected=*/true, get_time());
-  if (job_.last_progress == Instant()) job_.last_progress = get_time();
+  if (job_.last_progress == Instant()) job_.start_time = job_.last_progress = get_time();
   // Each rollback logs a record, so a hung disk causes at most one.
   sync_latency_ = co_await node_.health.run_timed_sync();
   machine_.observe_disk_stall(sync_latency_);

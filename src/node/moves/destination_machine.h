@@ -53,6 +53,7 @@ class DestinationMachine {
 
   // Returns true if it has suspended the stream.
   [[nodiscard]] bool count_forwarded_bytes(std::size_t byte_count, const TransferJob& job, const CopyState& copy);
+  std::uint64_t get_forwarded_bytes() const { return forwarded_bytes_; }  // Since the move began.
   std::size_t get_unsynced_bytes() const { return unsynced_bytes_; }
   void clear_unsynced_bytes() { unsynced_bytes_ = 0; }
   bool is_sync_due() const;

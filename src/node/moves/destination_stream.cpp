@@ -42,8 +42,10 @@ Result<bool> Destination::handle_forward(ForwardRequest request) {
 
 Status Destination::store_mutations(std::vector<Mutation> mutations) {
   for (const Mutation& mutation : mutations) {
-    if (machine_.count_forwarded_bytes(get_payload_size(mutation.operations), job_, volume_.get_copy()))
+    if (machine_.count_forwarded_bytes(get_payload_size(mutation.operations), job_, volume_.get_copy())) {
+      node_.transfers.record_writes(job_, machine_.get_forwarded_bytes());
       handle_suspension();
+    }
   }
   const Configuration& configuration = volume_.get_configuration();
   const auto lacks_space = [&](const Mutation& mutation) {

@@ -5,6 +5,7 @@
 #include "replication/repair.h"
 #include "replication/transfer/gap_fill.h"
 #include "replication/transfer/host_share.h"
+#include "replication/transfer/job_deferral.h"
 
 namespace fhv {
 namespace {
@@ -15,6 +16,7 @@ constexpr std::size_t kMaxRunningJobs = 16;
 constexpr double kMinimumWeightShare = 1.0 / 64;
 constexpr Duration kRestartIdleTime = 1s;
 constexpr Duration kMaxBackfillPause = 2s;
+constexpr Duration kMinWriteInterval = 50ms;  // Of a write rate, which one request would otherwise make arbitrary.
 constexpr Duration kPausePollInterval = 200ms;
 
 std::pair<bool, bool> get_priority(const TransferJob& job) { return {job.is_repair, job.is_catching_up}; }
@@ -26,7 +28,7 @@ Task<Status> TransferEngine::fill_gaps(TransferJob& job) {
     TransferEngine& engine;
     std::list<TransferJob*>::iterator entry;
     ~Registration() {
-      (*entry)->is_running = false;
+      (*entry)->is_running = (*entry)->is_deferred = false;
       engine.jobs_.erase(entry);
       engine.jobs_changed_.notify_all();
       if (!engine.jobs_.empty()) return;
@@ -44,6 +46,7 @@ Task<Status> TransferEngine::fill_gaps(TransferJob& job) {
   }
   while (!store_.get_copy(job.volume).gaps.empty()) {
     update_remaining_bytes(job);
+    job.is_deferred = should_defer(job);
     job.is_running = may_run(job);
     if (!job.is_running) {
       co_await jobs_changed_.wait_for(kPausePollInterval);
@@ -56,6 +59,17 @@ Task<Status> TransferEngine::fill_gaps(TransferJob& job) {
     if (filled.error().code != ErrorCode::no_space || !co_await merge_gap_tombstones(job)) co_return filled;
   }
   co_return Status{};
+}
+
+// An interruption discards the chunks beyond the cursor, so a job that is half done continues.
+void TransferEngine::record_writes(TransferJob& job, std::uint64_t byte_count) {
+  const std::chrono::duration<double> elapsed = std::max(get_time() - job.start_time, kMinWriteInterval);
+  job.write_rate = static_cast<double>(byte_count) / elapsed.count();
+  if (job.is_running && job.remaining_bytes > job.total_bytes / 2) job.is_deferred = should_defer(job);
+}
+
+bool TransferEngine::should_defer(const TransferJob& job) const {
+  return should_defer_job(job, jobs_, receiver_.get_rate(), get_time());
 }
 
 // A gap is pulled in address order, so the deletions that would make room can follow the data that does not fit.
@@ -119,7 +133,7 @@ bool TransferEngine::may_run(const TransferJob& job) const {
   bool is_earlier = true;
   for (const TransferJob* other : jobs_) {
     is_earlier &= other != &job;
-    if (other == &job || other->is_paused) continue;
+    if (other == &job || other->is_paused || other->is_deferred) continue;
     total_bytes += other->total_bytes;
     if (get_priority(*other) == get_priority(job)) {
       preceding_count += other->is_running || (is_earlier && !job.is_running);
@@ -127,7 +141,8 @@ bool TransferEngine::may_run(const TransferJob& job) const {
       preceding_count += get_priority(*other) > get_priority(job) && !job.is_running;
     }
   }
-  return !job.is_paused && (preceding_count < kMaxRunningJobs || job.total_bytes > total_bytes / kMaxRunningJobs);
+  if (job.is_paused || job.is_deferred) return false;
+  return preceding_count < kMaxRunningJobs || job.total_bytes > total_bytes / kMaxRunningJobs;
 }
 
 void TransferEngine::update_remaining_bytes(TransferJob& job) const {
@@ -141,7 +156,7 @@ double TransferEngine::compute_weight(const TransferJob& job) const {
   double queued_bytes = 0;
   double running_count = 0;
   for (const TransferJob* other : jobs_) {
-    const auto byte_count = static_cast<double>(other->is_paused ? 0 : other->remaining_bytes);
+    const auto byte_count = static_cast<double>(other->is_paused || other->is_deferred ? 0 : other->remaining_bytes);
     total_bytes += byte_count;
     queued_bytes += other->is_running ? 0 : byte_count;
     running_count += other->is_running;

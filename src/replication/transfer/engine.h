@@ -44,6 +44,9 @@ struct TransferJob {
   std::uint64_t rate_limit = 0;  // Bytes per second; 0 is unlimited.
 
   bool is_running = false;
+  bool is_deferred = false;  // See should_defer_job.
+  double write_rate = 0;     // The tenants' bytes per second, or 0 if they have written too little to tell.
+  Instant start_time;
   std::uint64_t remaining_bytes = 0;
   Instant last_progress;
   Sequence tombstones_through = 0;  // The gaps up to this sequence have received their tombstones ahead of the cursor.
@@ -58,6 +61,9 @@ class TransferEngine {
   // Yields once the copy has no gaps, or with an error if no source could supply one. The cursor in the store lets a
   // later call resume. The caller cancels this before it drops the copy.
   Task<Status> fill_gaps(TransferJob& job);
+
+  // Sets the write rate of a job whose volume has had `byte_count` bytes written since the job began.
+  void record_writes(TransferJob& job, std::uint64_t byte_count);
 
   // True if a repair of this node's copy of `volume` is making progress.
   bool is_backfilling(VolumeId volume) const;
@@ -76,6 +82,7 @@ class TransferEngine {
   WindowState get_window_state() const;
   // Yields true if it has merged the tombstones of a further gap.
   Task<bool> merge_gap_tombstones(TransferJob& job);
+  bool should_defer(const TransferJob& job) const;
   bool may_run(const TransferJob& job) const;
   void update_remaining_bytes(TransferJob& job) const;
   double compute_weight(const TransferJob& job) const;

@@ -118,7 +118,7 @@ Task<Status> GapFill::run() {
   scope_.spawn(start_pulls());
   const auto is_unclaimed = [](const auto& chunk) { return chunk->worker == nullptr && !chunk->is_received(); };
   const auto is_merging = [](const auto& chunk) { return chunk->merge_count > 0; };
-  while (!is_finished_ && !job_.is_paused) {
+  while (!is_finished_ && !job_.is_paused && !job_.is_deferred) {
     const bool has_failed =
         std::ranges::none_of(job_.sources, [&](const JobSource& source) { return is_usable(source); });
     if (has_failed && std::ranges::none_of(chunks_, is_merging)) co_return std::unexpected(last_error_);

@@ -13,7 +13,7 @@ class GapFill {
  public:
   GapFill(TransferEngine& engine, TransferJob& job);
 
-  // Succeeds once the gap is closed or split, or the job is paused.
+  // Succeeds once the gap is closed or split, or the job is paused or deferred.
   Task<Status> run();
 
  private:

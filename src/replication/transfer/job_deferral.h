@@ -1,0 +1,18 @@
+#pragma once
+
+#include <list>
+
+#include "io/scheduler.h"
+
+namespace fhv {
+
+struct TransferJob;
+
+// A finished move adds its volume's writes to the destination's link, and so slows every later one. If the writes of a
+// node's jobs are a notable part of `transfer_rate`, the volumes with the most writes per byte therefore go last: a job
+// is deferred while less busy ones have more bytes left than it and the busier ones. `jobs` includes `job`.
+// See journal/decisions/drain-at-peak-load.md.
+bool should_defer_job(const TransferJob& job, const std::list<TransferJob*>& jobs, std::uint64_t transfer_rate,
+                      Instant now);
+
+}  // namespace fhv

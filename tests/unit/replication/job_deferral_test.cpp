@@ -1,0 +1,55 @@
+#include "replication/transfer/job_deferral.h"
+
+#include <gtest/gtest.h>
+
+#include "replication/transfer/engine.h"
+
+namespace fhv {
+namespace {
+
+class JobDeferralTest : public testing::Test {
+ protected:
+  static constexpr Instant kNow{1h};
+
+  static TransferJob make_job(std::uint64_t byte_count, double write_rate) {
+    return {.total_bytes = byte_count, .write_rate = write_rate, .remaining_bytes = byte_count, .last_progress = kNow};
+  }
+  bool is_deferred(const TransferJob& job, std::uint64_t transfer_rate = 1000) {
+    return should_defer_job(job, {&busiest_, &idle_, &busy_}, transfer_rate, kNow);
+  }
+
+  TransferJob idle_ = make_job(10'000, 0), busy_ = make_job(2000, 100), busiest_ = make_job(1000, 100);
+};
+
+TEST_F(JobDeferralTest, JobsStartInTheOrderOfTheirWritesPerByte) {
+  EXPECT_FALSE(is_deferred(idle_));
+  EXPECT_TRUE(is_deferred(busy_));
+  idle_.remaining_bytes = 3000;
+  EXPECT_FALSE(is_deferred(busy_));
+  EXPECT_TRUE(is_deferred(busiest_));
+  idle_.remaining_bytes = busy_.remaining_bytes = 500;
+  EXPECT_FALSE(is_deferred(busiest_));
+}
+
+TEST_F(JobDeferralTest, NoJobIsDeferredOnALinkThatTheWritesHardlyUse) { EXPECT_FALSE(is_deferred(busiest_, 10'000)); }
+
+TEST_F(JobDeferralTest, RepairsAndCatchUpsAreNotDeferred) {
+  busy_.is_repair = busiest_.is_catching_up = true;
+  EXPECT_FALSE(is_deferred(busy_));
+  EXPECT_FALSE(is_deferred(busiest_));
+}
+
+TEST_F(JobDeferralTest, NoJobWaitsForAPausedLimitedOrStalledOne) {
+  const TransferJob working = idle_;
+  idle_.is_paused = true;
+  EXPECT_FALSE(is_deferred(busy_));
+  (idle_ = working).rate_limit = 1;
+  EXPECT_FALSE(is_deferred(busy_));
+  (idle_ = working).is_running = true;
+  EXPECT_TRUE(is_deferred(busy_));
+  idle_.last_progress = kNow - 1min;
+  EXPECT_FALSE(is_deferred(busy_));
+}
+
+}  // namespace
+}  // namespace fhv
