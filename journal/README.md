@@ -30,6 +30,7 @@ release: how it showed, its cause, its fix and its test. An entry describes the 
 - [Placement](decisions/placement.md)
 - [Bounding what each host shares with each rack](decisions/sender-bound.md)
 - [Balancing a drain's senders and receivers](decisions/drain-balance.md)
+- [Tenants' p99 during a drain at 25 Gbit/s](decisions/drain-tenant-tail.md)
 - [The order of a drain's moves at peak load](decisions/drain-at-peak-load.md)
 - [Brief outages during a drain](decisions/drain-outages.md)
 - [The start and the end of a drain](decisions/drain-start-and-end.md)

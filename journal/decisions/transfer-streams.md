@@ -83,9 +83,9 @@ The profiler adds about a fifth. The 800 moves and their chunks cost the loops 1
 | Ratio 1.3 at 25 Gbit/s | That is 1.54 s. The tenants use 8.6 cores without polling, which leaves 36 CPU s, or 3.6 s per GiB with a perfect scheduler. The moves need 4.6, which gives 1.7. The kernel kept only 25 of 32 CPUs busy, which gives 2.4 |
 | 3 s per GiB; 1.3 s for one volume | The first four rows above are 2.4 by themselves. On a shared Sapphire Rapids VM, which has the faster cipher, single runs without tenants needed 2.5 and 3.9 |
 | 50 Gbit/s | Eight threads at 1.5 s per GiB receive 46 Gbit/s |
-| A third of 0.4.0's p99 | Only `SCHED_IDLE` moved it. The values above 100 ms occur with 0.4.0 too, and were not traced: the one run that kept its samples had none |
+| A third of 0.4.0's p99 | Only `SCHED_IDLE` moved it. The values above 100 ms occur with 0.4.0 too, and are [single tenants' bursts](drain-tenant-tail.md) |
 | Half the calls of a move | Not tried. A drain of 800 copies and 400 witnesses made 10,900 `exchange`, 6,500 lease, 2,900 `keep_position` and 15,000 other calls besides those of its chunks |
-| Ratio 1.5 at peak load | The links are 95% full throughout, and each finished move adds its tenant's writes to them, which the roofline ignores. No other schedule was tried. With 40 equally busy disks on 100 Mbit/s links, in tmpfs, a drain took 112 s for a roofline of 54 s, with a p99 of 50 ms against 18 |
+| Ratio 1.5 at peak load | The links are 95% full throughout, and each finished move adds its tenant's writes to them, which the roofline ignores. [Another order](drain-at-peak-load.md) came later. With 40 equally busy disks on 100 Mbit/s links, in tmpfs, a drain took 112 s for a roofline of 54 s, with a p99 of 50 ms against 18 |
 
 Ceph 18.2.7 took 49 s with its default scheduler, mClock, in three runs, and 7.1 s with `osd_op_queue = wpq`. The first working version, be85e26, cannot start the
-benchmark's hosts of several nodes, and was not compared.
+benchmark's hosts of several nodes, and was [compared later](drain-tenant-tail.md#the-first-working-version).
