@@ -42,7 +42,8 @@ class HostNode(Server):
     def __init__(self, cluster, package_root, name):
         unit = (package_root / "lib/systemd/system/fhv-node@.service").read_text()
         command = next(line for line in unit.splitlines() if line.startswith("ExecStart=/usr/bin/fhv "))
-        command = command.replace("%i", name).replace("$NODE_OPTIONS", "").replace("/var/lib/fhv", str(cluster.root))
+        command = command.replace("%i", name).replace("$NODE_OPTIONS", "").replace("/var/lib/fhv/", "/var/lib/")
+        command = command.replace("/var/lib", str(cluster.root))
         super().__init__(cluster, name, shlex.split(command)[1:])
         self.name = name
 
@@ -51,7 +52,7 @@ class HostNode(Server):
 
 
 def check_drain_on_hosts(create_cluster, package_file):
-    """Adds a host, changes another's address and drains a third under load, with no process running as root."""
+    """Adds a host, changes another's address and drains a third's rack under load, with no process running as root."""
     cluster = create_cluster(None, user="nobody" if os.geteuid() == 0 else None)
     package_root = cluster.root / "package"
     subprocess.run(["dpkg-deb", "--extract", package_file, package_root], check=True)
@@ -74,7 +75,7 @@ def check_drain_on_hosts(create_cluster, package_file):
         hosts["b"].start()
         writer.wait_for_progress()
         assert "'disk'" in cluster.run("cluster", "remove-node", "a", expected_status=3).stderr
-        cluster.run("drain", "--node", "a")
+        cluster.run("drain", "--rack", "rack-a")
         assert hosts["a"].stop() == 0
         shutil.rmtree(cluster.root / "a")
         cluster.run("cluster", "remove-node", "a")
@@ -101,7 +102,7 @@ def test_server_notifies_systemd_once_it_accepts_connections(create_cluster, wor
     assert accepts_connections("127.0.0.1", port)
 
 
-def test_unpacked_package_drains_a_host(create_cluster, package_file):
+def test_unpacked_package_drains_a_rack(create_cluster, package_file):
     check_drain_on_hosts(create_cluster, package_file)
 
 
@@ -189,7 +190,7 @@ def test_package_passes_lintian(package_file):
 
 
 @pytest.mark.large
-def test_package_built_from_a_git_url_drains_a_host(create_cluster, tmp_path):
+def test_package_built_from_a_git_url_drains_a_rack(create_cluster, tmp_path):
     checkout = tmp_path / "checkout"
     subprocess.run(["git", "clone", REPOSITORY.as_uri(), checkout], check=True)
     subprocess.run(["make", "-C", checkout, "package"], check=True, stdout=sys.stderr)
