@@ -157,6 +157,7 @@ release: how it showed, its cause, its fix and its test. An entry describes the 
 - [How the simulation checks the promises](decisions/simulation-design.md)
 - [What the simulation found](decisions/simulation-findings.md)
 - [Checking the promises on real processes](decisions/fault-checking.md)
+- [The audit of 0.5.0](decisions/audit-0.5.md)
 - [Testing the disk store's crash behaviour](decisions/store-crash-test.md)
 - [Addresses and throttled links of a local cluster](decisions/local-cluster-network.md)
 - [Scheduling the checks of a commit](decisions/ci-schedule.md)
