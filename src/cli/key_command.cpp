@@ -75,8 +75,11 @@ Task<Status> revoke_key(const Arguments& arguments, Transport& transport) {
   const std::string access_key = arguments.get_text("ACCESS_KEY");
   FHV_TRY_VALUE(co_return, key, parse_key_argument(arguments, access_key));
   const std::unique_ptr<Client> client = create_client(transport, kClientOptions);
-  FHV_TRY(co_return, co_await s3::revoke_access_key(transport, *client, key));
-  if (!s3::parse_access_key(access_key)) {
+  const bool is_imported = !s3::parse_access_key(access_key);
+  const Status revoked = co_await s3::revoke_access_key(transport, *client, key);
+  // An imported key outlasts the deletion of its bucket or its key volume.
+  if (!revoked && !(is_imported && revoked.error().code == ErrorCode::not_found)) co_return revoked;
+  if (is_imported) {
     FHV_TRY_VALUE(co_return, lock, lock_cluster_directory(arguments.cluster_directory));
     FHV_TRY_VALUE(co_return, secret, load_cluster_secret(arguments.cluster_directory));
     secret.imported_keys.erase(access_key);

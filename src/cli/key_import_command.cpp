@@ -81,6 +81,28 @@ Result<std::map<std::string, KeyImport>> read_key_imports(const std::string& pat
   return entries;
 }
 
+// Fails if an entry was imported earlier, and its key has since been deleted with its volume. A revoked one stays so.
+Task<Status> check_earlier_imports(Client& client, const std::map<std::string, KeyImport>& entries,
+                                   const ImportedKeys& imported_keys) {
+  std::set<std::string> listed_volumes, listed_keys;
+  for (const auto& [access_key, entry] : entries) {
+    const auto found = imported_keys.find(access_key);
+    if (found == imported_keys.end()) continue;
+    if (const std::string volume = s3::get_home_volume(entry.scope); listed_volumes.insert(volume).second) {
+      const Result<std::vector<bucket::KeyEntry>> stored_keys = co_await s3::list_stored_keys(client, volume);
+      if (!stored_keys && stored_keys.error().code != ErrorCode::not_found)
+        co_return std::unexpected(stored_keys.error());
+      for (const bucket::KeyEntry& key : stored_keys.value_or(std::vector<bucket::KeyEntry>()))
+        listed_keys.insert(key.access_key);
+    }
+    if (listed_keys.contains(found->second.own_access_key)) continue;
+    co_return make_error(ErrorCode::exists,
+                         "access key {0} was imported as {1}, which no longer exists; run `fhv key revoke {0}` first",
+                         access_key, found->second.own_access_key);
+  }
+  co_return Status();
+}
+
 Task<Status> import_keys(const Arguments& arguments, Transport& transport) {
   FHV_TRY_VALUE(co_return, lock, lock_cluster_directory(arguments.cluster_directory));
   Result<ClusterSecret> secret = load_cluster_secret(arguments.cluster_directory);
@@ -99,6 +121,7 @@ Task<Status> import_keys(const Arguments& arguments, Transport& transport) {
   FHV_TRY_VALUE(co_return, view, co_await scan_all_volumes(transport));
   FHV_TRY(co_return, require_upgraded_programs(view.nodes, FeatureLevel::release_0_5, "imported access keys"));
   const std::unique_ptr<Client> client = create_client(transport, {10s});
+  FHV_TRY(co_return, co_await check_earlier_imports(*client, entries, imported_keys));
   Status status;
   Json keys = Json::array();
   std::vector<TableRow> rows;

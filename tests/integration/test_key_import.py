@@ -43,6 +43,18 @@ def test_imported_keys_have_their_scope_and_can_be_revoked(create_cluster):
         S3Endpoint(cluster).create_client(READER_KEY).list_objects_v2(Bucket="shared")
 
 
+def test_key_that_no_longer_works_is_not_reported_as_imported(create_cluster):
+    cluster = create_cluster(3)
+    cluster.create_volume("shared", kind="bucket")
+    import_keys(cluster, READER_KEY)
+    cluster.run("volume", "delete", "shared", "--force")
+    cluster.create_volume("shared", kind="bucket")
+    assert "fhv key revoke reader" in import_keys(cluster, READER_KEY, expected_status=3).stderr
+    cluster.run("key", "revoke", "reader")
+    import_keys(cluster, READER_KEY)
+    assert S3Endpoint(cluster).create_client(READER_KEY).list_objects_v2(Bucket="shared")["KeyCount"] == 0
+
+
 def test_invalid_line_imports_nothing(create_cluster):
     cluster = create_cluster(3)
     import_keys(cluster, TENANT_KEY)
