@@ -30,7 +30,7 @@ add_layer(fleet client placement)
 add_layer(node replication fleet)
 add_layer(backup fleet)
 add_layer(gateway fleet http)
-add_layer(orchestrator gateway)
+add_layer(orchestrator gateway backup)
 
 file(GLOB_RECURSE cli_sources CONFIGURE_DEPENDS src/cli/*.cpp)
 if(cli_sources)

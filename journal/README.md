@@ -139,6 +139,7 @@ release: how it showed, its cause, its fix and its test. An entry describes the 
 - [Clones](decisions/clones.md)
 - [Backup streams](decisions/backup-stream.md)
 - [Backups of file trees, and a standby site](decisions/tree-backups.md)
+- [Backups and clones of buckets](decisions/bucket-backups.md)
 
 ### Operators and tenants
 

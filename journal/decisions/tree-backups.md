@@ -51,7 +51,15 @@ A secret is derived from `cluster.secret`, so the standby needs that file and th
 safe to repeat in either direction. A key of another system has a secret that nothing derives. A volume of such secrets would need a lookup before a signature is
 checked, which anyone could trigger. They are in `cluster.secret` instead, each as a second name of an ordinary key, so revocation and scopes are unchanged. The price is one file copy per import.
 
-## Not built
+## A review
 
-Bucket snapshots. A snapshot must keep the blobs on data shards that only it refers to, which changes R23, and its cut must exclude slices
-that move between ranges (R31). Both need the model and the simulator first.
+A model that had not written the code read it, and wrote a failing test for each suspicion. The stream, the import and the tree's records
+had no fault. These five were real, and none had reached a release.
+
+| fault | cause | fix |
+|---|---|---|
+| A standby that had been written to was reported as current, with a lag of 0, for as long as the source did not change | Only the source's changes were listed | The standby's are listed too. They include a rollback's rewrites, so an empty increment and its exact comparison decide |
+| After both copies had lost a sector, no later backup succeeded, even once the sector was overwritten | The snapshot of the failed attempt was always sent first | A snapshot that fails as `corrupt` is deleted |
+| A bucket's keys opened any bucket of the standby with the same name and tenant, or with none | The name was taken for an identity | Keys arrive only in a stream. The separate copy carries only revocations |
+| Revocations and lags stopped while 64 volumes waited for one of the four transfers | The same workers checked and waited | Two queues |
+| `key import` reported success for a key whose bucket had been deleted, and `key revoke` could not remove it | Only `cluster.secret` was consulted | The import checks the listed key, and the revocation tolerates its absence |

@@ -6,10 +6,14 @@
 #include <sys/uio.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <climits>
+#include <utility>
 
 namespace fhv::backup {
 namespace {
+
+constexpr std::size_t kBufferSize = 64 * kKiB;
 
 // Returns true if the call that has just failed is to be repeated. The parent can have made the descriptor
 // non-blocking.
@@ -21,16 +25,21 @@ bool wait_for_retry(int descriptor, short events) {
 
 }  // namespace
 
-Result<Bytes> read_fully(int descriptor, std::size_t length) {
-  const Bytes buffer = Bytes::allocate(length);
-  std::size_t size = 0;
-  while (size < length) {
-    const ssize_t count = ::read(descriptor, buffer.mutable_data() + size, length - size);
-    if (count == 0) break;
-    if (count < 0 && !wait_for_retry(descriptor, POLLIN)) return make_system_error(errno, "read the stream");
-    size += std::max<ssize_t>(count, 0);
+Result<Bytes> BufferedReader::read_bytes(std::size_t length) {
+  if (unread_.size() < length) {
+    const Bytes buffer = Bytes::allocate(std::max(length, kBufferSize));
+    std::size_t size = unread_.size();
+    std::ranges::copy(unread_.view(), buffer.mutable_data());
+    while (size < length) {
+      const ssize_t count = ::read(descriptor_, buffer.mutable_data() + size, buffer.size() - size);
+      if (count == 0) break;
+      if (count < 0 && !wait_for_retry(descriptor_, POLLIN)) return make_system_error(errno, "read the stream");
+      size += std::max<ssize_t>(count, 0);
+    }
+    unread_ = buffer.slice(0, size);
   }
-  return buffer.slice(0, size);
+  length = std::min(length, unread_.size());
+  return std::exchange(unread_, unread_.slice(length)).slice(0, length);
 }
 
 Status write_fully(int descriptor, std::span<const Bytes> chain) {

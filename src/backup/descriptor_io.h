@@ -7,8 +7,19 @@
 
 namespace fhv::backup {
 
-// Returns fewer than `length` bytes only at the end of the input.
-Result<Bytes> read_fully(int descriptor, std::size_t length);
+// Serves short reads from a buffer, which spares two system calls for each small record.
+class BufferedReader {
+ public:
+  explicit BufferedReader(int descriptor = -1) : descriptor_(descriptor) {}
+
+  // Returns fewer than `length` bytes only at the end of the input, and waits for no more than `length`.
+  Result<Bytes> read_bytes(std::size_t length);
+
+ private:
+  int descriptor_;
+  Bytes unread_;
+};
+
 Status write_fully(int descriptor, std::span<const Bytes> chain);
 // Has no effect on anything else than a regular file.
 Status sync_if_file(int descriptor);

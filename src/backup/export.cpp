@@ -3,8 +3,7 @@
 
 #include "backup/export.h"
 
-#include <deque>
-
+#include "backup/bucket_reader.h"
 #include "backup/descriptor_io.h"
 #include "backup/stream.h"
 #include "backup/tree_changes.h"
@@ -18,39 +17,43 @@ namespace {
 
 constexpr Duration kAttachTimeout = 30s;
 constexpr std::uint64_t kMaxReadSize = kMiB;
-// Of the reads that have started and are not written yet.
-constexpr std::uint64_t kMaxPendingBytes = 32 * kMiB;
-constexpr std::size_t kMaxPendingCount = 1024;
-constexpr std::uint64_t kMaxWriteSize = 4 * kMiB;
+
+// Writes a stream whose records come from `take_items`, in batches of which the last is empty. `encode_item` runs on a
+// worker thread.
+template <typename TakeFunction, typename EncodeFunction>
+Task<Status> write_stream(int descriptor, const StreamHeader& header, TakeFunction take_items,
+                          EncodeFunction encode_item) {
+  StreamEncoder encoder;
+  ByteChain output;
+  FHV_TRY(co_return, encoder.append_header(output, header));
+  Status written = write_fully(descriptor, output);
+  while (written) {
+    output.clear();
+    FHV_TRY_VALUE(co_return, items, co_await take_items());
+    if (items.empty()) break;
+    written = co_await run_on_worker([&] {
+      for (auto& item : items) encode_item(encoder, output, std::move(item));
+      return write_fully(descriptor, output);
+    });
+  }
+  FHV_TRY(co_return, written);
+  encoder.append_end(output);
+  FHV_TRY(co_return, write_fully(descriptor, output));
+  co_return sync_if_file(descriptor);
+}
 
 // Writes the extents that a subclass adds.
 class Exporter {
  public:
-  explicit Exporter(int descriptor) : descriptor_(descriptor) {}
   virtual ~Exporter() = default;
 
-  Task<Status> write_stream(const StreamHeader& header, const StreamObserver& observer) {
-    ByteChain output;
-    encoder_.append_header(output, header);
-    FHV_TRY(co_return, write_fully(descriptor_, output));
-    TaskScope scope;  // Ends the tasks before a subclass is destroyed.
-    scope_ = &scope;
-    scope.spawn(run_mapping());
-    std::uint64_t byte_count = 0;
-    while (true) {
-      while (pending_.empty() && !mapping_result_) co_await changed_.wait();
-      if (pending_.empty()) break;
-      FHV_TRY_VALUE(co_return, extents, co_await take_finished_extents());
-      for (const StreamExtent& extent : extents) byte_count += extent.key.size() + extent.data.size();
-      const bool is_tree = header.kind == VolumeKind::file;
-      observer(is_tree ? byte_count : extents.back().offset + extents.back().length, is_tree ? 0 : header.size_bytes);
-      FHV_TRY(co_return, co_await run_on_worker([&] { return write_extents(std::move(extents)); }));
-    }
-    FHV_TRY(co_return, *mapping_result_);
-    output.clear();
-    encoder_.append_end(output);
-    FHV_TRY(co_return, write_fully(descriptor_, output));
-    co_return sync_if_file(descriptor_);
+  Task<Status> export_extents(int descriptor, const StreamHeader& header, const StreamObserver& observer) {
+    ReadPipeline<StreamExtent> pipeline;  // Ends the tasks before a subclass is destroyed.
+    pipeline_ = &pipeline;
+    pipeline.start_producer(add_extents());
+    co_return co_await write_stream(
+        descriptor, header, [&] { return take_extents(header, observer); },
+        std::bind_front(&Exporter::encode_extent, this));
   }
 
  protected:
@@ -61,68 +64,41 @@ class Exporter {
     encoder.append_extent(output, std::move(extent));
   }
 
+  Task<> add_pending(StreamExtent extent) {
+    const std::size_t size = extent.data.size();
+    return pipeline_->add_item(std::move(extent), size);
+  }
   // `read` yields the data of `extent`.
-  Task<> add_pending(StreamExtent extent, std::optional<Task<Result<Bytes>>> read = std::nullopt) {
-    while (pending_bytes_ >= kMaxPendingBytes || pending_.size() >= kMaxPendingCount) co_await changed_.wait();
-    const std::uint64_t read_size = read ? extent.length : extent.data.size();
-    pending_.push_back({std::move(extent), read_size});
-    if (read) pending_.back().data = start_task(*scope_, std::move(*read));
-    pending_bytes_ += read_size;
-    changed_.notify_all();
+  Task<> add_pending(const StreamExtent& extent, Task<Result<Bytes>> read) {
+    return pipeline_->add_read(fill_extent(extent, std::move(read)), extent.length);
   }
 
  private:
-  struct PendingExtent {
-    StreamExtent extent;
-    std::uint64_t read_size = 0;  // 0 for a hole.
-    std::optional<Future<Result<Bytes>>> data;
-    bool is_ready() const { return !data || data->is_ready(); }
-  };
-
-  Task<> run_mapping() {
-    mapping_result_ = co_await add_extents();
-    changed_.notify_all();
+  static Task<Result<StreamExtent>> fill_extent(StreamExtent extent, Task<Result<Bytes>> read) {
+    FHV_TRY_VALUE(co_return, data, co_await read);
+    extent.data = std::move(data);
+    co_return extent;
   }
 
-  // Yields at least one. Precondition: pending_ is not empty.
-  Task<Result<std::vector<StreamExtent>>> take_finished_extents() {
-    std::vector<StreamExtent> extents;
-    std::uint64_t byte_count = 0;
-    do {
-      PendingExtent& next = pending_.front();
-      if (next.data) {
-        FHV_TRY_VALUE(co_return, data, co_await *next.data);
-        next.extent.data = std::move(data);
-      }
-      extents.push_back(std::move(next.extent));
-      byte_count += next.read_size;
-      pending_.pop_front();
-    } while (!pending_.empty() && pending_.front().is_ready() && byte_count < kMaxWriteSize);
-    pending_bytes_ -= byte_count;
-    changed_.notify_all();
-    co_return extents;
+  Task<Result<std::vector<StreamExtent>>> take_extents(const StreamHeader& header, const StreamObserver& observer) {
+    FHV_TRY_VALUE(co_return, extents, co_await pipeline_->take_items());
+    for (const StreamExtent& extent : extents) byte_count_ += extent.key.size() + extent.data.size();
+    if (header.kind == VolumeKind::file) {
+      observer(byte_count_, 0);
+    } else if (!extents.empty()) {
+      observer(extents.back().offset + extents.back().length, header.size_bytes);
+    }
+    co_return std::move(extents);
   }
 
-  // Runs on a worker thread.
-  Status write_extents(std::vector<StreamExtent> extents) {
-    ByteChain output;
-    for (StreamExtent& extent : extents) encode_extent(encoder_, output, std::move(extent));
-    return write_fully(descriptor_, output);
-  }
-
-  const int descriptor_;
-  StreamEncoder encoder_;
-  std::deque<PendingExtent> pending_;
-  std::uint64_t pending_bytes_ = 0;
-  std::optional<Status> mapping_result_;
-  Signal changed_;
-  TaskScope* scope_ = nullptr;
+  ReadPipeline<StreamExtent>* pipeline_ = nullptr;
+  std::uint64_t byte_count_ = 0;
 };
 
 class DiskExporter final : public Exporter {
  public:
-  DiskExporter(block::DiskClient& disk, std::optional<snapshot::SnapshotInfo> base, int descriptor)
-      : Exporter(descriptor), disk_(disk), base_(std::move(base)) {}
+  DiskExporter(block::DiskClient& disk, std::optional<snapshot::SnapshotInfo> base)
+      : disk_(disk), base_(std::move(base)) {}
 
  private:
   Task<Status> add_extents() override {
@@ -181,9 +157,8 @@ class DiskExporter final : public Exporter {
 // Zeros stay allocated, since each inode counts its allocated bytes.
 class TreeExporter final : public Exporter {
  public:
-  TreeExporter(std::shared_ptr<VolumeClient> root, snapshot::CutNumber base_cut, snapshot::CutNumber cut,
-               int descriptor)
-      : Exporter(descriptor), root_(std::move(root)), base_cut_(base_cut), cut_(cut) {}
+  TreeExporter(std::shared_ptr<VolumeClient> root, snapshot::CutNumber base_cut, snapshot::CutNumber cut)
+      : root_(std::move(root)), base_cut_(base_cut), cut_(cut) {}
 
  private:
   Task<Status> add_extents() override {
@@ -214,16 +189,39 @@ class TreeExporter final : public Exporter {
   const snapshot::CutNumber cut_;
 };
 
+Task<Result<std::vector<BucketItem>>> take_bucket_items(BucketReader& reader, const StreamObserver& observer,
+                                                        std::uint64_t& byte_count) {
+  FHV_TRY_VALUE(co_return, items, co_await reader.read_items());
+  for (const BucketItem& item : items) byte_count += get_item_size(item);
+  observer(byte_count, 0);
+  co_return std::move(items);
+}
+
+Task<Status> export_bucket(VolumeClient& root, const snapshot::SnapshotInfo& exported,
+                           const std::optional<snapshot::SnapshotInfo>& base, StreamHeader header, int descriptor,
+                           const StreamObserver& observer) {
+  BucketReader reader(root);
+  FHV_TRY_VALUE(co_return, large_object_bytes, co_await reader.start_reading(exported, base));
+  FHV_TRY_VALUE(co_return, settings, co_await read_bucket_settings(root));
+  header.large_object_bytes = large_object_bytes;
+  header.bucket_settings = std::move(settings);
+  std::uint64_t byte_count = 0;
+  co_return co_await write_stream(
+      descriptor, header, [&] { return take_bucket_items(reader, observer, byte_count); },
+      std::mem_fn(&StreamEncoder::append_item));
+}
+
 }  // namespace
 
 Task<Status> export_snapshot(Client& client, snapshot::SnapshotPath path, std::string base_name, int descriptor,
                              StreamObserver observer) {
   FHV_TRY_VALUE(co_return, root, co_await client.open_volume(path.volume_name));
+  FHV_TRY(co_return, check_volume_id(path, root->get_configuration().volume));
   const VolumeProperties properties = root->get_configuration().properties;
   const bool is_tree = properties.kind == VolumeKind::file;
   std::shared_ptr<block::DiskClient> disk;
   snapshot::SnapshotInfo exported;
-  if (is_tree) {
+  if (properties.kind != VolumeKind::block) {
     FHV_TRY_VALUE(co_return, found, co_await snapshot::find_snapshot(*root, path.snapshot_name));
     exported = std::move(found);
   } else {
@@ -260,13 +258,15 @@ Task<Status> export_snapshot(Client& client, snapshot::SnapshotPath path, std::s
   snapshot::OpenHold hold(root, exported.cut);
   std::optional<snapshot::OpenHold> base_hold;
   if (base) base_hold.emplace(root, base->cut);
-  std::unique_ptr<Exporter> exporter;
-  if (is_tree) {
-    exporter = std::make_unique<TreeExporter>(root, base ? base->cut : 0, exported.cut, descriptor);
+  Status status;
+  if (disk) {
+    status = co_await DiskExporter(*disk, base).export_extents(descriptor, header, observer);
+  } else if (is_tree) {
+    status =
+        co_await TreeExporter(root, base ? base->cut : 0, exported.cut).export_extents(descriptor, header, observer);
   } else {
-    exporter = std::make_unique<DiskExporter>(*disk, std::move(base), descriptor);
+    status = co_await export_bucket(*root, exported, base, header, descriptor, observer);
   }
-  const Status status = co_await exporter->write_stream(header, observer);
   co_await hold.release();
   if (base_hold) co_await base_hold->release();
   co_return status;

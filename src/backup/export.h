@@ -7,7 +7,7 @@
 
 namespace fhv::backup {
 
-// Gets the offset in the disk up to which a stream has been processed, and the disk's size. For a file tree, it
+// Gets the offset in the disk up to which a stream has been processed, and the disk's size. For the other kinds, it
 // gets the bytes so far, and 0.
 using StreamObserver = std::function<void(std::uint64_t offset, std::uint64_t size_bytes)>;
 

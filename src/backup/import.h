@@ -8,6 +8,12 @@
 
 namespace fhv::backup {
 
+struct ImportOptions {
+  std::string initiator;
+  // Lets an increment remove a bucket's versions that have a legal hold, or a retention in governance mode.
+  bool bypasses_governance = false;
+};
+
 // Creates the volume `spec` from a full stream, together with the stream's snapshot. The size and the limits come from
 // `header`, as do the tenant and the shard size unless `spec` has them.
 Task<Status> import_new_volume(Transport& transport, StreamInput& input, const StreamHeader& header, VolumeSpec spec,
@@ -16,11 +22,11 @@ Task<Status> import_new_volume(Transport& transport, StreamInput& input, const S
 // Applies an incremental stream to volume `name`, and adds the stream's snapshot. Fails with `wrong_state` unless the
 // volume has the base snapshot and the same content as that, and with `busy` if a client has it open.
 Task<Status> import_increment(Transport& transport, StreamInput& input, const StreamHeader& header, std::string name,
-                              std::string initiator);
+                              ImportOptions options);
 
 // Reads the header from `input`, calls one of the above, and yields the header.
 Task<Result<StreamHeader>> import_stream(Transport& transport, StreamInput& input, VolumeSpec spec,
-                                         std::string initiator);
+                                         ImportOptions options);
 
 // Without `cut` and `shard_count`.
 inline snapshot::SnapshotInfo make_snapshot_info(const StreamHeader& header) {

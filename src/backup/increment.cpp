@@ -1,8 +1,10 @@
-// An incremental stream is written into the disk while that is locked as for a restore of the base. Unless the import
+// An incremental stream is written into the volume while that is locked as for a restore of the base. Unless the import
 // commits, the root's owner turns it into that restore (volume/snapshot/import_commands.cpp).
 
 #include "backup/import.h"
+#include "backup/locked_bucket.h"
 #include "backup/tree_changes.h"
+#include "client/bucket_settings.h"
 #include "client/snapshot_client.h"
 #include "fleet/feature_level.h"
 #include "fleet/scan.h"
@@ -22,6 +24,8 @@ constexpr Duration kMaxPollInterval = 100ms;
 constexpr std::uint64_t kVerifiedPrefixBytes = 16 * kMiB;
 // A renewal waits behind these bytes on the root's connection.
 constexpr std::size_t kWindowBytes = 8 * kMiB;
+constexpr int kMaxLockAttemptCount = 8;
+constexpr std::size_t kMaxBucketCommandCount = 128;
 constexpr std::uint64_t kComparisonSize = kMiB;
 constexpr std::size_t kMaxComparisonCount = 8;
 constexpr std::size_t kMaxPunchBatchCount = 8;
@@ -95,8 +99,9 @@ class ShardComparison {
 
 class IncrementImporter {
  public:
-  IncrementImporter(Transport& transport, std::shared_ptr<VolumeClient> root, const StreamHeader& header)
-      : transport_(transport), root_(std::move(root)), header_(header) {}
+  IncrementImporter(Transport& transport, std::shared_ptr<VolumeClient> root, const StreamHeader& header,
+                    bool bypasses_governance)
+      : transport_(transport), root_(std::move(root)), header_(header), bypasses_governance_(bypasses_governance) {}
 
   // Checks what needs neither the stream's data nor the lock.
   Task<Status> check_volume() {
@@ -114,6 +119,8 @@ class IncrementImporter {
                            format_snapshot_path({header_.volume_name, header_.base->name}), header_.base->id,
                            get_noun(), get_name());
     }
+    // A bucket's clients hold no state that an import could invalidate, and the comparison finds their writes.
+    if (is_bucket()) co_return co_await check_shards_restorable(*root_, base_);
     co_return co_await check_restorable(transport_, *root_, base_);
   }
 
@@ -135,6 +142,8 @@ class IncrementImporter {
     if (!status && is_outcome_unknown(status.error().code) && outcome == ImportStage::aborted)
       status.error().code = ErrorCode::unreachable;
     const Result<Catalog> catalog = co_await wait_until_unlocked(*root_, number_);
+    // The root's owner would do that too, but later than a revocation is expected to hold.
+    if (catalog && status && bucket_) std::ignore = co_await bucket::publish_settings(*root_);
     if (catalog) co_return status;
     if (!status) {
       co_return make_error(ErrorCode::unknown, "{}; the volume refuses I/O until this is resolved: {}",
@@ -144,10 +153,16 @@ class IncrementImporter {
                          catalog.error().message);
   }
 
+  bool has_read_input() const { return has_read_input_; }
+
  private:
   const std::string& get_name() const { return root_->get_configuration().properties.name; }
   bool is_tree() const { return header_.kind == VolumeKind::file; }
-  std::string_view get_noun() const { return is_tree() ? "file tree" : "disk"; }
+  bool is_bucket() const { return header_.kind == VolumeKind::bucket; }
+  std::string_view get_noun() const {
+    if (is_bucket()) return "bucket";
+    return is_tree() ? "file tree" : "disk";
+  }
   std::string format_path(const std::string& name) const { return format_snapshot_path({get_name(), name}); }
 
   // Waits for a restore, and for an import until its importer proves to be alive. With `own_number`, an import with
@@ -173,7 +188,11 @@ class IncrementImporter {
   }
 
   Task<Status> advance_stage(ImportStage stage) {
-    FHV_TRY(co_return, co_await execute_command(*root_, AdvanceImport{number_, stage}));
+    AdvanceImport command{number_, stage};
+    // A rollback keeps a bucket's settings, so they change only with the commit.
+    if (is_bucket() && stage == ImportStage::committed)
+      command.bucket_command = bucket::encode_import_command(header_.bucket_settings);
+    FHV_TRY(co_return, co_await execute_command(*root_, std::move(command)));
     co_return Status();
   }
 
@@ -193,7 +212,16 @@ class IncrementImporter {
     std::vector<Task<Status>> locks;
     locks.reserve(shards_.size());
     for (std::uint32_t index = 0; index < shards_.size(); ++index) locks.push_back(lock_shard(index, catalog));
-    co_return co_await await_first_failure(std::move(locks), kMaxComparisonCount);
+    FHV_TRY(co_return, co_await await_first_failure(std::move(locks), kMaxComparisonCount));
+    // The new snapshot would not include such a shard.
+    FHV_TRY(co_return, co_await fetch_catalog(*root_));
+    if (count_cut_shards(root_->get_configuration().properties) !=
+        catalog.state.restore->pending_import->snapshot.shard_count)
+      co_return make_error(ErrorCode::busy, "{} '{}' has got a shard while it was being locked", get_noun(),
+                           get_name());
+    if (!is_bucket()) co_return Status();
+    FHV_TRY_VALUE(co_return, is_equal, co_await bucket_.emplace(*root_, number_).compare_content(base_));
+    co_return is_equal ? Status() : make_difference_error();
   }
 
   Task<Status> lock_shard(std::uint32_t index, const Catalog& catalog) {
@@ -204,6 +232,7 @@ class IncrementImporter {
       shards_[index] = shard;
       FHV_TRY(co_return, co_await execute_command(*shard, command));
     }
+    if (is_bucket()) co_return Status();
     if (is_tree()) {
       FHV_TRY_VALUE(co_return, is_equal, co_await compare_tree(root_, command.source_cut, number_));
       if (is_equal) co_return Status();
@@ -212,10 +241,14 @@ class IncrementImporter {
       FHV_TRY(co_return, co_await comparison.compare_shard());
       if (!comparison.has_difference()) co_return Status();
     }
-    co_return make_error(ErrorCode::wrong_state,
-                         "{} '{}' differs from snapshot '{}', on which the stream is based; `fhv snapshot restore {}` "
-                         "returns it to that",
-                         get_noun(), get_name(), base_.name, format_path(base_.name));
+    co_return make_difference_error();
+  }
+
+  Status make_difference_error() const {
+    return make_error(ErrorCode::wrong_state,
+                      "{} '{}' differs from snapshot '{}', on which the stream is based; `fhv snapshot restore {}` "
+                      "returns it to that",
+                      get_noun(), get_name(), base_.name, format_path(base_.name));
   }
 
   Task<Status> confirm_locks() {
@@ -236,7 +269,13 @@ class IncrementImporter {
   }
 
   Task<Status> write_stream(StreamInput& input) {
+    has_read_input_ = true;
     FHV_TRY(co_return, co_await advance_stage(ImportStage::writing));
+    if (bucket_) {
+      const BucketSource source = [&input] { return input.read_bucket_items(); };
+      const WriteWindow window{kWindowBytes, kMaxBucketCommandCount};
+      co_return co_await write_bucket_items(source, *bucket_, window, bypasses_governance_);
+    }
     // Restores, clones and later increments rely on a snapshot having only holes beyond its size.
     std::optional<StreamExtent> hole;
     if (!is_tree() && header_.size_bytes < base_.size_bytes)
@@ -300,18 +339,21 @@ class IncrementImporter {
   Transport& transport_;
   const std::shared_ptr<VolumeClient> root_;
   const StreamHeader& header_;
+  const bool bypasses_governance_;
   SnapshotInfo base_;
   CutNumber number_ = 0;
+  bool has_read_input_ = false;
   VolumeProperties properties_;  // As of the lock.
   std::vector<std::shared_ptr<VolumeClient>> shards_;
   std::vector<ShardPunches> deferred_punches_;
   bool do_shards_defer_punches_ = false;
+  std::optional<LockedBucket> bucket_;
 };
 
 }  // namespace
 
 Task<Status> import_increment(Transport& transport, StreamInput& input, const StreamHeader& header, std::string name,
-                              std::string initiator) {
+                              ImportOptions options) {
   const std::unique_ptr<Client> client = create_client(transport, {kRetryTimeout});
   Result<std::shared_ptr<VolumeClient>> root = co_await client->open_volume(name);
   if (!root && root.error().code == ErrorCode::not_found) root.error().message += "; import a full stream first";
@@ -320,7 +362,7 @@ Task<Status> import_increment(Transport& transport, StreamInput& input, const St
     co_return make_error(ErrorCode::invalid_argument, "volume '{}' has kind {}, but the stream has kind {}", name,
                          get_kind_name(kind), get_kind_name(header.kind));
   }
-  IncrementImporter importer(transport, *root, header);
+  IncrementImporter importer(transport, *root, header, options.bypasses_governance);
   FHV_TRY(co_return, co_await importer.check_volume());
   const Configuration& configuration = (*root)->get_configuration();
   const bool grows_disk = header.kind == VolumeKind::block && header.size_bytes > configuration.properties.size_bytes;
@@ -332,11 +374,20 @@ Task<Status> import_increment(Transport& transport, StreamInput& input, const St
     FHV_TRY(co_return, co_await importer.check_volume());
     FHV_TRY(co_return, co_await importer.run_import(nullptr));
     const PropertyChange growth{.size_bytes = header.size_bytes, .expected_id = configuration.volume};
-    FHV_TRY(co_return, co_await update_volume(transport, name, growth, std::move(initiator)));
+    FHV_TRY(co_return, co_await update_volume(transport, name, growth, options.initiator));
   }
+  if (header.kind == VolumeKind::bucket)
+    FHV_TRY(co_return, co_await prepare_bucket(transport, *root, header.large_object_bytes, options.initiator));
   // A client can have opened the disk while the input was awaited.
   Status status = co_await importer.check_volume();
-  if (status) status = co_await importer.run_import(&input);
+  // A bucket gets shards and repairs its key ranges by itself.
+  for (int attempt_count = 1; status; ++attempt_count) {
+    status = co_await importer.run_import(&input);
+    if (status || status.error().code != ErrorCode::busy || header.kind != VolumeKind::bucket ||
+        importer.has_read_input() || attempt_count == kMaxLockAttemptCount)
+      break;
+    status = {};
+  }
   if (status || !grows_disk) co_return status;
   co_return make_partial_failure(status.error(), fmt::format("disk '{}' has grown, but the import failed", name));
 }

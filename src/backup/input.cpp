@@ -4,7 +4,6 @@
 
 #include <deque>
 
-#include "backup/descriptor_io.h"
 #include "base/try.h"
 #include "ownership/shards.h"
 
@@ -13,6 +12,7 @@ namespace {
 
 constexpr std::uint64_t kBatchBytes = kMiB;
 constexpr std::size_t kMaxBatchExtentCount = 256;
+constexpr std::size_t kMaxBatchItemCount = 1024;
 constexpr std::size_t kMaxWriteCount = 64;
 // Bounds the index changes of one mutation.
 constexpr std::uint64_t kMaxPunchLength = 256 * kMiB;
@@ -65,12 +65,14 @@ ShardBatch take_tree_batch(std::span<StreamExtent>& extents) {
 }  // namespace
 
 StreamInput::StreamInput(int descriptor, StreamObserver observer)
-    : descriptor_(descriptor), observer_(std::move(observer)) {
+    : reader_(descriptor), observer_(std::move(observer)) {
   enlarge_pipe(descriptor);
 }
 
 Task<Result<StreamHeader>> StreamInput::read_header() {
-  return run_on_worker([this] { return decoder_.read_header(); });
+  Result<StreamHeader> header = co_await run_on_worker([this] { return decoder_.read_header(); });
+  is_bucket_ = header && header->kind == VolumeKind::bucket;
+  co_return header;
 }
 
 Task<Status> StreamInput::verify_ahead(std::uint64_t byte_count) {
@@ -82,10 +84,15 @@ Task<Status> StreamInput::verify_ahead(std::uint64_t byte_count) {
   const StreamDecoder initial_decoder = decoder_;
   is_recording_ = true;
   while (!has_ended_ && recorded_bytes_ < byte_count) {
-    FHV_TRY(co_return, co_await run_on_worker([this] { return read_extents(); }));
+    if (is_bucket_) {
+      FHV_TRY(co_return, co_await run_on_worker([this] { return read_items(); }));
+    } else {
+      FHV_TRY(co_return, co_await run_on_worker([this] { return read_extents(); }));
+    }
   }
   is_recording_ = has_ended_ = false;
   decoder_ = initial_decoder;
+  temporary_reader_ = BufferedReader(temporary_file_.get());
   if (::lseek(temporary_file_.get(), 0, SEEK_SET) != 0) co_return make_system_error(errno, "rewind the temporary file");
   co_return Status();
 }
@@ -118,13 +125,20 @@ Task<Status> StreamInput::copy_extents(const VolumeProperties& root, std::size_t
   co_return Status();
 }
 
+Task<Result<std::vector<BucketItem>>> StreamInput::read_bucket_items() {
+  FHV_TRY_VALUE(co_return, items, co_await run_on_worker([this] { return read_items(); }));
+  for (const BucketItem& item : items) copied_bytes_ += get_item_size(item);
+  observer_(copied_bytes_, 0);
+  co_return std::move(items);
+}
+
 // The decoder repeats the same reads, so none spans the end of the temporary file.
 Result<Bytes> StreamInput::read_bytes(std::size_t length) {
   if (!is_recording_ && recorded_bytes_ > 0) {
     recorded_bytes_ -= length;
-    return read_fully(temporary_file_.get(), length);
+    return temporary_reader_.read_bytes(length);
   }
-  Result<Bytes> bytes = read_fully(descriptor_, length);
+  Result<Bytes> bytes = reader_.read_bytes(length);
   if (!bytes || !is_recording_) return bytes;
   recorded_bytes_ += bytes->size();
   if (Status written = write_fully(temporary_file_.get(), {&*bytes, 1}); !written)
@@ -141,6 +155,16 @@ Result<std::vector<StreamExtent>> StreamInput::read_extents() {
     if (extent) size += extents.emplace_back(std::move(*extent)).data.size();
   }
   return extents;
+}
+
+Result<std::vector<BucketItem>> StreamInput::read_items() {
+  std::vector<BucketItem> items;
+  for (std::uint64_t size = 0; !has_ended_ && size < kBatchBytes && items.size() < kMaxBatchItemCount;) {
+    FHV_TRY_VALUE(return, item, decoder_.read_item());
+    has_ended_ = !item;
+    if (item) size += get_item_size(items.emplace_back(std::move(*item)));
+  }
+  return items;
 }
 
 }  // namespace fhv::backup

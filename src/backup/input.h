@@ -1,5 +1,6 @@
 #pragma once
 
+#include "backup/descriptor_io.h"
 #include "backup/export.h"
 #include "backup/stream.h"
 #include "io/descriptor.h"
@@ -33,17 +34,22 @@ class StreamInput {
   // `final_extent` follows those of the stream.
   Task<Status> copy_extents(const VolumeProperties& root, std::size_t window_bytes, BatchWriter write_batch,
                             std::optional<StreamExtent> final_extent = std::nullopt);
+  // Takes the place of copy_extents for a bucket. Yields none once the stream has proved complete.
+  Task<Result<std::vector<BucketItem>>> read_bucket_items();
 
  private:
   Result<Bytes> read_bytes(std::size_t length);
   Result<std::vector<StreamExtent>> read_extents();
+  Result<std::vector<BucketItem>> read_items();
 
-  const int descriptor_;
+  BufferedReader reader_;
   const StreamObserver observer_;
   StreamDecoder decoder_{[this](std::size_t length) { return read_bytes(length); }};
+  bool is_bucket_ = false;
   bool has_ended_ = false;
   std::uint64_t copied_bytes_ = 0;
   UniqueDescriptor temporary_file_;
+  BufferedReader temporary_reader_;
   bool is_recording_ = false;
   std::uint64_t recorded_bytes_ = 0;  // In the temporary file, and not read from there yet.
 };

@@ -4,14 +4,16 @@
 #include "base/try.h"
 #include "fleet/reserved_names.h"
 #include "fleet/volumes.h"
+#include "ownership/bucket_names.h"
 
 namespace fhv::backup {
 namespace {
 
-constexpr std::size_t kMaxWorkerCount = 64;
+constexpr std::size_t kMaxCheckCount = 64;
 // Bounds the load on both clusters.
 constexpr std::size_t kMaxTransferCount = 4;
 constexpr Duration kMetricInterval = 1s;
+constexpr Duration kPollInterval = 20ms;
 
 }  // namespace
 
@@ -32,68 +34,92 @@ Task<Status> BackupScheduler::start_pass() {
     const Result<LocatedVolume> located = co_await find_unique_volume(source_.transport, name);
     if (!located) {
       record_failure(name, located.error());
-    } else if (located->get_configuration().properties.kind == VolumeKind::bucket) {
-      record_failure(name, make_error(ErrorCode::unsupported, "only disks and file trees have backups").error());
     } else {
       configurations.push_back(located->get_configuration());
     }
   }
   if (names_.empty() || configurations.size() == names_.size()) listing_time_ = get_time();
-  summary_.skipped_bucket_count = 0;
   for (Configuration& configuration : configurations) {
-    const VolumeProperties& properties = configuration.properties;
-    if (properties.kind == VolumeKind::bucket && !properties.name.starts_with(kKeyVolumePrefix))
-      ++summary_.skipped_bucket_count;
-    VolumeState& state = volumes_[properties.name];
+    const bool is_displaced = is_displaced_name(configuration.properties.name);
+    VolumeState& state = volumes_[configuration.properties.name];
     state.is_listed = true;
-    if (std::exchange(state.is_pending, true)) continue;
+    if (std::exchange(state.is_check_pending, true)) continue;
     if (state.configuration.volume != configuration.volume) state.recovery_unix_ms = 0;
     state.configuration = std::move(configuration);
-    queue_.push_back(&state);
+    check_queue_.insert(is_displaced ? check_queue_.begin() : check_queue_.end(), &state);
   }
-  for (std::size_t count = std::min(queue_.size(), kMaxWorkerCount - worker_count_); count > 0; --count) {
-    ++worker_count_;
-    scope_.spawn(run_worker());
+  for (std::size_t count = std::min(check_queue_.size(), kMaxCheckCount - check_worker_count_); count > 0; --count) {
+    ++check_worker_count_;
+    scope_.spawn(run_checks());
   }
   co_return Status();
 }
 
 Task<> BackupScheduler::wait_until_idle() {
-  while (worker_count_ > 0) co_await changed_.wait();
+  while (check_worker_count_ > 0 || transfer_worker_count_ > 0) co_await changed_.wait();
 }
 
-Task<> BackupScheduler::run_worker() {
-  while (!queue_.empty()) {
-    VolumeState& state = *queue_.front();
-    queue_.pop_front();
-    const Status status = co_await back_up_volume(state);
+Task<> BackupScheduler::run_checks() {
+  while (!check_queue_.empty()) {
+    VolumeState& state = *check_queue_.front();
+    check_queue_.pop_front();
+    const Status status = co_await check_volume(state);
     if (!status) record_failure(state.configuration.properties.name, status.error());
-    state.is_pending = false;
+    state.is_check_pending = false;
   }
-  --worker_count_;
+  --check_worker_count_;
   changed_.notify_all();
 }
 
-Task<Status> BackupScheduler::back_up_volume(VolumeState& state) {
+Task<Status> BackupScheduler::check_volume(VolumeState& state) {
+  const std::string& name = state.configuration.properties.name;
   if (state.configuration.properties.kind == VolumeKind::bucket) {
     const std::uint64_t start_unix_ms = get_unix_milliseconds();
     FHV_TRY(co_return, co_await policy_.copy_access_keys(state.configuration));
-    state.recovery_unix_ms = start_unix_ms;
-    co_return Status();
+    if (name.starts_with(kKeyVolumePrefix)) {
+      state.recovery_unix_ms = start_unix_ms;
+      co_return Status();
+    }
   }
-  VolumeBackup backup(source_, standby_, policy_, state.configuration, state.recovery_unix_ms);
-  FHV_TRY_VALUE(co_return, is_current, co_await backup.check_standby());
+  if (state.transfer) co_return Status();
+  auto backup = std::make_unique<VolumeBackup>(source_, standby_, policy_, state.configuration, state.recovery_unix_ms);
+  FHV_TRY_VALUE(co_return, is_current, co_await backup->check_standby());
   if (is_current) {
     ++summary_.unchanged_count;
     co_return Status();
   }
-  while (transfer_count_ >= kMaxTransferCount) co_await changed_.wait();
-  ++transfer_count_;
-  const Status status = co_await backup.send_changes();
-  --transfer_count_;
+  co_await wait_for_displaced_bucket(name);
+  state.transfer = std::move(backup);
+  transfer_queue_.push_back(&state);
+  if (transfer_worker_count_ < kMaxTransferCount) {
+    ++transfer_worker_count_;
+    scope_.spawn(run_transfers());
+  }
+  co_return Status();
+}
+
+// A bucket can get its name on the standby only before the volume that has displaced it at the source.
+Task<> BackupScheduler::wait_for_displaced_bucket(std::string name) {
+  const auto found = volumes_.find(make_displaced_name(name));
+  if (found == volumes_.end()) co_return;
+  const VolumeState& bucket = found->second;
+  while (bucket.recovery_unix_ms == 0 && (bucket.is_check_pending || bucket.transfer))
+    co_await sleep_for(kPollInterval);
+}
+
+Task<> BackupScheduler::run_transfers() {
+  while (!transfer_queue_.empty()) {
+    VolumeState& state = *transfer_queue_.front();
+    transfer_queue_.pop_front();
+    if (const Status status = co_await state.transfer->send_changes()) {
+      ++summary_.copied_count;
+    } else {
+      record_failure(state.configuration.properties.name, status.error());
+    }
+    state.transfer.reset();
+  }
+  --transfer_worker_count_;
   changed_.notify_all();
-  if (status) ++summary_.copied_count;
-  co_return status;
 }
 
 void BackupScheduler::record_failure(const std::string& name, Error error) {
@@ -109,8 +135,6 @@ Task<> BackupScheduler::run_metric_updates() {
     listing_age = (get_time() - listing_time_) / 1s;
     const std::uint64_t unix_ms = get_unix_milliseconds();
     for (auto& [name, state] : volumes_) {
-      // A lag would suggest that the standby has the bucket's objects.
-      if (state.configuration.properties.kind == VolumeKind::bucket && !name.starts_with(kKeyVolumePrefix)) continue;
       if (state.lag == nullptr) {
         state.lag = &get_metric(MetricType::gauge, "fhv_backup_lag_seconds",
                                 "The age of the standby's content of a volume", format_metric_label("volume", name));

@@ -11,14 +11,13 @@ namespace fhv::backup {
 struct BackupSummary {
   std::size_t copied_count = 0;
   std::size_t unchanged_count = 0;
-  std::size_t skipped_bucket_count = 0;
   std::map<std::string, Error> failures;  // By volume name.
 };
 
-// Backs up many volumes, and publishes their lags. A long transfer does not delay the next pass over the others.
+// Backs up many volumes, and publishes their lags. No transfer delays a pass, so lags and revocations stay current.
 class BackupScheduler {
  public:
-  // Without `names`, each pass takes all disks and file trees, and all access keys.
+  // Without `names`, each pass takes all volumes and all access keys.
   BackupScheduler(BackupSite source, BackupSite standby, BackupPolicy policy, std::vector<std::string> names);
 
   // Lists the source's volumes, and queues those that are not queued or in progress.
@@ -32,12 +31,15 @@ class BackupScheduler {
     Configuration configuration;
     std::uint64_t recovery_unix_ms = 0;
     Metric* lag = nullptr;
-    bool is_pending = false;
+    bool is_check_pending = false;
+    std::unique_ptr<VolumeBackup> transfer;  // While it is queued or running.
     bool is_listed = false;
   };
 
-  Task<> run_worker();
-  Task<Status> back_up_volume(VolumeState& state);
+  Task<> run_checks();
+  Task<Status> check_volume(VolumeState& state);
+  Task<> wait_for_displaced_bucket(std::string name);
+  Task<> run_transfers();
   Task<> run_metric_updates();
   void record_failure(const std::string& name, Error error);
 
@@ -46,9 +48,10 @@ class BackupScheduler {
   const BackupPolicy policy_;
   const std::vector<std::string> names_;
   std::map<std::string, VolumeState> volumes_;
-  std::deque<VolumeState*> queue_;
-  std::size_t worker_count_ = 0;
-  std::size_t transfer_count_ = 0;
+  std::deque<VolumeState*> check_queue_;
+  std::deque<VolumeState*> transfer_queue_;
+  std::size_t check_worker_count_ = 0;
+  std::size_t transfer_worker_count_ = 0;
   Instant listing_time_ = get_time();
   BackupSummary summary_;
   Signal changed_;

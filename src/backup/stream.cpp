@@ -4,7 +4,9 @@
 #include <charconv>
 #include <cstring>
 #include <nlohmann/json.hpp>
+#include <ranges>
 
+#include "base/codec.h"
 #include "base/try.h"
 #include "ownership/configuration.h"
 #include "store/packed_changes.h"
@@ -15,14 +17,28 @@ namespace {
 
 static_assert(std::endian::native == std::endian::little);
 
-constexpr std::string_view kDiskMagic = "fhv-disk";
-constexpr std::string_view kTreeMagic = "fhv-tree";
+constexpr std::size_t kMagicSize = 8;
 // Leaves room for the ids that an imported tree issues.
 constexpr std::uint64_t kMaxIdBound = 1ULL << 63;
 constexpr std::uint64_t kVersion = 1;
 constexpr std::size_t kMaxHeaderSize = 64 * kKiB;
 
-enum class RecordType : std::uint32_t { header = 1, data, hole, end, tree_record, file };
+enum class RecordType : std::uint32_t {
+  header = 1,
+  data,
+  hole,
+  end,
+  tree_record,
+  file,
+  bucket_settings,
+  version,
+  chunk
+};
+
+std::string_view get_magic(VolumeKind kind) {
+  if (kind == VolumeKind::bucket) return "fhv-bckt";
+  return kind == VolumeKind::file ? "fhv-tree" : "fhv-disk";
+}
 
 // Precedes the payload of a record.
 struct RecordPrefix {
@@ -87,9 +103,11 @@ Result<StreamHeader> parse_header(std::string_view text, VolumeKind kind) {
   if (!object.is_object()) return error;
   object.emplace("tenant", "");
   for (const char* key : {"iops_limit", "bandwidth_limit"}) object.emplace(key, 0U);
-  if (kind == VolumeKind::block) object["id_bound"] = 0U;
+  if (kind != VolumeKind::file) object["id_bound"] = 0U;
+  if (kind != VolumeKind::bucket) object["large_object_bytes"] = 0U;
   if (!object["volume"].is_string() || !object["tenant"].is_string()) return error;
-  for (const char* key : {"size", "shard_size", "created_unix_ms", "iops_limit", "bandwidth_limit", "id_bound"}) {
+  for (const char* key :
+       {"size", "shard_size", "created_unix_ms", "iops_limit", "bandwidth_limit", "id_bound", "large_object_bytes"}) {
     if (!object[key].is_number_unsigned()) return error;
   }
   const std::optional<SnapshotLabel> snapshot = parse_label(object["snapshot"]), base = parse_label(object["base"]);
@@ -104,7 +122,8 @@ Result<StreamHeader> parse_header(std::string_view text, VolumeKind kind) {
                       .iops_limit = object["iops_limit"].get<std::uint64_t>(),
                       .bandwidth_limit = object["bandwidth_limit"].get<std::uint64_t>(),
                       .kind = kind,
-                      .id_bound = object["id_bound"].get<std::uint64_t>()};
+                      .id_bound = object["id_bound"].get<std::uint64_t>(),
+                      .large_object_bytes = object["large_object_bytes"].get<std::uint64_t>()};
   if (header.id_bound > kMaxIdBound) return error;
   if (!validate_properties({.name = header.volume_name, .kind = kind, .size_bytes = header.size_bytes})) return error;
   return header;
@@ -112,7 +131,12 @@ Result<StreamHeader> parse_header(std::string_view text, VolumeKind kind) {
 
 }  // namespace
 
-void StreamEncoder::append_header(ByteChain& output, const StreamHeader& header) {
+std::size_t get_item_size(const BucketItem& item) {
+  const auto* change = std::get_if<bucket::VersionChange>(&item);
+  return change != nullptr ? change->version.key.size() + change->data.size() : std::get<Bytes>(item).size();
+}
+
+Status StreamEncoder::append_header(ByteChain& output, const StreamHeader& header) {
   nlohmann::json object = {{"volume", header.volume_name},
                            {"snapshot", format_label(header.snapshot)},
                            {"base", header.base ? format_label(*header.base) : nlohmann::json()},
@@ -122,12 +146,21 @@ void StreamEncoder::append_header(ByteChain& output, const StreamHeader& header)
                            {"tenant", header.tenant},
                            {"iops_limit", header.iops_limit},
                            {"bandwidth_limit", header.bandwidth_limit}};
-  const bool is_tree = header.kind == VolumeKind::file;
-  if (is_tree) object["id_bound"] = header.id_bound;
+  if (header.kind == VolumeKind::file) object["id_bound"] = header.id_bound;
+  if (header.kind == VolumeKind::bucket) object["large_object_bytes"] = header.large_object_bytes;
   // Version 0.4 accepted a tenant that is not UTF-8.
   const std::string text = object.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
-  output.insert(output.end(), {Bytes::copy_from(is_tree ? kTreeMagic : kDiskMagic), copy_object(kVersion)});
+  output.insert(output.end(), {Bytes::copy_from(get_magic(header.kind)), copy_object(kVersion)});
   checksum_ = append_record(output, {RecordType::header}, Bytes::copy_from(text), kVersion);
+  if (header.kind != VolumeKind::bucket) return {};
+  Bytes settings = encode(header.bucket_settings);
+  if (settings.size() > kMaxExtentDataSize) {
+    return make_error(ErrorCode::invalid_argument,
+                      "the settings and the {} keys of bucket '{}' take {} bytes; the limit is {}",
+                      header.bucket_settings.keys.size(), header.volume_name, settings.size(), kMaxExtentDataSize);
+  }
+  checksum_ = append_record(output, {RecordType::bucket_settings}, std::move(settings), checksum_);
+  return {};
 }
 
 void StreamEncoder::append_extent(ByteChain& output, StreamExtent extent) {
@@ -144,6 +177,14 @@ void StreamEncoder::append_extent(ByteChain& output, StreamExtent extent) {
   checksum_ = append_record(output, prefix, std::move(extent.data), checksum_);
 }
 
+void StreamEncoder::append_item(ByteChain& output, const BucketItem& item) {
+  if (const auto* change = std::get_if<bucket::VersionChange>(&item)) {
+    checksum_ = append_record(output, {RecordType::version}, encode(*change), checksum_);
+  } else {
+    checksum_ = append_record(output, {RecordType::chunk}, std::get<Bytes>(item), checksum_);
+  }
+}
+
 void StreamEncoder::append_end(ByteChain& output) { append_record(output, {RecordType::end}, {}, checksum_); }
 
 struct StreamDecoder::Record {
@@ -152,9 +193,10 @@ struct StreamDecoder::Record {
 };
 
 Result<StreamHeader> StreamDecoder::read_header() {
-  FHV_TRY_VALUE(return, magic, read_exactly(kDiskMagic.size()));
-  is_tree_ = magic.view() == kTreeMagic;
-  if (!is_tree_ && magic.view() != kDiskMagic) {
+  FHV_TRY_VALUE(return, magic, read_exactly(kMagicSize));
+  constexpr VolumeKind kKinds[] = {VolumeKind::block, VolumeKind::file, VolumeKind::bucket};
+  const VolumeKind* kind = std::ranges::find(kKinds, magic.view(), get_magic);
+  if (kind == std::end(kKinds)) {
     return make_error(ErrorCode::corrupt, "the input starts with {:?}, so it is not from `fhv snapshot export`",
                       magic.view());
   }
@@ -167,11 +209,20 @@ Result<StreamHeader> StreamDecoder::read_header() {
   FHV_TRY_VALUE(return, record, read_record());
   if (record.prefix.type != RecordType::header || record.payload.size() > kMaxHeaderSize)
     return make_error(ErrorCode::corrupt, "the stream starts with no header of at most {} bytes", kMaxHeaderSize);
-  Result<StreamHeader> header = parse_header(record.payload.view(), is_tree_ ? VolumeKind::file : VolumeKind::block);
+  Result<StreamHeader> header = parse_header(record.payload.view(), *kind);
   if (!header) return header;
+  is_tree_ = *kind == VolumeKind::file;
   // A tree has no range before its first `file` record.
   size_bytes_ = is_tree_ ? 0 : header->size_bytes;
   is_increment_ = header->base.has_value();
+  if (*kind != VolumeKind::bucket) return header;
+  FHV_TRY_VALUE(return, second_record, read_record());
+  Result<bucket::ImportSettings> settings = decode<bucket::ImportSettings>(second_record.payload);
+  if (second_record.prefix.type != RecordType::bucket_settings || !settings)
+    return make_error(ErrorCode::corrupt, "the header of the stream is not followed by the bucket's settings");
+  if (const Status valid = bucket::validate_settings(*settings); !valid)
+    return make_error(ErrorCode::corrupt, "in the stream, {}", valid.error().message);
+  header->bucket_settings = std::move(*settings);
   return header;
 }
 
@@ -188,9 +239,8 @@ Result<std::optional<StreamExtent>> StreamDecoder::read_extent() {
     record = std::move(first_range);
   }
   if (prefix.type == RecordType::end) {
-    FHV_TRY_VALUE(return, rest, read_input_(1));
-    if (rest.empty()) return std::nullopt;
-    return make_error(ErrorCode::corrupt, "the input continues after the end of the stream, at byte {}", position_);
+    FHV_TRY(return, check_input_end());
+    return std::nullopt;
   }
   const bool is_data = prefix.type == RecordType::data && prefix.payload_size == prefix.length;
   const bool is_hole = prefix.type == RecordType::hole && prefix.payload_size == 0;
@@ -215,6 +265,63 @@ Result<StreamExtent> StreamDecoder::parse_tree_record(const Record& record, std:
   }
   last_key_ = key;
   return StreamExtent{.data = record.payload.slice(key.size()), .key = last_key_};
+}
+
+Result<std::optional<BucketItem>> StreamDecoder::read_item() {
+  const std::uint64_t start = position_;
+  FHV_TRY_VALUE(return, record, read_record());
+  if (!unread_part_sizes_.empty()) {
+    const auto size = std::min<std::uint64_t>(unread_part_sizes_.back(), bucket::kChunkSize);
+    if (record.prefix.type != RecordType::chunk || record.payload.size() != size) {
+      return make_error(ErrorCode::corrupt,
+                        "the record at byte {} of the stream is no chunk of {} bytes of object {:?}", start, size,
+                        last_key_);
+    }
+    unread_part_sizes_.back() -= size;
+    if (unread_part_sizes_.back() == 0) unread_part_sizes_.pop_back();
+    return std::move(record.payload);
+  }
+  if (record.prefix.type == RecordType::end) {
+    FHV_TRY(return, check_input_end());
+    return std::nullopt;
+  }
+  Result<bucket::VersionChange> change = decode<bucket::VersionChange>(record.payload);
+  if (record.prefix.type != RecordType::version || !change)
+    return make_error(ErrorCode::corrupt, "the record at byte {} of the stream is no version of an object", start);
+  if (const Status valid = bucket::validate_change(*change); !valid)
+    return make_error(ErrorCode::corrupt, "at byte {} of the stream, {}", start, valid.error().message);
+  FHV_TRY(return, check_order(*change, start));
+  if (change->has_chunks()) {
+    for (const bucket::Segment& part : bucket::compute_blob_layout(*change) | std::views::reverse) {
+      if (part.length != 0) unread_part_sizes_.push_back(part.length);
+    }
+  }
+  return std::move(*change);
+}
+
+// Of the versions that a key keeps, only the newest can be current, and only one can be the null version.
+Status StreamDecoder::check_order(const bucket::VersionChange& change, std::uint64_t start) {
+  const bucket::ObjectVersion& version = change.version;
+  const bool is_kept = change.type != bucket::VersionChange::Type::removal;
+  const bool is_null = is_kept && version.id.value_or(bucket::VersionId()).is_null();
+  const bool is_ordered =
+      version.key > last_key_ || (version.key == last_key_ && version.get_ordinal() < key_history_.last_ordinal &&
+                                  !(is_kept && version.noncurrent_unix_ms == 0 && key_history_.has_version) &&
+                                  !(is_null && key_history_.has_null_version));
+  if (!is_ordered || (!is_increment_ && change.type != bucket::VersionChange::Type::store)) {
+    return make_error(ErrorCode::corrupt, "the version of object {:?} at byte {} of the stream is out of order",
+                      version.key, start);
+  }
+  if (version.key != last_key_) key_history_ = {};
+  last_key_ = version.key;
+  key_history_ = {version.get_ordinal(), key_history_.has_version || is_kept, key_history_.has_null_version || is_null};
+  return {};
+}
+
+Status StreamDecoder::check_input_end() {
+  FHV_TRY_VALUE(return, rest, read_input_(1));
+  if (rest.empty()) return {};
+  return make_error(ErrorCode::corrupt, "the input continues after the end of the stream, at byte {}", position_);
 }
 
 Result<StreamDecoder::Record> StreamDecoder::read_record() {

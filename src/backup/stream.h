@@ -1,6 +1,6 @@
 #pragma once
 
-// The backup stream of a disk or a file tree (docs/internals/formats.md): a header, extents in ascending order, and an
+// The backup stream of a volume (docs/internals/formats.md): a header, extents or versions in ascending order, and an
 // end record. The checksum of each record covers all bytes before it, so a stream is valid only whole and in order.
 // This file performs no I/O.
 
@@ -10,6 +10,7 @@
 
 #include "base/error.h"
 #include "ownership/configuration.h"
+#include "volume/bucket/import_commands.h"
 
 namespace fhv::backup {
 
@@ -32,8 +33,11 @@ struct StreamHeader {
   std::string tenant;
   std::uint64_t iops_limit = 0;
   std::uint64_t bandwidth_limit = 0;
-  VolumeKind kind = VolumeKind::block;  // For a file tree, `size_bytes` is the quota.
+  VolumeKind kind = VolumeKind::block;  // For the other kinds, `size_bytes` is the quota.
   std::uint64_t id_bound = 0;           // Of a file tree, as in snapshot::TreeChanges.
+  // Of a bucket. The first is an estimate, from which an import derives the number of data shards.
+  std::uint64_t large_object_bytes = 0;
+  bucket::ImportSettings bucket_settings;
   bool operator==(const StreamHeader&) const = default;
 };
 
@@ -47,12 +51,21 @@ struct StreamExtent {
   bool operator==(const StreamExtent&) const = default;
 };
 
+// A bucket's changes are ordered by ascending key and descending ordinal. One that has_chunks is followed by the bytes
+// of each part, in chunks of bucket::kChunkSize and a shorter last one.
+using BucketItem = std::variant<bucket::VersionChange, Bytes>;
+
+// Counts the key and the data.
+std::size_t get_item_size(const BucketItem& item);
+
 // Each call appends the next part of one stream to `output`.
 class StreamEncoder {
  public:
-  void append_header(ByteChain& output, const StreamHeader& header);
+  // Fails if a bucket's settings exceed a record.
+  Status append_header(ByteChain& output, const StreamHeader& header);
   // Precondition: `extent` is not empty, and starts at or after the end of the previous one.
   void append_extent(ByteChain& output, StreamExtent extent);
+  void append_item(ByteChain& output, const BucketItem& item);
   void append_end(ByteChain& output);
 
  private:
@@ -72,11 +85,15 @@ class StreamDecoder {
   Result<StreamHeader> read_header();
   // Returns nullopt once the stream has proved complete, which includes that no byte follows it.
   Result<std::optional<StreamExtent>> read_extent();
+  // The same for the stream of a bucket.
+  Result<std::optional<BucketItem>> read_item();
 
  private:
   struct Record;
   Result<Record> read_record();
   Result<StreamExtent> parse_tree_record(const Record& record, std::uint64_t start);
+  Status check_order(const bucket::VersionChange& change, std::uint64_t start);
+  Status check_input_end();
   Result<Bytes> read_exactly(std::size_t length);
 
   ReadFunction read_input_;
@@ -88,6 +105,13 @@ class StreamDecoder {
   bool is_increment_ = false;
   std::string last_key_;
   std::uint64_t inode_ = 0;
+  // Of the changes of a bucket's last_key_.
+  struct KeyHistory {
+    std::uint64_t last_ordinal = 0;
+    bool has_version = false;
+    bool has_null_version = false;
+  } key_history_;
+  std::vector<std::uint64_t> unread_part_sizes_;  // The next part is the last element. None is 0.
 };
 
 }  // namespace fhv::backup

@@ -2,14 +2,13 @@
 
 #include <filesystem>
 
-#include "io/task.h"
-#include "volume/snapshot/path.h"
+#include "backup/volume_backup.h"
 
 namespace fhv::backup {
 
-// Pipes the export of `path` from one cluster into an import under the same name in another. Each side has a thread and
-// an EventLoop of its own. The task must not be cancelled.
+// Pipes an export from one cluster into an import in another. Each side has a thread and an EventLoop of its own. The
+// task must not be cancelled. `bypasses_governance` is as in ImportOptions.
 Task<Status> transfer_snapshot(std::filesystem::path source_directory, std::filesystem::path standby_directory,
-                               snapshot::SnapshotPath path, std::string base_name);
+                               bool bypasses_governance, SnapshotTransfer transfer);
 
 }  // namespace fhv::backup

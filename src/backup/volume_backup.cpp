@@ -5,9 +5,11 @@
 #include <ranges>
 
 #include "base/log.h"
+#include "client/bucket_changes.h"
 #include "client/snapshot_client.h"
 #include "fleet/snapshots.h"
 #include "fleet/volumes.h"
+#include "ownership/bucket_names.h"
 #include "ownership/shards.h"
 
 namespace fhv::backup {
@@ -46,6 +48,23 @@ Task<Result<bool>> find_shard_change(VolumeClient& shard, CutNumber cut) {
   co_return false;
 }
 
+// Yields false only if nothing has been written since `snapshot`.
+Task<Result<bool>> find_volume_change(VolumeClient& root, SnapshotInfo snapshot) {
+  const Configuration configuration = root.get_configuration();
+  const VolumeProperties& properties = configuration.properties;
+  if (properties.kind == VolumeKind::file) co_return co_await find_tree_change(root, snapshot.cut);
+  if (properties.kind == VolumeKind::bucket) co_return co_await bucket::find_bucket_change(root, std::move(snapshot));
+  if (count_shards(properties) != snapshot.shard_count) co_return true;
+  for (std::uint32_t index = 0; index < snapshot.shard_count; ++index) {
+    Result<std::shared_ptr<VolumeClient>> shard;
+    if (index > 0) shard = co_await root.open_shard(get_shard_id(configuration.volume, properties, index));
+    FHV_TRY(co_return, shard);
+    FHV_TRY_VALUE(co_return, has_change, co_await find_shard_change(index > 0 ? **shard : root, snapshot.cut));
+    if (has_change) co_return true;
+  }
+  co_return false;
+}
+
 }  // namespace
 
 bool VolumeBackup::is_own_snapshot(const SnapshotInfo& snapshot) const {
@@ -68,7 +87,12 @@ Task<Status> VolumeBackup::send_changes() {
   // Sending the snapshot of a failed attempt first keeps further failures from adding snapshots.
   for (const SnapshotInfo& snapshot : source_catalog_.snapshots | std::views::reverse) {
     if (!is_own_snapshot(snapshot) || (base_ && snapshot.cut <= base_->cut)) continue;
-    FHV_TRY(co_return, co_await send_snapshot(snapshot));
+    const SnapshotPath path{get_name(), snapshot.name, volume_.volume};
+    Status status = co_await send_snapshot(snapshot);
+    // No backup can send a snapshot that has lost data, and a later one may have replaced that data.
+    if (!status && status.error().code == ErrorCode::corrupt)
+      status = co_await delete_snapshot(source_.transport, path);
+    FHV_TRY(co_return, status);
     break;
   }
   const SnapshotPath path{get_name(), format_snapshot_name(policy_.snapshot_prefix, get_unix_milliseconds()),
@@ -77,10 +101,28 @@ Task<Status> VolumeBackup::send_changes() {
   co_return co_await send_snapshot(std::move(snapshot));
 }
 
+// A tenant's bucket can share its name with a volume of another kind, whose creation displaces it (R25).
+Task<Result<std::shared_ptr<VolumeClient>>> VolumeBackup::open_standby_volume() {
+  const std::string name(get_original_name(get_name()));
+  Result<std::shared_ptr<VolumeClient>> volume = co_await standby_.client.open_volume(name);
+  // The handle can be cached from before a displacement.
+  if (volume && can_displace((*volume)->get_configuration().properties) &&
+      volume_.properties.kind != VolumeKind::bucket) {
+    std::ignore = co_await fetch_catalog(**volume);
+    volume = co_await standby_.client.open_volume(name);
+  }
+  if (!volume && (volume.error().code != ErrorCode::not_found || !is_displaced_name(get_name()))) co_return volume;
+  if (volume && (*volume)->get_configuration().properties.kind == volume_.properties.kind) co_return volume;
+  if (volume_.properties.kind == VolumeKind::bucket)
+    co_return co_await standby_.client.open_volume(make_displaced_name(name));
+  if (!can_displace((*volume)->get_configuration().properties)) co_return volume;
+  co_return make_error(ErrorCode::not_found, "only a tenant's bucket has the name '{}'", name);
+}
+
 Task<Status> VolumeBackup::load_catalogs() {
   base_.reset();
   standby_catalog_ = {};
-  Result<std::shared_ptr<VolumeClient>> standby_root = co_await standby_.client.open_volume(get_name());
+  Result<std::shared_ptr<VolumeClient>> standby_root = co_await open_standby_volume();
   for (const Instant deadline = get_time() + kUnlockTimeout; standby_root; co_await sleep_for(kUnlockPollInterval)) {
     Result<Catalog> catalog = co_await fetch_catalog(**standby_root);
     if (!catalog) {
@@ -109,27 +151,24 @@ Task<Status> VolumeBackup::load_catalogs() {
   co_return make_error(ErrorCode::wrong_state,
                        "the standby's volume '{}' shares no snapshot with the source's, so it may be the last backup "
                        "of a deleted volume; delete it on the standby to start a new backup",
-                       get_name());
+                       get_standby_name());
 }
 
+// After a write to the standby, only an import can tell whether its content differs.
 Task<Result<bool>> VolumeBackup::find_change() {
-  const VolumeProperties& properties = volume_.properties;
-  if (properties.kind == VolumeKind::file) co_return co_await find_tree_change(*source_root_, base_->cut);
-  if (properties.size_bytes != base_->size_bytes || count_shards(properties) != base_->shard_count) co_return true;
-  for (std::uint32_t index = 0; index < base_->shard_count; ++index) {
-    Result<std::shared_ptr<VolumeClient>> shard = source_root_;
-    if (index > 0) shard = co_await source_root_->open_shard(get_shard_id(volume_.volume, properties, index));
-    FHV_TRY(co_return, shard);
-    FHV_TRY_VALUE(co_return, has_change, co_await find_shard_change(**shard, base_->cut));
-    if (has_change) co_return true;
-  }
-  co_return false;
+  const VolumeProperties& properties = source_root_->get_configuration().properties;
+  if (properties.kind == VolumeKind::block && properties.size_bytes != base_->size_bytes) co_return true;
+  FHV_TRY_VALUE(co_return, has_source_changed, co_await find_volume_change(*source_root_, *base_));
+  if (has_source_changed) co_return true;
+  co_return co_await find_volume_change(*standby_root_,
+                                        *std::ranges::find(standby_catalog_.snapshots, base_->id, &SnapshotInfo::id));
 }
 
 Task<Status> VolumeBackup::send_snapshot(SnapshotInfo snapshot) {
   const SnapshotPath path{get_name(), snapshot.name, volume_.volume};
-  const std::string base_name = base_ ? base_->name : std::string();
-  FHV_TRY(co_return, co_await policy_.transfer_snapshot(path, base_name));
+  const SnapshotTransfer transfer{path, base_ ? base_->name : std::string(),
+                                  standby_root_ ? get_standby_name() : std::string(get_original_name(get_name()))};
+  FHV_TRY(co_return, co_await policy_.transfer_snapshot(transfer));
   FHV_TRY(co_return, co_await load_catalogs());
   if (base_) co_await delete_old_snapshots();
   co_return Status();
@@ -140,13 +179,13 @@ Task<Status> VolumeBackup::copy_properties() {
   const Configuration& standby = standby_root_->get_configuration();
   const VolumeProperties &expected = volume_.properties, &actual = standby.properties;
   PropertyChange change{.expected_id = standby.volume};
-  if (expected.kind == VolumeKind::file && expected.size_bytes != actual.size_bytes)
+  if (expected.kind != VolumeKind::block && expected.size_bytes != actual.size_bytes)
     change.size_bytes = expected.size_bytes;
   if (expected.iops_limit != actual.iops_limit) change.iops_limit = expected.iops_limit;
   if (expected.bandwidth_limit != actual.bandwidth_limit) change.bandwidth_limit = expected.bandwidth_limit;
   if (expected.tenant != actual.tenant) change.tenant = expected.tenant;
   if (!change.size_bytes && !change.iops_limit && !change.bandwidth_limit && !change.tenant) co_return Status();
-  FHV_TRY(co_return, co_await update_volume(standby_.transport, get_name(), change, std::string(kInitiator)));
+  FHV_TRY(co_return, co_await update_volume(standby_.transport, get_standby_name(), change, std::string(kInitiator)));
   co_return Status();
 }
 
@@ -161,7 +200,7 @@ Task<> VolumeBackup::delete_old_snapshots() {
   for (const SnapshotInfo& snapshot : standby_catalog_.snapshots | std::views::reverse) {
     if (!is_own_snapshot(snapshot) || ++count <= policy_.keep_count || snapshot.id == base_->id) continue;
     deletions.emplace_back(&standby_.transport,
-                           SnapshotPath{get_name(), snapshot.name, standby_root_->get_configuration().volume});
+                           SnapshotPath{get_standby_name(), snapshot.name, standby_root_->get_configuration().volume});
   }
   for (const auto& [transport, path] : deletions) {
     const Status status = co_await delete_snapshot(*transport, path);

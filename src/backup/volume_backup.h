@@ -16,22 +16,32 @@ struct BackupSite {
   Client& client;
 };
 
+struct SnapshotTransfer {
+  snapshot::SnapshotPath path;
+  std::string base_name;     // Empty for a full stream.
+  std::string standby_name;  // Differs from the source's name if only one cluster has displaced the bucket (R25).
+};
+
 struct BackupPolicy {
   std::string snapshot_prefix;  // Only snapshots whose names start with it are ever deleted.
   std::size_t keep_count = 1;   // On the standby. At least 1.
-  // Exports the snapshot from the source, in full if `base_name` is empty, and imports it into the standby.
-  std::function<Task<Status>(snapshot::SnapshotPath path, std::string base_name)> transfer_snapshot;
-  // Copies the access keys of a bucket or a key volume.
+  // Exports the snapshot from the source, and imports it into the standby.
+  std::function<Task<Status>(SnapshotTransfer transfer)> transfer_snapshot;
+  // Copies the keys of a key volume, or the revocations of a bucket's keys.
   std::function<Task<Status>(Configuration volume)> copy_access_keys;
 };
 
-// The arguments must outlive it.
+// The references must outlive it.
 class VolumeBackup {
  public:
   // `recovery_unix_ms` is raised to each time for which the standby is found to have the source's content.
-  VolumeBackup(BackupSite source, BackupSite standby, const BackupPolicy& policy, const Configuration& volume,
+  VolumeBackup(BackupSite source, BackupSite standby, const BackupPolicy& policy, Configuration volume,
                std::uint64_t& recovery_unix_ms)
-      : source_(source), standby_(standby), policy_(policy), volume_(volume), recovery_unix_ms_(recovery_unix_ms) {}
+      : source_(source),
+        standby_(standby),
+        policy_(policy),
+        volume_(std::move(volume)),
+        recovery_unix_ms_(recovery_unix_ms) {}
 
   // Yields true if the standby has the source's content. It then has also finished the work of an earlier backup.
   Task<Result<bool>> check_standby();
@@ -41,6 +51,8 @@ class VolumeBackup {
  private:
   const std::string& get_name() const { return volume_.properties.name; }
   bool is_own_snapshot(const snapshot::SnapshotInfo& snapshot) const;
+  const std::string& get_standby_name() const { return standby_root_->get_configuration().properties.name; }
+  Task<Result<std::shared_ptr<VolumeClient>>> open_standby_volume();
   Task<Status> load_catalogs();
   Task<Result<bool>> find_change();
   Task<Status> send_snapshot(snapshot::SnapshotInfo snapshot);
@@ -50,7 +62,7 @@ class VolumeBackup {
   const BackupSite source_;
   const BackupSite standby_;
   const BackupPolicy& policy_;
-  const Configuration& volume_;
+  const Configuration volume_;
   std::uint64_t& recovery_unix_ms_;
   std::shared_ptr<VolumeClient> source_root_;
   std::shared_ptr<VolumeClient> standby_root_;  // Null before the first backup.

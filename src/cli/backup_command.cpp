@@ -9,6 +9,7 @@
 #include "base/try.h"
 #include "cli/fleet_output.h"
 #include "fleet/reserved_names.h"
+#include "ownership/bucket_names.h"
 
 namespace fhv {
 namespace {
@@ -47,14 +48,18 @@ Task<Status> run_import(const Arguments& arguments, Transport& transport) {
                   arguments.get_text("--owner"),
                   arguments.get_text("--mirror")};
   spec.properties.is_kept_whole = arguments.find_number("--shard-size") == 0U;
-  FHV_TRY(co_return, validate_spec(spec));
+  // An increment can be for a displaced bucket.
+  VolumeSpec checked_spec = spec;
+  checked_spec.properties.name = get_original_name(name);
+  FHV_TRY(co_return, validate_spec(checked_spec));
   FHV_TRY(co_return, check_unreserved_name(name));
   if (::isatty(STDIN_FILENO) != 0)
     co_return make_error(ErrorCode::invalid_argument,
                          "standard input is a terminal; redirect it from a file or a pipe");
   ProgressLine progress;
+  const backup::ImportOptions options{get_initiator(), arguments.has_value("--bypass-governance")};
   backup::StreamInput input(STDIN_FILENO, make_progress_observer(progress));
-  FHV_TRY_VALUE(co_return, header, co_await backup::import_stream(transport, input, spec, get_initiator()));
+  FHV_TRY_VALUE(co_return, header, co_await backup::import_stream(transport, input, spec, options));
   progress.clear();
   print_result(arguments.is_json,
                {{"name", name},
@@ -67,8 +72,8 @@ Task<Status> run_import(const Arguments& arguments, Transport& transport) {
 
 const CommandRegistration kExport({
     .name = "snapshot export",
-    .summary = "Write a full or incremental backup of a disk or a file tree to standard output",
-    .parameters = {{.name = "NAME@SNAPSHOT", .help = "The snapshot of a disk or a file tree", .is_required = true},
+    .summary = "Write a full or incremental backup of a volume to standard output",
+    .parameters = {{.name = "NAME@SNAPSHOT", .help = "The snapshot", .is_required = true},
                    {.name = "--since", .help = "An earlier snapshot; only what has changed since is written"}},
     .run = run_with_transport<run_export, Identity::Role::tenant>,
 });
@@ -84,7 +89,10 @@ const CommandRegistration kImport({
                    {.name = "--owner",
                     .help = "For a new volume: the owner's node; keeps the volume whole",
                     .type = ValueType::node},
-                   {.name = "--mirror", .help = "For a new volume: the mirror's node", .type = ValueType::node}},
+                   {.name = "--mirror", .help = "For a new volume: the mirror's node", .type = ValueType::node},
+                   {.name = "--bypass-governance",
+                    .help = "Let an increment remove object versions with a legal hold or a governance retention",
+                    .type = ValueType::flag}},
     .run = run_with_transport<run_import>,
 });
 

@@ -27,11 +27,8 @@ std::string make_snapshot_prefix(const std::filesystem::path& standby_directory)
 }
 
 std::string format_summary(const backup::BackupSummary& summary) {
-  std::string text = fmt::format("{} copied, {} unchanged, {} failed", summary.copied_count, summary.unchanged_count,
-                                 summary.failures.size());
-  if (summary.skipped_bucket_count > 0)
-    text += fmt::format("; {} skipped, since buckets have no backups", summary.skipped_bucket_count);
-  return text;
+  return fmt::format("{} copied, {} unchanged, {} failed", summary.copied_count, summary.unchanged_count,
+                     summary.failures.size());
 }
 
 Task<Status> run_single_pass(const Arguments& arguments, backup::BackupScheduler& scheduler) {
@@ -44,9 +41,7 @@ Task<Status> run_single_pass(const Arguments& arguments, backup::BackupScheduler
                          error.message);
   }
   print_result(arguments.is_json,
-               {{"copied_count", summary.copied_count},
-                {"unchanged_count", summary.unchanged_count},
-                {"skipped_bucket_count", summary.skipped_bucket_count}},
+               {{"copied_count", summary.copied_count}, {"unchanged_count", summary.unchanged_count}},
                format_summary(summary));
   co_return Status();
 }
@@ -72,9 +67,9 @@ Task<Status> run_backups(const Arguments& arguments, Transport& source) {
 
   const std::unique_ptr<Client> source_client = create_client(source, {kRetryTimeout});
   const std::unique_ptr<Client> standby_client = create_client(**standby, {kRetryTimeout});
-  backup::BackupPolicy policy{
-      make_snapshot_prefix(standby_directory), keep_count,
-      std::bind_front(backup::transfer_snapshot, arguments.cluster_directory, standby_directory)};
+  backup::BackupPolicy policy{make_snapshot_prefix(standby_directory), keep_count,
+                              std::bind_front(backup::transfer_snapshot, arguments.cluster_directory, standby_directory,
+                                              arguments.has_value("--bypass-governance"))};
   policy.copy_access_keys =
       std::bind_front(s3::copy_access_keys, std::ref(*source_client), std::ref(**standby), std::ref(*standby_client));
   backup::BackupScheduler scheduler({source, *source_client}, {**standby, *standby_client}, std::move(policy),
@@ -93,7 +88,7 @@ Task<Status> run_backups(const Arguments& arguments, Transport& source) {
 
 const CommandRegistration kRun({
     .name = "backup run",
-    .summary = "Keep copies of disks, file trees and access keys in a standby cluster up to date",
+    .summary = "Keep copies of volumes and access keys in a standby cluster up to date",
     .parameters = {{.name = "NAME", .help = "The volumes; all by default", .is_repeated = true},
                    {.name = "--to-cluster",
                     .help = "The directory of the standby cluster",
@@ -105,6 +100,9 @@ const CommandRegistration kRun({
                     .type = ValueType::integer,
                     .default_value = "24"},
                    {.name = "--once", .help = "Make one pass and exit", .type = ValueType::flag},
+                   {.name = "--bypass-governance",
+                    .help = "Follow the removal of object versions with a legal hold or a governance retention",
+                    .type = ValueType::flag},
                    kMetricsListenParameter,
                    kMetricsAllowParameter},
     .run = run_with_transport<run_backups>,

@@ -57,6 +57,16 @@ Task<Status> free_shard_blobs(VolumeClient& shard, std::vector<ShardBlobId> ids,
   co_return Status();
 }
 
+Task<Status> free_all_releases(BucketRange range) {
+  const StepObserver observer;
+  for (ListReleases command;;) {
+    FHV_TRY_VALUE(co_return, releases, co_await run_operation(*range.volume, command));
+    if (releases.ids.empty()) co_return Status();
+    FHV_TRY(co_return, co_await free_batches(range, releases.shard, observer));
+    command.first_shard = releases.shard + 1;
+  }
+}
+
 void ShardReclaimer::start_reclamation(const BucketRange& range) {
   notified_ranges_.insert(range.get_id());
   if (running_.emplace(range.get_id(), kMaxShardCount).second) scope_.spawn(dispatch_releases(range));

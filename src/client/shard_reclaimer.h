@@ -23,6 +23,9 @@ Task<Result<std::uint64_t>> fetch_last_restore(VolumeClient& shard);
 // Ends the blobs in the data shard, and yields once their space is free. Fails if it was restored after `last_restore`.
 Task<Status> free_shard_blobs(VolumeClient& shard, std::vector<ShardBlobId> ids, std::uint64_t last_restore);
 
+// Frees in the data shards all that `range` has released.
+Task<Status> free_all_releases(BucketRange range);
+
 // Frees in the data shards what a range has released. The range keeps each release until its shard has freed the space,
 // and every step is idempotent, so any gateway can continue the work of another.
 class ShardReclaimer {

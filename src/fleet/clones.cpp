@@ -97,7 +97,7 @@ class SnapshotContent final : public InitialContent {
     snapshot_ = found;
     properties_ = root->get_configuration().properties;
     if (properties_.kind == VolumeKind::bucket)
-      co_return make_error(ErrorCode::unsupported, "bucket '{}' cannot be cloned", properties_.name);
+      co_return make_error(ErrorCode::invalid_argument, "the nodes cannot copy snapshot '{}' of a bucket", path_);
     const std::uint64_t last_offset = std::max<std::uint64_t>(snapshot_.size_bytes, 1) - 1;
     shards_.resize(file::has_data_shards(properties_) ? count_shards(properties_)
                                                       : 1 + find_shard_range(properties_, last_offset, 1).index);
@@ -111,18 +111,12 @@ class SnapshotContent final : public InitialContent {
   Result<VolumeSpec> complete_spec(CloneSpec clone) const {
     VolumeSpec& spec = clone.volume;
     VolumeProperties& properties = spec.properties;
-    properties.kind = properties_.kind;
-    if (clone.expected_kind.value_or(properties.kind) != properties.kind) {
-      return make_error(ErrorCode::invalid_argument, "snapshot '{}' has kind {}, not {}", path_,
-                        get_kind_name(properties.kind), get_kind_name(*clone.expected_kind));
-    }
-    if (properties.size_bytes == 0) properties.size_bytes = snapshot_.size_bytes;
+    FHV_TRY(return, inherit_clone_properties(clone, properties_, snapshot_.size_bytes, path_));
     const bool is_disk = properties.kind == VolumeKind::block;
     if (is_disk && properties.size_bytes < snapshot_.size_bytes) {
       return make_error(ErrorCode::invalid_argument, "size {} of clone '{}' is below size {} of snapshot '{}'",
                         properties.size_bytes, properties.name, snapshot_.size_bytes, path_);
     }
-    if (properties.shard_size == 0 && !properties.is_kept_whole) properties.shard_size = properties_.shard_size;
     if (is_disk) spec.min_root_size = shards_.size() > 1 ? properties_.root_size : snapshot_.size_bytes;
     if (shards_.size() == 1) return spec;
     if (properties.shard_size != properties_.shard_size) {
@@ -266,6 +260,19 @@ class SnapshotContent final : public InitialContent {
 };
 
 }  // namespace
+
+Status inherit_clone_properties(CloneSpec& clone, const VolumeProperties& source, std::uint64_t snapshot_size,
+                                std::string_view snapshot_path) {
+  VolumeProperties& properties = clone.volume.properties;
+  properties.kind = source.kind;
+  if (clone.expected_kind.value_or(properties.kind) != properties.kind) {
+    return make_error(ErrorCode::invalid_argument, "snapshot '{}' has kind {}, not {}", snapshot_path,
+                      get_kind_name(properties.kind), get_kind_name(*clone.expected_kind));
+  }
+  if (properties.size_bytes == 0) properties.size_bytes = snapshot_size;
+  if (properties.shard_size == 0 && !properties.is_kept_whole) properties.shard_size = source.shard_size;
+  return {};
+}
 
 Task<std::vector<Status>> create_clones(Transport& transport, snapshot::SnapshotPath source,
                                         std::vector<CloneSpec> specs, std::string initiator, CloneObserver observer) {

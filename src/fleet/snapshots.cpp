@@ -59,16 +59,6 @@ Status check_no_open_import(const Catalog& catalog, const SnapshotPath& path) {
                     format_snapshot_path({path.volume_name, restore->pending_import->snapshot.name}));
 }
 
-// A node of release 0.4 would not finish a restore, and such a gateway could not free blobs after one.
-Task<Status> enable_bucket_snapshots(Transport& transport, std::string name) {
-  if (name.starts_with(kKeyVolumePrefix))
-    co_return make_error(ErrorCode::invalid_argument, "volume '{}' holds a tenant's keys, and has no snapshots", name);
-  const std::string feature_name = "a snapshot of a bucket";
-  const NodeTable nodes = co_await discover_nodes(transport);
-  FHV_TRY(co_return, require_upgraded_nodes(nodes, FeatureLevel::release_0_5, feature_name));
-  co_return co_await enable_feature(transport, nodes, FeatureLevel::release_0_5, feature_name);
-}
-
 Task<Status> check_shard_restorable(VolumeClient& root, std::uint32_t index, const SnapshotInfo& source) {
   const Configuration& configuration = root.get_configuration();
   const auto shard = co_await root.open_shard(get_shard_id(configuration.volume, configuration.properties, index));
@@ -77,14 +67,6 @@ Task<Status> check_shard_restorable(VolumeClient& root, std::uint32_t index, con
   if (reply) co_return Status();
   co_return make_error(is_outcome_unknown(reply.error().code) ? ErrorCode::unreachable : reply.error().code,
                        "shard {} cannot be restored: {}", index, reply.error().message);
-}
-
-// The volume serves nothing during a restore, so none begins that is known not to finish.
-Task<Status> check_shards_restorable(VolumeClient& root, const SnapshotInfo& source) {
-  std::vector<Task<Status>> checks;
-  for (std::uint32_t index = 1; index < count_cut_shards(root.get_configuration().properties); ++index)
-    checks.push_back(check_shard_restorable(root, index, source));
-  return await_first_failure(std::move(checks), kMaxConcurrentShardCount);
 }
 
 // Fails if `source` does not fit although the blocked `restore` does. One that lacks space can always be replaced,
@@ -132,6 +114,16 @@ Task<Result<CutNumber>> send_restore(Transport& transport, VolumeClient& root, c
 }
 
 }  // namespace
+
+// A node of release 0.4 would not finish a restore, and such a gateway could not free blobs after one.
+Task<Status> enable_bucket_snapshots(Transport& transport, std::string name) {
+  if (name.starts_with(kKeyVolumePrefix))
+    co_return make_error(ErrorCode::invalid_argument, "volume '{}' holds a tenant's keys, and has no snapshots", name);
+  const std::string feature_name = "a snapshot of a bucket";
+  const NodeTable nodes = co_await discover_nodes(transport);
+  FHV_TRY(co_return, require_upgraded_nodes(nodes, FeatureLevel::release_0_5, feature_name));
+  co_return co_await enable_feature(transport, nodes, FeatureLevel::release_0_5, feature_name);
+}
 
 Task<Result<Catalog>> list_snapshots(Transport& transport, std::string volume_name, VolumeId volume_id) {
   FHV_TRY_VALUE(co_return, root, co_await open_root(transport, {std::move(volume_name), {}, volume_id}));
@@ -182,6 +174,14 @@ Task<Status> delete_snapshot(Transport& transport, SnapshotPath path, bool is_fo
   }
   FHV_TRY(co_return, co_await execute_command(*root.volume, Delete{snapshot.name, snapshot.id}));
   co_return Status();
+}
+
+// The volume serves nothing during a restore, so none begins that is known not to finish.
+Task<Status> check_shards_restorable(VolumeClient& root, const SnapshotInfo& source) {
+  std::vector<Task<Status>> checks;
+  for (std::uint32_t index = 1; index < count_cut_shards(root.get_configuration().properties); ++index)
+    checks.push_back(check_shard_restorable(root, index, source));
+  return await_first_failure(std::move(checks), kMaxConcurrentShardCount);
 }
 
 Task<Status> check_restorable(Transport& transport, VolumeClient& root, SnapshotInfo source) {

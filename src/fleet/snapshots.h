@@ -27,5 +27,10 @@ Task<Result<CutNumber>> begin_restore(Transport& transport, SnapshotPath path);
 // The same, and yields once the volume serves again. Fails with `unknown` if the restore waits for an operator.
 Task<Status> restore_snapshot(Transport& transport, SnapshotPath path,
                               std::function<void(std::string_view)> step_observer = {});
+// The part of check_restorable that does not concern clients.
+Task<Status> check_shards_restorable(VolumeClient& root, const SnapshotInfo& source);
+
+// Precedes the first snapshot of the bucket `name`, which programs of release 0.4 would mishandle.
+Task<Status> enable_bucket_snapshots(Transport& transport, std::string name);
 
 }  // namespace fhv::snapshot

@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "backup/new_bucket.h"
 #include "base/log.h"
 #include "base/quantity.h"
 #include "base/try.h"
@@ -72,7 +73,7 @@ Task<std::vector<Status>> create_admitted_volumes(Transport& transport, std::vec
     if (const std::optional<snapshot::SnapshotPath>& source = requests[indexes.front()].source) {
       std::vector<CloneSpec> specs;
       for (const std::size_t index : indexes) specs.push_back(std::move(requests[index].spec));
-      created = co_await create_clones(transport, *source, std::move(specs), initiator, observer);
+      created = co_await backup::clone_snapshot(transport, *source, std::move(specs), initiator, observer);
     } else {
       std::vector<VolumeSpec> specs;
       for (const std::size_t index : indexes) specs.push_back(std::move(requests[index].spec.volume));

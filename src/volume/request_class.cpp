@@ -43,7 +43,8 @@ RequestClass classify_command(const bucket::Command& command) {
 
 RequestClass classify_command(const snapshot::Command& command) {
   if (holds_any<snapshot::AdvanceImport>(command)) return RequestClass::renewal;
-  return holds_any<snapshot::ReadAt, snapshot::MapChanges, snapshot::ListTreeChanges, file::ReadBlobRanges>(command)
+  return holds_any<snapshot::ReadAt, snapshot::MapChanges, snapshot::ListTreeChanges, snapshot::ListObjectChanges,
+                   file::ReadBlobRanges>(command)
              ? RequestClass::data
              : RequestClass::control;
 }

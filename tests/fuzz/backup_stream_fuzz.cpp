@@ -21,6 +21,7 @@ struct RecordPrefix {
 struct DecodedStream {
   StreamHeader header;
   std::vector<StreamExtent> extents;
+  std::vector<BucketItem> items;
   bool operator==(const DecodedStream&) const = default;
 };
 
@@ -44,6 +45,32 @@ std::string recompute_checksums(std::string stream) {
   return stream;
 }
 
+// An import relies on the order of the versions, and on the chunks of each adding up to its size.
+Status decode_items(StreamDecoder& decoder, DecodedStream& stream) {
+  std::optional<std::pair<std::string, std::uint64_t>> previous_position;
+  for (std::uint64_t missing_bytes = 0;;) {
+    FHV_TRY_VALUE(return, item, decoder.read_item());
+    const auto* chunk = item ? std::get_if<Bytes>(&*item) : nullptr;
+    FHV_CHECK((chunk != nullptr) == (missing_bytes != 0));
+    if (!item) return {};
+    stream.items.push_back(*item);
+    if (chunk != nullptr) {
+      FHV_CHECK(!chunk->empty() && chunk->size() <= std::min<std::uint64_t>(missing_bytes, bucket::kChunkSize));
+      missing_bytes -= chunk->size();
+      continue;
+    }
+    const auto& change = std::get<bucket::VersionChange>(*item);
+    const std::pair position(change.version.key, ~change.version.get_ordinal());
+    FHV_CHECK(previous_position < position && !position.first.empty() && !position.first.contains('\0'));
+    previous_position = position;
+    if (change.type == bucket::VersionChange::Type::store) {
+      missing_bytes = change.version.size - change.data.size();
+    } else {
+      FHV_CHECK(stream.header.base && change.data.empty());
+    }
+  }
+}
+
 // An import writes each extent before it sees the next, so their bounds are checked even if the stream fails later.
 Result<DecodedStream> decode_stream(std::string_view input) {
   StreamDecoder decoder([&](std::size_t length) -> Result<Bytes> {
@@ -54,7 +81,8 @@ Result<DecodedStream> decode_stream(std::string_view input) {
   });
   FHV_TRY_VALUE(return, header, decoder.read_header());
   DecodedStream stream{header};
-  for (std::uint64_t previous_end = 0;;) {
+  if (header.kind == VolumeKind::bucket) FHV_TRY(return, decode_items(decoder, stream));
+  for (std::uint64_t previous_end = 0; header.kind != VolumeKind::bucket;) {
     FHV_TRY_VALUE(return, extent, decoder.read_extent());
     if (!extent) break;
     const bool is_tree = header.kind == VolumeKind::file;
@@ -81,7 +109,8 @@ Result<DecodedStream> decode_stream(std::string_view input) {
 std::string encode_stream(const DecodedStream& stream) {
   StreamEncoder encoder;
   ByteChain output;
-  encoder.append_header(output, stream.header);
+  FHV_CHECK(encoder.append_header(output, stream.header).has_value());
+  for (const BucketItem& item : stream.items) encoder.append_item(output, item);
   for (const StreamExtent& extent : stream.extents) encoder.append_extent(output, extent);
   encoder.append_end(output);
   return std::string(Bytes::concatenate(output).view());

@@ -34,7 +34,7 @@ UniqueDescriptor encode_increment(const backup::StreamHeader& header, const std:
                                   const std::vector<std::uint64_t>& content) {
   backup::StreamEncoder encoder;
   ByteChain stream;
-  encoder.append_header(stream, header);
+  FHV_CHECK(encoder.append_header(stream, header).has_value());
   for (std::size_t cell = 0; cell < kCellCount; ++cell) {
     if (content[cell] == base_content[cell]) continue;
     encoder.append_extent(stream, {cell * kCellSize, kCellSize,
@@ -50,7 +50,7 @@ Task<Status> import_file(Transport& transport, UniqueDescriptor file, std::strin
   FHV_CHECK(::lseek(file.get(), 0, SEEK_SET) == 0);
   backup::StreamInput input(file.get(), ignore_progress);
   const VolumeSpec spec{{.name = std::move(name)}};
-  FHV_TRY(co_return, co_await backup::import_stream(transport, input, spec, "operator"));
+  FHV_TRY(co_return, co_await backup::import_stream(transport, input, spec, {"operator"}));
   co_return Status();
 }
 

@@ -3,6 +3,7 @@
 #include "client/bucket_settings.h"
 #include "gateway/s3/bucket_lookup.h"
 #include "gateway/s3/fleet_features.h"
+#include "gateway/s3/settings.h"
 #include "gateway/s3/tenant_quota.h"
 #include "gateway/s3/text.h"
 
@@ -104,6 +105,10 @@ Task<S3Status> BucketHandle::enable_features() {
   FHV_TRY(co_return, co_await execute(bucket::GetBucket{}));
   if (access_.get_epoch() != bucket::SettingsEpoch()) co_return S3Status();
   co_return co_await enable_fleet_features(gateway_);
+}
+
+void BucketHandle::resume_lifecycle() {
+  if (get_settings().is_lifecycle_paused) gateway_.lifecycle.resume_rules(volume_);
 }
 
 S3Status BucketHandle::admit_object(const bucket::GetObject& command,

@@ -92,6 +92,8 @@ class BucketHandle {
         is_confirmed_ = true;
         if (bucket::HasObjectKey<Operation>) last_range_ = attempts.range;
         gateway_.reclaimer.observe_result({volume_, attempts.range}, *result);
+        if (bucket::kIsOneOf<Operation, bucket::PutObject, bucket::CompleteUpload, bucket::DeleteObjects>)
+          resume_lifecycle();
         if constexpr (std::is_same_v<Operation, bucket::PutObject>) {
           if (result->reply.needs_shard) gateway_.grower.start_growth(volume_);
         } else if constexpr (bucket::kIsOneOf<Operation, bucket::GetObject, bucket::ReadChunk>) {
@@ -175,6 +177,8 @@ class BucketHandle {
   }
   // Succeeds if the current settings authorize what the cached ones do not.
   Task<S3Status> confirm_refusal(Step step);
+  // Ends the pause of the lifecycle rules that follows an import.
+  void resume_lifecycle();
   // Completes the authorization of a read. Also fails for a delete marker.
   S3Status admit_object(const bucket::GetObject& command, const bucket::CommandResult<bucket::ObjectReply>& result);
   // Sets attempts.range to the range that probably has `object_key`.

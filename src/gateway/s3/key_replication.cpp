@@ -2,6 +2,7 @@
 
 #include "client/bucket_client.h"
 #include "gateway/s3/key_management.h"
+#include "ownership/bucket_names.h"
 
 namespace fhv::s3 {
 
@@ -9,24 +10,23 @@ using bucket::KeyEntry;
 using bucket::KeyState;
 
 Task<Status> copy_access_keys(Client& source, Transport& standby_transport, Client& standby, Configuration volume) {
-  const std::string& name = volume.properties.name;
+  const std::string name(get_original_name(volume.properties.name));
   FHV_TRY_VALUE(co_return, source_keys, co_await list_stored_keys(source, name, volume.volume));
   std::erase_if(source_keys, [&](const KeyEntry& entry) {
     const std::optional<AccessKey> key = parse_access_key(entry.access_key);
     return !key || get_home_volume(*key) != name;
   });
+  const bool is_key_volume = name.starts_with(kKeyVolumePrefix);
+  if (!is_key_volume) std::erase_if(source_keys, [](const KeyEntry& entry) { return entry.state == KeyState::active; });
   if (source_keys.empty()) co_return Status();
-  const Result<std::shared_ptr<VolumeClient>> home = co_await standby.open_volume(name);
-  if (!home && home.error().code != ErrorCode::not_found) co_return std::unexpected(home.error());
-  if (!name.starts_with(kKeyVolumePrefix) &&
-      (!home || (*home)->get_configuration().properties.tenant != volume.properties.tenant)) {
-    co_return Status();
-  }
+  const Result<std::vector<KeyEntry>> standby_keys = co_await list_stored_keys(standby, name);
+  // With `invalid_argument`, the standby's volume of that name is no bucket.
+  if (!standby_keys && standby_keys.error().code != ErrorCode::not_found &&
+      standby_keys.error().code != ErrorCode::invalid_argument)
+    co_return std::unexpected(standby_keys.error());
   std::map<std::string, KeyState> standby_states;
-  if (home) {
-    FHV_TRY_VALUE(co_return, standby_keys, co_await list_stored_keys(standby, name));
-    for (const KeyEntry& entry : standby_keys) standby_states.emplace(entry.access_key, entry.state);
-  }
+  for (const KeyEntry& entry : standby_keys.value_or(std::vector<KeyEntry>()))
+    standby_states.emplace(entry.access_key, entry.state);
   Status result;  // One key that fails must not hold up the revocation of another.
   for (const KeyEntry& entry : source_keys) {
     const AccessKey key = *parse_access_key(entry.access_key);

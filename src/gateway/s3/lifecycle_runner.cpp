@@ -1,7 +1,8 @@
 #include "gateway/s3/lifecycle_runner.h"
 
 #include "base/metrics.h"
-#include "client/bucket_client.h"
+#include "client/bucket_settings.h"
+#include "volume/bucket/lifecycle_rules.h"
 
 namespace fhv::s3 {
 namespace {
@@ -23,6 +24,27 @@ void LifecycleRunner::schedule_pass(const bucket::BucketRange& range, std::uint6
   schedule.deadline = std::min(schedule.deadline, get_time() + std::chrono::milliseconds(delay_ms));
   schedule.changed.notify_all();
   if (is_new) scope_.spawn(run_steps(range, schedule));
+}
+
+Task<> LifecycleRunner::start_passes(std::shared_ptr<VolumeClient> root) {
+  // NOLINTNEXTLINE(*-capturing-lambda-coroutines): the closure outlives its tasks.
+  const bucket::RangeVisitor start_pass = [&](std::uint32_t, VolumeClient& range) -> Task<Status> {
+    schedule_pass({root, &range}, 0);
+    co_return Status();
+  };
+  std::ignore = co_await bucket::visit_ranges(*root, start_pass);
+}
+
+void LifecycleRunner::resume_rules(const std::shared_ptr<VolumeClient>& root) {
+  if (resuming_roots_.insert(root->get_configuration().volume).second) scope_.spawn(run_resumption(root));
+}
+
+// After a failure, the next write tries again.
+Task<> LifecycleRunner::run_resumption(std::shared_ptr<VolumeClient> root) {
+  const bucket::PutSetting removal{{std::string(bucket::kLifecyclePauseSetting)}};
+  if (co_await bucket::run_operation(*root, removal) && co_await bucket::publish_settings(*root))
+    co_await start_passes(root);
+  resuming_roots_.erase(root->get_configuration().volume);
 }
 
 Task<> LifecycleRunner::run_steps(bucket::BucketRange range, Schedule& schedule) {

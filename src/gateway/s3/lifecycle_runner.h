@@ -1,6 +1,7 @@
 #pragma once
 
 #include <unordered_map>
+#include <unordered_set>
 
 #include "client/bucket_reclaimer.h"
 
@@ -15,6 +16,10 @@ class LifecycleRunner {
 
   // Runs the pass of `range` after `delay_ms`, unless the next of run_expiry_scans comes first.
   void schedule_pass(const bucket::BucketRange& range, std::uint64_t delay_ms);
+  // Runs the pass of every range now.
+  Task<> start_passes(std::shared_ptr<VolumeClient> root);
+  // Removes the setting kLifecyclePauseSetting in the background.
+  void resume_rules(const std::shared_ptr<VolumeClient>& root);
 
  private:
   struct Schedule {
@@ -23,10 +28,12 @@ class LifecycleRunner {
   };
 
   Task<> run_steps(bucket::BucketRange range, Schedule& schedule);
+  Task<> run_resumption(std::shared_ptr<VolumeClient> root);
 
   bucket::Reclaimer& reclaimer_;
   const std::uint64_t id_ = draw_random() | 1;
   std::unordered_map<VolumeId, Schedule> schedules_;
+  std::unordered_set<VolumeId> resuming_roots_;
   std::size_t active_step_count_ = 0;
   Signal step_ended_;
   TaskScope scope_;

@@ -93,16 +93,6 @@ S3Result<Bytes> convert_document(Context& context, std::string_view name, std::s
 }
 
 // A range that this misses is left to run_expiry_scans.
-Task<> start_lifecycle_passes(Context& context) {
-  const std::shared_ptr<VolumeClient> root = context.bucket.get_volume();
-  // NOLINTNEXTLINE(*-capturing-lambda-coroutines): the closure outlives its tasks.
-  const bucket::RangeVisitor start_pass = [&](std::uint32_t, VolumeClient& range) -> Task<Status> {
-    context.gateway.lifecycle.schedule_pass({root, &range}, 0);
-    co_return Status();
-  };
-  std::ignore = co_await bucket::visit_ranges(*root, start_pass);
-}
-
 Task<S3Status> change_versioning(Context& context, bucket::SetVersioning command) {
   FHV_TRY(co_return, co_await context.bucket.enable_features());
   FHV_TRY(co_return, co_await context.bucket.execute(command));
@@ -134,7 +124,7 @@ Task<S3Status> put_setting(Context& context) {
   FHV_TRY_VALUE(co_return, value, convert_document(context, name, text));
   bucket::PutSetting command{{std::string(name), std::move(value)}, name == kPolicySetting};
   FHV_TRY(co_return, co_await context.store_setting(std::move(command)));
-  if (name == bucket::kLifecycleSetting) co_await start_lifecycle_passes(context);
+  if (name == bucket::kLifecycleSetting) co_await context.gateway.lifecycle.start_passes(context.bucket.get_volume());
   co_return co_await context.send_response(
       context.create_response(name == kPolicySetting || name == kTaggingSetting ? 204 : 200));
 }

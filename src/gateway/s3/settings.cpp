@@ -32,6 +32,7 @@ S3Status parse_setting(BucketSettings& settings, std::string_view name, const By
   if (name == kWebsiteSetting) return assign_result(settings.website, parse_website_rules(text));
   if (name == bucket::kVersioningSetting) return decode_setting(settings.versioning, value);
   if (name == bucket::kLifecycleSetting) return decode_setting(settings.lifecycle, value);
+  settings.is_lifecycle_paused |= name == bucket::kLifecyclePauseSetting;
   settings.has_object_acls |= name == kObjectAclsSetting;
   return {};
 }

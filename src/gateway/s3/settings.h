@@ -14,7 +14,7 @@ namespace fhv::s3 {
 // The first six are stored as the document that their Get operation returns, under the name of its query parameter.
 inline constexpr std::string_view kCorsSetting = "cors";
 inline constexpr std::string_view kOwnershipSetting = "ownershipControls";
-inline constexpr std::string_view kPolicySetting = "policy";
+using bucket::kPolicySetting;
 inline constexpr std::string_view kPublicAccessSetting = "publicAccessBlock";
 inline constexpr std::string_view kTaggingSetting = "tagging";
 inline constexpr std::string_view kWebsiteSetting = "website";
@@ -37,6 +37,7 @@ struct BucketSettings {
   bool has_object_acls = false;
   bool are_acls_disabled = false;
   bool are_grants_suspended = false;
+  bool is_lifecycle_paused = false;
   PublicAccessBlock public_access_block;
   std::vector<CorsRule> cors_rules;
   std::optional<WebsiteRules> website;

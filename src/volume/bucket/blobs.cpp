@@ -7,9 +7,6 @@ namespace {
 
 using State = BlobRecord::State;
 
-// Parts start at multiples of this, so that no two share a disk block.
-constexpr std::uint64_t kPartAlignment = 4 * kKiB;
-
 // An id has the low 16 bits of its generation, and below them a root's sequence, which never reaches these two flags.
 constexpr int kBlobIdSequenceBits = 48;
 constexpr std::uint64_t kRangeShardIdFlag = 1ULL << 47;  // Followed by 33 bits of the sequence, and the shard's index.
@@ -64,7 +61,7 @@ void update_recount(Bucket& bucket, BlobId id, std::uint64_t charged_bytes) {
 Handled<ExtentRange> allocate_part_range(Bucket& bucket, const StageBlob& command, BlobRecord& upload) {
   const ExtentRange range{command.upload, upload.range.length, command.size};
   if (range.offset > kMaxObjectSize / 2) return bucket.reject("upload {} has no free offsets", command.upload);
-  upload.range.length += (command.size / kPartAlignment + 1) * kPartAlignment;
+  upload.range.length += get_part_stride(command.size);
   store_blob(bucket, command.upload, upload, upload.expiry_ms);
   return range;
 }

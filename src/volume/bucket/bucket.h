@@ -10,6 +10,9 @@
 
 namespace fhv::bucket {
 
+inline constexpr std::size_t kMaxDigestSize = 64;
+inline constexpr std::size_t kMaxSettingCount = 32;
+
 // A handler checks everything that can give an Outcome before its first write.
 template <typename T>
 using Handled = std::expected<T, Outcome>;
@@ -108,6 +111,10 @@ class Bucket {
     error_ = std::move(error.error());
     return std::unexpected(Outcome::precondition_failed);
   }
+  Handled<void> require(Status status) {
+    if (status) return {};
+    return fail(std::unexpected(std::move(status.error())));
+  }
   const std::optional<Error>& get_error() const { return error_; }
 
  private:
@@ -144,6 +151,12 @@ inline bool exceeds_overhead_limit(std::uint64_t overhead_bytes, std::uint64_t q
   return quota != 0 && overhead_bytes > std::max(quota, kMinOverheadLimit);
 }
 
+// The distance from a part of `size` bytes to the next in its blob. No two parts share a disk block.
+inline std::uint64_t get_part_stride(std::uint64_t size) {
+  constexpr std::uint64_t kPartAlignment = 4 * kKiB;
+  return (size / kPartAlignment + 1) * kPartAlignment;
+}
+
 inline bool contains_range(const ExtentRange& range, std::uint64_t offset, std::uint64_t length) {
   return offset <= range.length && length <= range.length - offset;
 }
@@ -161,6 +174,8 @@ void record_deletion(Bucket& bucket, std::string_view key, const ObjectRecord& r
 const ObjectClock& advance_object_clock(Bucket& bucket);
 // `info` is null if there is no object.
 Handled<void> check_condition(const Condition& condition, const ObjectInfo* info);
+Status validate_object_key(std::string_view key);
+Status validate_attributes(const Attributes& attributes);
 Handled<void> check_object_key(Bucket& bucket, std::string_view key);
 Handled<void> check_attributes(Bucket& bucket, const Attributes& attributes);
 // Returns the object that a write of `key` under `condition` replaces, if there is one.
@@ -304,6 +319,8 @@ SettingsEpoch get_settings_epoch(Bucket& bucket);
 SettingsEpoch get_named_settings_epoch(Bucket& bucket);
 // For a root.
 SettingsEpoch raise_settings_epoch(Bucket& bucket);
+// For a root. Writes nothing if it has these already.
+void replace_named_settings(Bucket& bucket, std::vector<Setting> settings, bool suspends_grants);
 bool is_closing(Bucket& bucket);
 Handled<SettingsEpoch> handle_command(Bucket& bucket, PutSetting& command);
 Handled<SettingsEpoch> handle_command(Bucket& bucket, SetVersioning& command);

@@ -27,6 +27,8 @@ bool has_action(const LifecycleRule& rule, Table table) {
 std::optional<LifecycleRules> load_rules(Bucket& bucket) {
   if (!bucket.get_state().features) return std::nullopt;
   const std::optional<Bytes> value = bucket.get_transaction().get_value(make_key(Table::settings, kLifecycleSetting));
+  if (value && bucket.get_transaction().get_value(make_key(Table::settings, kLifecyclePauseSetting)))
+    return std::nullopt;
   Result<LifecycleRules> rules = value ? decode<LifecycleRules>(*value) : LifecycleRules{};
   return rules && !rules->rules.empty() && rules->day_ms != 0 ? std::optional(std::move(*rules)) : std::nullopt;
 }

@@ -7,6 +7,9 @@
 namespace fhv::bucket {
 
 inline constexpr std::string_view kLifecycleSetting = "lifecycle";
+// An import sets it, since a bucket from which anything has expired would take no further increment. The rules have no
+// effect until a client changes them or an object.
+inline constexpr std::string_view kLifecyclePauseSetting = "lifecyclePause";
 inline constexpr std::uint32_t kMaxKeptVersionCount = 100;
 
 // An enabled rule. A day count of 0 disables its action.

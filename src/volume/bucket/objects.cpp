@@ -5,7 +5,6 @@
 namespace fhv::bucket {
 namespace {
 
-constexpr std::size_t kMaxDigestSize = 64;
 constexpr std::uint64_t kObjectRecordOverhead = 80;
 constexpr std::uint64_t kClockSlewDivisor = 16;
 // A greater lead comes from a clock that was wrong, and would date objects in the future for weeks.
@@ -216,25 +215,35 @@ void uncharge_record(Bucket& bucket, std::string_view row_key, const ObjectInfo&
   }
 }
 
-Handled<void> check_object_key(Bucket& bucket, std::string_view key) {
+Status validate_object_key(std::string_view key) {
   if (!key.empty() && key.size() <= kMaxObjectKeySize && !key.contains('\0')) return {};
-  return bucket.reject("object key of {} bytes must have 1 to {} bytes and no NUL", key.size(), kMaxObjectKeySize);
+  return make_error(ErrorCode::invalid_argument, "object key of {} bytes must have 1 to {} bytes and no NUL",
+                    key.size(), kMaxObjectKeySize);
+}
+
+Status validate_attributes(const Attributes& attributes) {
+  if (const std::size_t size = get_text_size(attributes.tags) + attributes.tags.size(); size > kMaxTagsSize)
+    return make_error(ErrorCode::invalid_argument, "tags have {} bytes; the limit is {}", size, kMaxTagsSize);
+  const std::size_t size = get_text_size(attributes.headers) + attributes.headers.size();
+  if (size > kMaxAttributesSize)
+    return make_error(ErrorCode::invalid_argument, "headers have {} bytes; the limit is {}", size, kMaxAttributesSize);
+  if (attributes.etag.size() > kMaxDigestSize || attributes.checksum.digest.size() > kMaxDigestSize ||
+      attributes.part_list_digest.size() > kMaxDigestSize ||
+      attributes.checksum.algorithm > ChecksumAlgorithm::sha256) {
+    return make_error(ErrorCode::invalid_argument,
+                      "invalid ETag of {} bytes, or checksum of {} bytes with algorithm {}", attributes.etag.size(),
+                      attributes.checksum.digest.size(), std::to_underlying(attributes.checksum.algorithm));
+  }
+  return {};
+}
+
+Handled<void> check_object_key(Bucket& bucket, std::string_view key) {
+  return bucket.require(validate_object_key(key));
 }
 
 Handled<void> check_attributes(Bucket& bucket, const Attributes& attributes) {
   if (attributes.lock && !bucket.get_versioning().lock) return std::unexpected(Outcome::lock_disabled);
-  if (const std::size_t size = get_text_size(attributes.tags) + attributes.tags.size(); size > kMaxTagsSize)
-    return bucket.reject("tags have {} bytes; the limit is {}", size, kMaxTagsSize);
-  const std::size_t size = get_text_size(attributes.headers) + attributes.headers.size();
-  if (size > kMaxAttributesSize)
-    return bucket.reject("headers have {} bytes; the limit is {}", size, kMaxAttributesSize);
-  if (attributes.etag.size() > kMaxDigestSize || attributes.checksum.digest.size() > kMaxDigestSize ||
-      attributes.part_list_digest.size() > kMaxDigestSize ||
-      attributes.checksum.algorithm > ChecksumAlgorithm::sha256) {
-    return bucket.reject("invalid ETag of {} bytes, or checksum of {} bytes with algorithm {}", attributes.etag.size(),
-                         attributes.checksum.digest.size(), std::to_underlying(attributes.checksum.algorithm));
-  }
-  return {};
+  return bucket.require(validate_attributes(attributes));
 }
 
 Handled<void> check_condition(const Condition& condition, const ObjectInfo* info) {

@@ -143,6 +143,7 @@ struct FeatureState {
   // The lead of the volume's clock over the retention clock, and the former's time when it was found.
   std::uint64_t clock_lead_ms = 0;
   std::uint64_t clock_lead_time_ms = 0;
+  bool has_imported_suspension = false;  // An import has suspended the grants, as an accepted loss does.
   bool operator==(const FeatureState&) const = default;
 };
 

@@ -4,12 +4,11 @@
 
 #include "ownership/shards.h"
 #include "volume/bucket/bucket.h"
+#include "volume/bucket/lifecycle_rules.h"
 #include "volume/snapshot/records.h"
 
 namespace fhv::bucket {
 namespace {
-
-constexpr std::size_t kMaxSettingCount = 32;
 
 // An empty `end` is unbounded.
 std::vector<KeyValue> scan_settings(Bucket& bucket, const std::string& start, const std::string& end,
@@ -63,6 +62,18 @@ SettingsEpoch raise_named_settings_epoch(Bucket& bucket) {
   return bucket.edit_features().named_settings_epoch = raise_settings_epoch(bucket);
 }
 
+bool are_grants_suspended(Bucket& bucket) {
+  const FeatureState features = bucket.get_features();
+  return get_named_settings_epoch(bucket) != SettingsEpoch() &&
+         (features.has_imported_suspension ||
+          features.grant_generation < bucket.get_transaction().get_loss_generation());
+}
+
+void set_grant_suspension(Bucket& bucket, bool is_suspended) {
+  bucket.edit_features().grant_generation = bucket.get_transaction().get_generation();
+  bucket.edit_features().has_imported_suspension = is_suspended;
+}
+
 }  // namespace
 
 SettingsEpoch get_settings_epoch(Bucket& bucket) {
@@ -92,6 +103,19 @@ SettingsEpoch raise_settings_epoch(Bucket& bucket) {
                                               bucket.get_transaction().get_sequence()};
 }
 
+void replace_named_settings(Bucket& bucket, std::vector<Setting> settings, bool suspends_grants) {
+  std::map<std::string, Bytes> previous, next;
+  for (KeyValue& row : list_named_settings(bucket)) previous.emplace(std::move(row.key), std::move(row.value));
+  for (Setting& setting : settings) next.emplace(make_key(Table::settings, setting.name), std::move(setting.value));
+  if (previous == next && are_grants_suspended(bucket) == suspends_grants) return;
+  for (const auto& [key, value] : previous) {
+    if (!next.contains(key)) bucket.get_transaction().delete_key(key);
+  }
+  for (const auto& [key, value] : next) bucket.get_transaction().put_value(key, value);
+  raise_named_settings_epoch(bucket);
+  set_grant_suspension(bucket, suspends_grants);
+}
+
 // No bucket is closed while it has a snapshot, so an attempt that one shows has been cancelled.
 bool is_closing(Bucket& bucket) {
   const std::optional<SplitState>& split = bucket.get_state().split;
@@ -113,7 +137,10 @@ Handled<SettingsEpoch> handle_command(Bucket& bucket, PutSetting& command) {
   } else {
     return bucket.reject("a bucket has at most {} settings", kMaxSettingCount);
   }
-  if (command.resumes_grants) bucket.edit_features().grant_generation = bucket.get_transaction().get_generation();
+  if (const std::string pause_key = make_key(Table::settings, kLifecyclePauseSetting);
+      name == kLifecycleSetting && bucket.get_transaction().get_value(pause_key))
+    bucket.get_transaction().delete_key(pause_key);
+  if (command.resumes_grants) set_grant_suspension(bucket, false);
   return raise_named_settings_epoch(bucket);
 }
 
@@ -132,8 +159,7 @@ Handled<SettingsEpoch> handle_command(Bucket& bucket, SetVersioning& command) {
 
 Handled<GetSettings::Reply> handle_command(Bucket& bucket, GetSettings& command) {
   GetSettings::Reply reply{.epoch = get_named_settings_epoch(bucket)};
-  reply.are_grants_suspended = reply.epoch != SettingsEpoch() &&
-                               bucket.get_features().grant_generation < bucket.get_transaction().get_loss_generation();
+  reply.are_grants_suspended = are_grants_suspended(bucket);
   if (reply.epoch == command.known_epoch) return reply;
   for (KeyValue& row : list_named_settings(bucket)) reply.settings.push_back({row.key.substr(1), std::move(row.value)});
   return reply;

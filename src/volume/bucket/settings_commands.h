@@ -16,6 +16,8 @@ namespace fhv::bucket {
 
 inline constexpr std::size_t kMaxSettingNameSize = 64;
 inline constexpr std::size_t kMaxSettingSize = 256 * kKiB;
+// Its document names the bucket.
+inline constexpr std::string_view kPolicySetting = "policy";
 
 // The root's position at the latest change. It also rises with an accepted loss.
 using SettingsEpoch = HistoryPosition;
@@ -23,6 +25,7 @@ using SettingsEpoch = HistoryPosition;
 struct Setting {
   std::string name;
   Bytes value;
+  bool operator==(const Setting&) const = default;
 };
 
 // To the root. An empty value removes the setting.

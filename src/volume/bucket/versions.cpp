@@ -35,14 +35,6 @@ std::optional<StoredVersion> find_listed_version(Bucket& bucket, std::string_vie
   return version && version->record.info.get_version_id().matches(id) ? version : std::nullopt;
 }
 
-void store_row(Bucket& bucket, std::string row_key, const ObjectRecord& record) {
-  const VersionId id = record.info.get_version_id();
-  if (get_table(row_key) == Table::versions && id.is_null())
-    bucket.store(make_key(Table::null_versions, get_object_key(row_key)), NullVersionRecord{.ordinal = id.ordinal});
-  charge_record(bucket, row_key, record.info);
-  bucket.store(std::move(row_key), record);
-}
-
 // Keeps the version's bytes.
 void erase_row(Bucket& bucket, const StoredVersion& version) {
   if (get_table(version.row_key) == Table::versions && version.record.info.get_version_id().is_null())
@@ -84,6 +76,14 @@ Handled<DeleteObjects::Result> delete_by_key(Bucket& bucket, std::string_view ke
 }
 
 }  // namespace
+
+void store_row(Bucket& bucket, std::string row_key, const ObjectRecord& record) {
+  const VersionId id = record.info.get_version_id();
+  if (get_table(row_key) == Table::versions && id.is_null())
+    bucket.store(make_key(Table::null_versions, get_object_key(row_key)), NullVersionRecord{.ordinal = id.ordinal});
+  charge_record(bucket, row_key, record.info);
+  bucket.store(std::move(row_key), record);
+}
 
 std::optional<StoredVersion> find_version(Bucket& bucket, std::string_view key, std::optional<VersionId> id) {
   auto current = load_row(bucket, make_key(Table::objects, key));

@@ -14,6 +14,8 @@ struct StoredVersion {
 };
 
 // versions.cpp. `current` is the row of `key` in Table::objects.
+// Stores and charges `record` as the row `row_key`, which holds no charge.
+void store_row(Bucket& bucket, std::string row_key, const ObjectRecord& record);
 // Without `id`, returns the current version, which can be a delete marker.
 std::optional<StoredVersion> find_version(Bucket& bucket, std::string_view key, std::optional<VersionId> id);
 // Returns the newest version that is older than `id`.

@@ -387,6 +387,7 @@ struct AdvanceImport {
   // Unless 0, this is no renewal: the root's owner stores PendingImport::idle_ms, if `renewal_count` is current.
   std::uint64_t idle_ms = 0;
   std::uint64_t renewal_count = 0;
+  Bytes bucket_command;  // Unless empty, this bucket::ImportCommand runs in the same mutation.
 };
 
 // To any shard, once the root is in the stage `writing`. IoRequest::data is the concatenated bytes of each
@@ -427,6 +428,38 @@ struct ListTreeChanges {
   bool omits_equal_content = false;
 };
 
+struct ObjectChanges {
+  struct Row {
+    std::string key;
+    Bytes earlier;  // The values at the two cuts. An empty one is absent.
+    Bytes later;
+  };
+  std::vector<Row> rows;  // Ascending.
+  std::string next;
+  // The following describe the whole range at the later cut.
+  std::uint64_t large_object_bytes = 0;  // An estimate of what data shards can hold.
+  bool have_settings_changed = false;    // Of a root, since the earlier cut.
+};
+
+// To a range of a bucket. Lists a prefix of the rows in [start, end), which lies in one of bucket::kObjectTables, that
+// differ between two cuts. They can be outside the range's bounds.
+struct ListObjectChanges {
+  static constexpr Access kAccess = Access::tenant_read;
+  using Reply = ObjectChanges;
+  CutNumber earlier_cut = 0;  // 0 is the empty range.
+  CutNumber later_cut = 0;    // 0 is the current content.
+  std::string start;
+  std::string end;
+};
+
+// Like WriteImport, for any shard of a bucket.
+struct WriteBucketImport {
+  static constexpr Access kAccess = Access::administrator_write;
+  using Reply = Bytes;
+  CutNumber number = 0;
+  Bytes command;  // A bucket::ImportCommand.
+};
+
 // See readers.h.
 struct Reader {
   CutNumber cut = 0;  // 0 is the current content.
@@ -452,7 +485,7 @@ using Command =
                  EndRestore, ReadDifference, WriteDifference, ReportShardFailure, DescribeCut, BeginImport,
                  AdvanceImport, WriteImport, MeasureRestore, RecordReaders, file::DescribeDataShard, file::AppendBlob,
                  file::ReadBlobRanges, file::ListBlobRanges, file::FreeBlobRanges, ListTreeChanges, EndLockCheck,
-                 ConfirmSettlement, FenceWriters, ResolvePunches>;
+                 ConfirmSettlement, FenceWriters, ResolvePunches, ListObjectChanges, WriteBucketImport>;
 
 // The codec is instantiated once, here.
 Bytes encode_command(const Command& command);

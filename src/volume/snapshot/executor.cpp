@@ -24,7 +24,7 @@ Result<Bytes> execute_request(Transaction& transaction, const Request& command, 
     transaction.select_snapshot(sequence);
     return execute_content_command(transaction, command.command, data);
   } else if constexpr (std::is_same_v<Request, WriteDifference> || std::is_same_v<Request, WriteImport> ||
-                       std::is_same_v<Request, file::AppendBlob>) {
+                       std::is_same_v<Request, WriteBucketImport> || std::is_same_v<Request, file::AppendBlob>) {
     FHV_TRY_VALUE(return, reply, run_command(transaction, command, data));
     return encode(reply);
   } else {

@@ -63,9 +63,19 @@ Result<EmptyReply> run_command(Transaction& transaction, const ReportShardFailur
 Result<bool> run_command(Transaction& transaction, const FenceWriters& command);
 
 // In tree_changes.cpp.
+struct CutInterval {
+  Sequence after = 0;
+  Sequence through = 0;
+};
+// An `earlier_cut` of 0 is the empty shard, and a `later_cut` of 0 its current content.
+Result<CutInterval> load_cut_interval(Transaction& transaction, CutNumber earlier_cut, CutNumber later_cut);
 Result<TreeChanges> run_command(Transaction& transaction, const ListTreeChanges& command);
 
+// In object_changes.cpp.
+Result<ObjectChanges> run_command(Transaction& transaction, const ListObjectChanges& command);
+
 // In import_commands.cpp.
+Result<Bytes> run_command(Transaction& transaction, const WriteBucketImport& command, const Bytes& data);
 Result<CutNumber> run_command(Transaction& transaction, const BeginImport& command);
 Result<EmptyReply> run_command(Transaction& transaction, const AdvanceImport& command);
 Result<EmptyReply> run_command(Transaction& transaction, const WriteImport& command, const Bytes& data);

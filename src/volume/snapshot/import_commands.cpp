@@ -7,6 +7,8 @@
 //              those cuts, so they need no hold.
 //   aborted    Nothing was written, and the root's owner ends the restore.
 
+#include "volume/bucket/import_commands.h"
+
 #include "ownership/shards.h"
 #include "volume/file/snapshot_support.h"
 #include "volume/snapshot/executor.h"
@@ -30,11 +32,17 @@ std::vector<KeyValue> scan_punch_records(Transaction& transaction, std::size_t m
   return transaction.scan_keys(make_key(KeyType::punches), make_key(KeyType::punches, "\xff"), max_count);
 }
 
+Status check_import_lock(Transaction& transaction, CutNumber number) {
+  FHV_TRY_VALUE(return, is_locked, is_locked_by_import(transaction, number));
+  if (is_locked) return {};
+  return make_error(ErrorCode::fenced, "the import into volume '{}' has timed out", transaction.get_properties().name);
+}
+
 }  // namespace
 
 Result<CutNumber> run_command(Transaction& transaction, const BeginImport& command) {
   const VolumeProperties& properties = transaction.get_properties();
-  if (properties.kind != VolumeKind::file && command.snapshot.size_bytes > properties.size_bytes) {
+  if (properties.kind == VolumeKind::block && command.snapshot.size_bytes > properties.size_bytes) {
     return make_error(ErrorCode::invalid_argument, "volume '{}' is not a disk of at least {} bytes", properties.name,
                       command.snapshot.size_bytes);
   }
@@ -57,6 +65,8 @@ Result<EmptyReply> run_command(Transaction& transaction, const AdvanceImport& co
     FHV_TRY(return, begin_catalog_restore(transaction, catalog, {restore->source.name, restore->source.id}));
     return EmptyReply{};
   }
+  if (!command.bucket_command.empty())
+    FHV_TRY(return, bucket::execute_import_command(transaction, command.bucket_command, {}));
   pending.stage = std::max(pending.stage, command.stage);
   if (command.idle_ms == 0) {
     ++pending.renewal_count;
@@ -70,8 +80,7 @@ Result<EmptyReply> run_command(Transaction& transaction, const AdvanceImport& co
 
 Result<EmptyReply> run_command(Transaction& transaction, const WriteImport& command, const Bytes& data) {
   const VolumeProperties& properties = transaction.get_properties();
-  FHV_TRY_VALUE(return, is_locked, is_locked_by_import(transaction, command.number));
-  if (!is_locked) return make_error(ErrorCode::fenced, "the import into volume '{}' has timed out", properties.name);
+  FHV_TRY(return, check_import_lock(transaction, command.number));
   const bool is_tree = properties.kind == VolumeKind::file;
   if (is_tree) FHV_TRY(return, file::raise_ids_above(transaction, command.id_bound));
   const std::uint64_t size = is_tree ? kMaxObjectSize : get_local_size(properties);
@@ -122,13 +131,24 @@ Result<bool> run_command(Transaction& transaction, const ResolvePunches& command
 
 bool has_deferred_punches(Transaction& transaction) { return !scan_punch_records(transaction, 1).empty(); }
 
-ChangeBatch make_initial_keys(SnapshotInfo snapshot, Sequence sequence, bool is_root, std::uint64_t allocated_bytes) {
+Result<Bytes> run_command(Transaction& transaction, const WriteBucketImport& command, const Bytes& data) {
+  FHV_TRY(return, check_import_lock(transaction, command.number));
+  return bucket::execute_import_command(transaction, command.command, data);
+}
+
+ChangeBatch make_initial_keys(SnapshotInfo snapshot, Sequence sequence, const VolumeProperties& properties,
+                              std::uint64_t allocated_bytes) {
+  const bool is_root = !has_parent(properties);
   snapshot.cut = 1;
   ChangeBatch batch{.snapshots = SnapshotSet{sequence, {sequence}}};
   const auto add_key = [&](std::string key, const auto& record) {
     batch.changes.push_back({sequence, {.key = std::move(key), .data = encode(record)}});
   };
-  if (is_root) add_key(make_key(KeyType::catalog_state), CatalogState{.last_number = snapshot.cut});
+  // An imported bucket has access keys, so its owner must subject it to its tenant's quota, as after a restore.
+  const CutNumber unsettled_restore = properties.kind == VolumeKind::bucket ? snapshot.cut : 0;
+  if (is_root)
+    add_key(make_key(KeyType::catalog_state),
+            CatalogState{.last_number = snapshot.cut, .unsettled_restore = unsettled_restore});
   add_key(make_cut_key(snapshot.cut), CutRecord{snapshot.cut, sequence, allocated_bytes});
   if (is_root) add_key(make_key(KeyType::name, snapshot.name), snapshot);
   add_key(make_key(KeyType::shard_state), ShardState{.horizon = snapshot.cut});

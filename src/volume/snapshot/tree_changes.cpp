@@ -36,19 +36,23 @@ void append_range(std::vector<Operation>& operations, const Operation& range) {
 
 }  // namespace
 
+Result<CutInterval> load_cut_interval(Transaction& transaction, CutNumber earlier_cut, CutNumber later_cut) {
+  if (later_cut != 0 && earlier_cut > later_cut)
+    return make_error(ErrorCode::invalid_argument, "cut {} is not earlier than cut {}", earlier_cut, later_cut);
+  if (later_cut == 0) FHV_TRY(return, check_not_restoring(transaction));
+  FHV_TRY_VALUE(return, after, earlier_cut != 0 ? load_cut_sequence(transaction, earlier_cut) : 0);
+  FHV_TRY_VALUE(return, through, later_cut != 0 ? load_cut_sequence(transaction, later_cut) : kHead);
+  return CutInterval{after, through};
+}
+
 Result<TreeChanges> run_command(Transaction& transaction, const ListTreeChanges& command) {
   const VolumeProperties& properties = transaction.get_properties();
   if (properties.kind != VolumeKind::file || has_parent(properties)) {
     return make_error(ErrorCode::invalid_argument, "volume '{}' is not the root of a file tree",
                       get_display_name(properties));
   }
-  if (command.later_cut != 0 && command.earlier_cut > command.later_cut) {
-    return make_error(ErrorCode::invalid_argument, "cut {} is not earlier than cut {}", command.earlier_cut,
-                      command.later_cut);
-  }
-  if (command.later_cut == 0) FHV_TRY(return, check_not_restoring(transaction));
-  FHV_TRY_VALUE(return, after, command.earlier_cut != 0 ? load_cut_sequence(transaction, command.earlier_cut) : 0);
-  FHV_TRY_VALUE(return, through, command.later_cut != 0 ? load_cut_sequence(transaction, command.later_cut) : kHead);
+  FHV_TRY_VALUE(return, cuts, load_cut_interval(transaction, command.earlier_cut, command.later_cut));
+  const auto [after, through] = cuts;
   FHV_TRY_VALUE(return, id_bound, file::get_id_bound(transaction));
   if (command.start.space == Address::Space::end) return TreeChanges{{}, command.start, id_bound};
   transaction.select_snapshot(through);

@@ -22,7 +22,7 @@ const std::vector<StreamExtent> kExtents = {{0, 5, Bytes::copy_from("first")},
 std::vector<std::string> encode_records(const StreamHeader& header, const std::vector<StreamExtent>& extents) {
   StreamEncoder encoder;
   std::vector<ByteChain> chains(extents.size() + 2);
-  encoder.append_header(chains.front(), header);
+  EXPECT_TRUE(encoder.append_header(chains.front(), header));
   for (std::size_t index = 0; index < extents.size(); ++index) encoder.append_extent(chains[index + 1], extents[index]);
   encoder.append_end(chains.back());
   std::vector<std::string> records;
