@@ -46,6 +46,13 @@ Bytes Bytes::slice(std::size_t offset, std::size_t length) const {
   return result;
 }
 
+void Bytes::remove_prefix(std::size_t length) {
+  FHV_CHECK(length <= size_);
+  char* const start = data_.get() + length;
+  size_ -= length;
+  data_ = size_ == 0 ? nullptr : std::shared_ptr<char>(std::move(data_), start);
+}
+
 std::size_t get_total_size(std::span<const Bytes> chain) {
   std::size_t total = 0;
   for (const Bytes& part : chain) total += part.size();

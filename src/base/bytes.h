@@ -35,6 +35,8 @@ class Bytes {
   // Precondition: offset + length <= size().
   Bytes slice(std::size_t offset, std::size_t length) const;
   Bytes slice(std::size_t offset) const { return slice(offset, size_ - offset); }
+  // Like `*this = slice(length)`, without the atomic operations on the reference count.
+  void remove_prefix(std::size_t length);
 
   bool operator==(const Bytes& other) const { return view() == other.view(); }
 

@@ -1,5 +1,6 @@
 #include "base/codec.h"
 
+#include <algorithm>
 #include <bit>
 
 namespace fhv {
@@ -9,26 +10,44 @@ static_assert(std::endian::native == std::endian::little);
 
 // Below this size, a copy costs less than one more scatter-gather element.
 constexpr std::size_t kMinimumReferenceSize = 1024;
+constexpr std::size_t kMaxVarintSize = 10;
 
 }  // namespace
 
 void Encoder::write(const std::string& text) {
   write_varint(text.size());
-  buffer_ += text;
+  if (!text.empty()) std::memcpy(extend_buffer(text.size()), text.data(), text.size());
 }
 
 void Encoder::write(const Bytes& bytes) {
   write_varint(bytes.size());
   if (bytes.size() < kMinimumReferenceSize) {
-    buffer_ += bytes.view();
+    if (!bytes.empty()) std::memcpy(extend_buffer(bytes.size()), bytes.data(), bytes.size());
     return;
   }
-  references_.emplace_back(buffer_.size(), bytes);
+  references_.emplace_back(get_buffered().size(), bytes);
   referenced_size_ += bytes.size();
 }
 
+void Encoder::write_long_varint(std::uint64_t value) {
+  char* output = extend_buffer(kMaxVarintSize);
+  for (; value >= 0x80; value >>= 7) *output++ = static_cast<char>(value | 0x80);
+  *output = static_cast<char>(value);
+  position_ = output + 1;
+}
+
+void Encoder::grow_buffer(std::size_t free_size) {
+  const std::string_view buffered = get_buffered();
+  const std::size_t capacity = std::max(2 * buffered.size(), buffered.size() + free_size) + kInlineCapacity;
+  auto buffer = std::make_unique_for_overwrite<char[]>(capacity);
+  start_ = buffer.get();
+  position_ = std::ranges::copy(buffered, start_).out;
+  end_ = start_ + capacity;
+  heap_buffer_ = std::move(buffer);
+}
+
 ByteChain Encoder::finish() && {
-  const Bytes fields = Bytes::copy_from(buffer_);
+  Bytes fields = Bytes::copy_from(get_buffered());
   ByteChain chain;
   chain.reserve(references_.size() * 2 + 2);  // One more than needed, for a frame header.
   std::size_t start = 0;
@@ -37,18 +56,29 @@ ByteChain Encoder::finish() && {
     chain.push_back(std::move(reference));
     start = offset;
   }
-  if (start < fields.size()) chain.push_back(fields.slice(start));
+  fields.remove_prefix(start);
+  if (!fields.empty()) chain.push_back(std::move(fields));
   return chain;
 }
 
 Bytes Encoder::finish_contiguous() && {
-  return references_.empty() ? Bytes::copy_from(buffer_) : Bytes::concatenate(std::move(*this).finish());
+  return references_.empty() ? Bytes::copy_from(get_buffered()) : Bytes::concatenate(std::move(*this).finish());
+}
+
+void Decoder::read(std::string& text) {
+  const std::string_view contents = take(read_varint());
+  text.clear();
+  if (!contents.empty()) text.append(contents);
 }
 
 void Decoder::read(Bytes& bytes) {
   const std::string_view contents = take(read_varint());
-  const bool can_share = source_ != nullptr && !contents.empty();
-  bytes = can_share ? source_->slice(contents.data() - source_->data(), contents.size()) : Bytes::copy_from(contents);
+  if (contents.empty()) {
+    bytes = {};
+  } else {
+    bytes = source_ != nullptr ? source_->slice(contents.data() - source_->data(), contents.size())
+                               : Bytes::copy_from(contents);
+  }
 }
 
 std::unexpected<Error> Decoder::get_error(std::size_t input_size) const {
@@ -63,7 +93,7 @@ void Decoder::reject_unknown_fields() {
   fail();
 }
 
-std::uint64_t Decoder::read_varint() {
+std::uint64_t Decoder::read_long_varint() {
   std::uint64_t value = 0;
   for (int shift = 0; shift < 64 && position_ != end_; shift += 7) {
     const auto byte = static_cast<std::uint8_t>(*position_++);
@@ -72,14 +102,6 @@ std::uint64_t Decoder::read_varint() {
   }
   fail();
   return 0;
-}
-
-std::string_view Decoder::take(std::uint64_t length) {
-  if (length > static_cast<std::uint64_t>(end_ - position_)) {
-    fail();
-    return {};
-  }
-  return {std::exchange(position_, position_ + length), length};
 }
 
 }  // namespace fhv

@@ -15,8 +15,10 @@
 // later field must encode as zero bytes while it is unused. If one is in use, bit 31 of the length is set, and a
 // decoder that lacks that field fails. So do versions up to 0.2.0, for which such a length exceeds the input.
 
+#include <array>
 #include <cstring>
 #include <limits>
+#include <memory>
 #include <optional>
 #include <string>
 #include <type_traits>
@@ -38,7 +40,9 @@ inline constexpr std::uint32_t kExtendedAggregateFlag = 1U << 31;
 
 class Encoder {
  public:
-  Encoder() { buffer_.reserve(kInitialCapacity); }
+  Encoder() = default;
+  Encoder(const Encoder&) = delete;
+  Encoder& operator=(const Encoder&) = delete;
 
   template <typename T>
   void write(const T& value) {
@@ -49,17 +53,17 @@ class Encoder {
     } else if constexpr (std::is_integral_v<T>) {
       write_varint(static_cast<std::uint64_t>(value) << 1 ^ (value < 0 ? ~0ULL : 0));
     } else {
-      const std::size_t length_offset = buffer_.size();
-      buffer_.append(sizeof(std::uint32_t), '\0');
+      const std::size_t length_offset = get_buffered().size();
+      extend_buffer(sizeof(std::uint32_t));
       const std::size_t start = get_size();
       const std::uint32_t flag = write_fields(value) ? kExtendedAggregateFlag : 0;
       const auto length = static_cast<std::uint32_t>(get_size() - start) | flag;
-      std::memcpy(&buffer_[length_offset], &length, sizeof length);
+      std::memcpy(start_ + length_offset, &length, sizeof length);
     }
   }
   template <typename Tag>
   void write(const StrongId<Tag>& id) {
-    buffer_.append(reinterpret_cast<const char*>(&id.value), sizeof id.value);
+    std::memcpy(extend_buffer(sizeof id.value), &id.value, sizeof id.value);
   }
   template <typename Tag>
   void write(const Counter<Tag>& counter) {
@@ -88,7 +92,7 @@ class Encoder {
   Bytes finish_contiguous() &&;
 
  private:
-  static constexpr std::size_t kInitialCapacity = 255;  // Covers the fields of an I/O request.
+  static constexpr std::size_t kInlineCapacity = 1024;  // Covers nearly every request, reply and record.
 
   // Returns true if `value` uses a field beyond its kBaseFieldCount.
   template <typename T>
@@ -97,23 +101,35 @@ class Encoder {
       std::size_t index = 0;
       std::size_t extension_offset = std::string::npos;
       for_each_field(value, [&](const auto& field) {
-        if (index++ == T::kBaseFieldCount) extension_offset = buffer_.size();
+        if (index++ == T::kBaseFieldCount) extension_offset = get_buffered().size();
         this->write(field);
       });
-      return buffer_.find_first_not_of('\0', extension_offset) != std::string::npos;
+      return get_buffered().find_first_not_of('\0', extension_offset) != std::string::npos;
     } else {
       for_each_field(value, [this](const auto& field) { this->write(field); });
       return false;
     }
   }
   void write_varint(std::uint64_t value) {
-    for (; value >= 0x80; value >>= 7) buffer_ += static_cast<char>(value | 0x80);
-    buffer_ += static_cast<char>(value);
+    if (value >= 0x80 || position_ == end_) return write_long_varint(value);
+    *position_++ = static_cast<char>(value);
   }
-  std::size_t get_size() const { return buffer_.size() + referenced_size_; }
+  void write_long_varint(std::uint64_t value);
+  // Returns the start of the `size` further bytes, which are uninitialized.
+  char* extend_buffer(std::size_t size) {
+    if (size > static_cast<std::size_t>(end_ - position_)) grow_buffer(size);
+    return std::exchange(position_, position_ + size);
+  }
+  void grow_buffer(std::size_t free_size);
+  std::string_view get_buffered() const { return {start_, position_}; }
+  std::size_t get_size() const { return get_buffered().size() + referenced_size_; }
 
-  std::string buffer_;
-  std::vector<std::pair<std::size_t, Bytes>> references_;  // Each is inserted at its offset in buffer_.
+  std::array<char, kInlineCapacity> inline_buffer_;
+  std::unique_ptr<char[]> heap_buffer_;  // Replaces inline_buffer_ once that is full.
+  char* start_ = inline_buffer_.data();
+  char* position_ = start_;
+  char* end_ = start_ + kInlineCapacity;
+  std::vector<std::pair<std::size_t, Bytes>> references_;  // Each is inserted at its offset in the buffer.
   std::size_t referenced_size_ = 0;
 };
 
@@ -176,7 +192,7 @@ class Decoder {
       ((Index == index ? read(value.template emplace<Index>()) : void()), ...);
     }(std::index_sequence_for<Alternatives...>{});
   }
-  void read(std::string& text) { text = take(read_varint()); }
+  void read(std::string& text);
   void read(Bytes& bytes);
 
   bool is_complete() const { return !failed_ && position_ == end_; }
@@ -190,8 +206,17 @@ class Decoder {
     if (const std::string_view bytes = take(sizeof value); !bytes.empty()) std::memcpy(&value, &bytes[0], sizeof value);
     return value;
   }
-  std::uint64_t read_varint();
-  std::string_view take(std::uint64_t length);
+  std::uint64_t read_varint() {
+    const bool is_short = position_ != end_ && static_cast<std::uint8_t>(*position_) < 0x80;
+    return is_short ? static_cast<std::uint8_t>(*position_++) : read_long_varint();
+  }
+  std::uint64_t read_long_varint();
+  std::string_view take(std::uint64_t length) {
+    if (length <= static_cast<std::uint64_t>(end_ - position_))
+      return {std::exchange(position_, position_ + length), length};
+    fail();
+    return {};
+  }
   void reject_unknown_fields();
   void fail() {
     failed_ = true;

@@ -240,7 +240,7 @@ Task<> EventLoop::wait_for_termination() {
   co_await descriptor.get_readiness().readable.wait();
 }
 
-Instant EventLoop::get_time() { return std::chrono::steady_clock::now(); }
+Instant EventLoop::get_time() { return recent_time_ = std::chrono::steady_clock::now(); }
 
 std::chrono::system_clock::time_point EventLoop::get_wall_time() { return std::chrono::system_clock::now(); }
 

@@ -76,6 +76,7 @@ class EventLoop final : public Scheduler {
   Task<> wait_for_termination();
 
   Instant get_time() override;
+  Instant get_recent_time() override { return recent_time_; }
   std::chrono::system_clock::time_point get_wall_time() override;
   std::uint64_t draw_random() override;
   void record_foreground_message(MessageEvent event) override;
@@ -85,6 +86,7 @@ class EventLoop final : public Scheduler {
   // Runs the ready coroutines; if there were none, first waits for I/O or the next timer.
   void run_once();
 
+  Instant recent_time_ = std::chrono::steady_clock::now();
   struct State;
   std::unique_ptr<State> state_;
 };

@@ -51,6 +51,8 @@ class Scheduler {
   static Scheduler* set_current(Scheduler* scheduler);
 
   virtual Instant get_time() = 0;
+  // The latest result of get_time, which is of this pass of the loop. It reads no clock.
+  virtual Instant get_recent_time() { return get_time(); }
   // For display and expiry only: no safety rule depends on it (R8).
   virtual std::chrono::system_clock::time_point get_wall_time() = 0;
   // Suitable for ids and jitter, not for secrets.
@@ -85,6 +87,7 @@ class Scheduler {
 };
 
 inline Instant get_time() { return Scheduler::get_current().get_time(); }
+inline Instant get_recent_time() { return Scheduler::get_current().get_recent_time(); }
 std::uint64_t get_unix_milliseconds();
 inline std::uint64_t draw_random() { return Scheduler::get_current().draw_random(); }
 // Uniform between half and all of `limit`.

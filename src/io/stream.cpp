@@ -35,7 +35,7 @@ std::optional<Bytes> BufferedReader::take_buffered(std::size_t length) {
   if (length > buffered_.size()) return std::nullopt;
   if (length == buffered_.size()) return std::exchange(buffered_, {});
   Bytes result = buffered_.slice(0, length);
-  buffered_ = buffered_.slice(length);
+  buffered_.remove_prefix(length);
   return result;
 }
 

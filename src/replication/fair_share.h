@@ -17,10 +17,10 @@ class RecentVolumes {
  public:
   void record_volume(VolumeId volume) {
     if (volume != std::exchange(last_volume_, volume)) other_volume_time_ = last_volume_time_;
-    last_volume_time_ = get_time();
+    last_volume_time_ = get_recent_time();
   }
   bool has_other_volume(VolumeId volume) const {
-    return (volume == last_volume_ ? other_volume_time_ : last_volume_time_) > get_time() - kRecentDuration;
+    return (volume == last_volume_ ? other_volume_time_ : last_volume_time_) > get_recent_time() - kRecentDuration;
   }
 
  private:

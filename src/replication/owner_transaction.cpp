@@ -40,7 +40,8 @@ void PendingKeys::remove_mutation(const Mutation& mutation) {
 }
 
 std::uint64_t OwnerTransaction::get_unix_nanoseconds() const {
-  return Scheduler::get_current().get_wall_time().time_since_epoch() / 1ns;
+  if (!unix_nanoseconds_) unix_nanoseconds_ = Scheduler::get_current().get_wall_time().time_since_epoch() / 1ns;
+  return *unix_nanoseconds_;
 }
 
 template <typename T>

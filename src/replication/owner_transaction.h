@@ -52,7 +52,9 @@ class OwnerTransaction final : public Transaction {
   }
   std::uint64_t get_unix_nanoseconds() const override;
   std::uint64_t get_volume_time_ms() override {
-    return clock_ != nullptr ? clock_->read_time_ms(*this) : Transaction::get_volume_time_ms();
+    if (!volume_time_ms_)
+      volume_time_ms_ = clock_ != nullptr ? clock_->read_time_ms(*this) : Transaction::get_volume_time_ms();
+    return *volume_time_ms_;
   }
   // For a transaction that has operations.
   void store_volume_time() {
@@ -138,6 +140,9 @@ class OwnerTransaction final : public Transaction {
   std::uint64_t charged_bytes_ = 0;
   std::optional<Error> error_;
   std::optional<DamagedRead> damaged_read_;
+  // A request has one time, so each clock is read at most once.
+  mutable std::optional<std::uint64_t> unix_nanoseconds_;
+  std::optional<std::uint64_t> volume_time_ms_;
 };
 
 }  // namespace fhv

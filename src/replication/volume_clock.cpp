@@ -48,7 +48,7 @@ std::uint64_t VolumeClock::read_time_ms(OwnerTransaction& transaction) {
 }
 
 void VolumeClock::store_time(OwnerTransaction& transaction) {
-  const std::uint64_t time_ms = read_time_ms(transaction);
+  const std::uint64_t time_ms = transaction.get_volume_time_ms();
   const auto is_due = [&] { return time_ms - stored_time_ms_ >= kStoreIntervalMs; };  // Also if it is earlier.
   if (!is_due()) return;
   // A transaction can be discarded, so only a read shows what is stored.

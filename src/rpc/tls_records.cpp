@@ -113,7 +113,7 @@ Task<Result<std::size_t>> TlsRecordLayer::read_some(std::span<char> buffer) {
 std::size_t TlsRecordLayer::take_plaintext(std::span<char> buffer) {
   const std::size_t count = std::min(plaintext_.size(), buffer.size());
   std::copy_n(plaintext_.data(), count, buffer.data());
-  plaintext_ = plaintext_.slice(count);
+  plaintext_.remove_prefix(count);
   return count;
 }
 

@@ -305,7 +305,7 @@ std::optional<Bytes> ContentIndex::find_live_entry(std::string_view live_key) {
 
 Result<std::optional<Bytes>> ContentIndex::get_value(CopyId copy, std::string_view key) {
   std::optional<Bytes> result = find_live_entry(IndexKey(KeyKind::live_key, {copy}, key));
-  if (result) result = result->slice(kStampSize);
+  if (result) result->remove_prefix(kStampSize);
   return make_result(take_status(), std::move(result));
 }
 

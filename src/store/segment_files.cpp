@@ -238,7 +238,7 @@ std::uint64_t SegmentFiles::get_available_bytes() {
 // The file system may or may not have allocated the unwritten bytes, the rest of the open segments, and a segment that
 // is being deleted. The estimate changes only if it is outside that range, so the store's own writes do not move it.
 void SegmentFiles::refresh_capacity() {
-  const Instant now = get_time();
+  const Instant now = get_recent_time();
   if (now < next_sample_time_ || (reserve_.is_resizing() && estimated_capacity_ != 0)) return;
   next_sample_time_ = now + kSampleInterval;
   sampled_available_bytes_ = directory_.get_available_bytes();

@@ -20,7 +20,9 @@ class StreamWriter {
 
   Position get_end() const { return end_; }
   Position get_durable_end() const { return durable_end_ * kFramePayloadSize; }
-  Duration get_sync_stall() const { return syncs_.empty() ? Duration() : get_time() - syncs_.front().start_time; }
+  Duration get_sync_stall() const {
+    return syncs_.empty() ? Duration() : get_recent_time() - syncs_.front().start_time;
+  }
 
   // Copies `data`. No write starts until sync is called or a large batch has accumulated.
   void append(std::string_view data);

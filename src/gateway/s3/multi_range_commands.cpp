@@ -45,8 +45,12 @@ Task<S3Result<bucket::ListReply>> list_entries(BucketHandle& bucket, bucket::Lis
     command.max_count = is_full ? 1 : page_size - page.entries.size();
     FHV_TRY_VALUE(co_return, result, co_await bucket.execute(command));
     bucket::ListReply& reply = result.reply;
-    if (!is_full) std::ranges::move(reply.entries, std::back_inserter(page.entries));
     page.is_truncated = is_full ? !reply.entries.empty() : reply.is_truncated;
+    if (page.entries.empty()) {
+      page.entries = std::move(reply.entries);
+    } else if (!is_full) {
+      std::ranges::move(reply.entries, std::back_inserter(page.entries));
+    }
     if (page.is_truncated ? page.entries.size() == page_size : reply.next_key.empty()) co_return page;
     if (!page.is_truncated) command.from = std::move(reply.next_key);
     if (page.entries.empty()) continue;

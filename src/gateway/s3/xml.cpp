@@ -7,6 +7,8 @@
 namespace fhv::s3 {
 namespace {
 
+using std::string_view_literals::operator""sv;
+
 constexpr std::size_t kMaxTagCount = 200'000;  // Bounds the parser's memory; 10,000 parts need at most 80,000.
 
 // pugixml ends a string at a NUL, which would turn the key "a&#0;b" into "a", and wraps out-of-range references.
@@ -20,6 +22,20 @@ bool has_invalid_character(std::string_view text) {
     if (code_point == 0 || code_point > 0x10ffff) return true;
   }
   return false;
+}
+
+std::size_t count_escaped_characters(std::string_view text) {
+  return std::ranges::count_if(text, [](char character) {
+    return character == '&' || character == '<' || character == '>' || static_cast<std::uint8_t>(character) < ' ';
+  });
+}
+
+// Checks the capacity once for all `parts`.
+void append_parts(std::string& output, auto... parts) {
+  const std::size_t start = output.size();
+  output.resize(start + (parts.size() + ...));
+  char* position = &output[start];
+  ((position = std::ranges::copy(parts, position).out), ...);
 }
 
 }  // namespace
@@ -41,6 +57,10 @@ XmlWriter& XmlWriter::close_element() {
 }
 
 XmlWriter& XmlWriter::add_text(std::string_view name, std::string_view text) {
+  if (count_escaped_characters(text) == 0) {
+    append_parts(output_, "<"sv, name, ">"sv, text, "</"sv, name, ">"sv);
+    return *this;
+  }
   open_element(name);
   for (const char character : text) {
     if (character == '&') {
@@ -65,10 +85,7 @@ Bytes XmlWriter::finish() {
 
 std::size_t get_max_escaped_size(std::string_view text) {
   constexpr std::size_t kMaxGrowth = std::string_view("&#x1F;").size() - 1;
-  return text.size() + kMaxGrowth * std::ranges::count_if(text, [](char character) {
-                         return character == '&' || character == '<' || character == '>' ||
-                                static_cast<std::uint8_t>(character) < ' ';
-                       });
+  return text.size() + kMaxGrowth * count_escaped_characters(text);
 }
 
 S3Result<pugi::xml_document> parse_xml(std::string_view text, std::string_view root_name) {

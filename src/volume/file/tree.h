@@ -118,7 +118,7 @@ class Tree {
     Encoder encoder;
     encoder.write(kFormatVersion);
     encoder.write(record);
-    transaction.put_value(std::move(key), Bytes::concatenate(std::move(encoder).finish()));
+    transaction.put_value(std::move(key), std::move(encoder).finish_contiguous());
   }
 
   // Fails with ESTALE if the inode does not exist.

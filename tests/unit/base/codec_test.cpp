@@ -21,6 +21,23 @@ TEST(Codec, RoundTripsNestedAggregates) {
   EXPECT_EQ(decode<Configuration>(encode(expected)).value(), expected);
 }
 
+TEST(Codec, RoundTripsFieldsAtEveryOffsetWhereTheBufferGrows) {
+  struct Fields {
+    std::string padding;
+    std::uint64_t short_number = 1;
+    std::uint64_t long_number = UINT64_MAX;
+    VolumeId id{7};
+    Bytes copied = Bytes::copy_from("copied");
+    Bytes referenced = Bytes::copy_from(std::string(2000, 'r'));
+    std::optional<Displacement> nested = Displacement{};
+    bool operator==(const Fields&) const = default;
+  };
+  for (std::size_t size = 0; size < 4000; ++size) {
+    const std::vector expected{Fields{std::string(size, 'p')}, Fields{}};
+    ASSERT_EQ(decode<std::vector<Fields>>(encode(expected)).value(), expected) << size;
+  }
+}
+
 TEST(Codec, SkipsUnknownFieldsAndDefaultsMissingFields) {
   EXPECT_EQ(decode<OldFormat>(encode(NewFormat{-5, Bytes::allocate_zeroed(5000)}))->number, -5);
   EXPECT_EQ(std::get<std::string>(decode<NewFormat>(encode(OldFormat{1}))->payload), "default");
