@@ -127,6 +127,7 @@ release: how it showed, its cause, its fix and its test. An entry describes the 
 - [Splitting a bucket by key range](decisions/bucket-splits.md)
 - [A tenant's bucket with the name of the operator's next disk](decisions/bucket-names.md)
 - [Settings, and the authorization of strangers](decisions/bucket-settings.md)
+- [The cost of a plain request against 0.4.0](decisions/request-cost.md)
 - [The layout of versions, and the clock of locks](decisions/bucket-versions.md)
 - [The cost of lifecycle rules](decisions/bucket-lifecycle.md)
 - [Access keys without a central store](decisions/s3-access-keys.md)

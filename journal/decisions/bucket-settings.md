@@ -29,6 +29,5 @@ Only the last was built.
 
 - "A version fixes the whole description of an object", on which the gateway's cache relies, ended with tags and ACLs. A revision is now part of the version.
 - The read of the state record seemed negligible, but an uncached get of 512 bytes takes 7 to 11% more CPU, about 2.5 us, against a target of 5%.
-  Puts read that record anyway and cached gets share one read per batch, and they take 1 to 5% more. So that read is the likely cause, although the owner
-  was not profiled. In the gateway's profile, user mode has 63% before and after. The floor is no further read: the owner could keep the epoch in memory,
-  or in the access key's record, which each request reads already. Neither was tried.
+  That read seemed the likely cause, but the owner's profile gives it 0.6 us, or 1% of a get. So the epoch was not moved into the access key's record or into memory.
+  [request-cost.md](request-cost.md) has the rest.

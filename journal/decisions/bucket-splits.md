@@ -62,9 +62,15 @@ The figures are in [measurements-0.5.md](measurements-0.5.md#buckets-that-split)
 - **The put rate of new connections.** That run measured for 4 s instead of 15 s, and got 46,000, 25,000 and 21,000 puts a second against 32,000, 18,000 and 17,000.
   A connection's first put to each range needs a liveness proof (R11), and 1,024 connections sent about 150 puts each to 33 ranges.
   A base that the gateway knew before the connection's latest proof would be valid for any range, and would remove these. It is not built.
-- **The interruption.** The longest put is about 10 ms with slices of 64 and of 512 records, so the slices do not cause it. A first split also changes the
-  root's generation, and makes the gateway locate a new shard while a slice is refused. Locating the spare shards in advance is not built. One of the three moves is omitted, since
-  the wall clock jumped by 34 s during it.
-- **Small buckets.** Alternating with 0.4.0 on four nodes, with 64 connections, a million puts cost 63, 64, 66 and 67 s of CPU time against 60, 58, 62 and 62,
-  and gets 40, 40, 41 and 43 against 39, 38, 40 and 40. That is 7% and 5%, for a target of 5%. It includes the usage counters, the space credits and every other change
-  since 0.4.0; the share of splits was not measured.
+- **The interruption.** The longest put was about 10 ms with slices of 64 and of 512 records, against 4 to 8 ms in a move. The guess was the gateway's lookup of the new shard.
+  A trace of every put, at a load of 120, refuted it: the longest puts lay anywhere in the split, and not at its generation change or its first slices.
+
+  | one client, 70,000 objects, three runs | duration | median put | longest put |
+  |---|---|---|---|
+  | Neither | 1 s | 0.2 ms | 4.1, 8.4, 1.4; 6.0, 6.0, 4.3 ms |
+  | Move | 0.2 s | 0.2 ms | 5.7, 9.2, 6.3; 7.0, 10.5, 9.6 ms |
+  | Split | 1.5 s | 0.6 to 0.8 ms | 6.5, 7.5; 12.5, 9.4, 6.5 ms |
+
+  The figures after the semicolon are with gateways that connect to new shards in advance, which was kept because it saves a lookup and a handshake, but shows no gain here.
+  These maxima are waits for a CPU, of which a split samples more because it lasts longer. What a split does cost is the median: a put waits behind a slice's step.
+- **Small buckets.** [request-cost.md](request-cost.md) has their cost against 0.4.0.

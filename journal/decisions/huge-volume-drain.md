@@ -46,3 +46,25 @@ bytes than the rack held, which are headers, tenants and the eight probes. That 
 At 1 Gbit/s with `--data-size 10G`, one run of `0462de4` had links at 0.94 and a ratio of 1.23, but tenant p99 rose 4.0 and 4.6 times.
 
 In several runs `destination_limit_seconds` exceeded the drain's time, so it also counted copies that moved outside the drain. The cause was not traced.
+
+## The skewed rack on fast links
+
+`bench/drain --shape skewed --nodes 8 --nodes-per-link 1 --copies 100 --data-size 5G` took 3.7 and 8.1 times its roofline of 0.7 s on 10 Gbit/s links. The suspects were
+the event loops, with 180,000 small objects, and the plan. The runs below recorded each thread's time on a CPU and in the run queue, and skipped the read-back.
+The machine had a load of 100 to 150, so all but the first raised the cluster's scheduling priority during the drain.
+
+| links | cores that the nodes got | ratio | an event loop ran; waited for a CPU, s | links' median use |
+|---|---|---|---|---|
+| 10 Gbit/s | 1.5 | 61 | 2.4 to 5.2; 22 to 37 | 0.03 |
+| 10 Gbit/s | 12, 14 | 2.48, 2.33 | 0.6 to 1.1; 0.4 to 0.8 | 0.49, 0.53 |
+| 5 Gbit/s | 12, 11 | 1.37, 1.42 | | 0.85 |
+| 2.5 Gbit/s, 3 GiB | 7.8 | 1.20, 1.18, 1.21 | | 0.92 to 0.93 |
+
+The cause is CPU time. The nodes need 4.4 to 5.6 s of it per GiB, tenants included, which is no more than for a rack without huge volumes. One node per link makes the
+roofline so short that it needs 31 to 34 cores, and a ratio of 1.5 needs 21 to 23. With enough cores, the same shape and topology meet the target.
+
+Neither suspect is the cause. The busiest destination had 0.98 to 1.09 times the roofline. Tenants and their replication took over half of an event loop's profile, merging the pulled keys
+and extents 9%, and the comparison 5%. So nothing in the product was changed.
+
+Two things go wrong only on an overloaded machine. One run marked a node as slow because it waited for a CPU 37% of the time against its peers' 9%, and the benchmark's move to it
+was refused. In the starved run the busiest destination had 1.57 times the roofline, probably from redirects that followed the noise.

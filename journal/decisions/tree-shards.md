@@ -75,8 +75,14 @@ Each byte is written twice on two copies. `bench/trees links` gives these sustai
 One run of `bench/drain --shape skewed --nodes 20 --nodes-per-link 1 --link-rate 400mbit --copies 100 --data-size 3G` took 5.9 times the roofline
 while the bucket was still whole, since its 1.1 GB alone need 22.7 s of one link. With its ranges, the first run took 1.17 times.
 On 10 Gbit/s links with four nodes each, the two runs with spare CPUs took 1.17 and 1.15 times, with the links 95% busy, so the shape leaves no cause of its own there.
-With one node per such link (`--nodes 8 --nodes-per-link 1 --copies 100 --data-size 5G`), the roofline is 0.73 s, and two runs took 3.7 and 8.1 times that. Other work had
-most CPUs in both, so they do not show whether a node's event loop is the limit.
+With one node per such link, two runs took 3.7 and 8.1 times the roofline, [for lack of CPUs](huge-volume-drain.md#the-skewed-rack-on-fast-links).
+
+## How many links a tree's readers use
+
+Eight sequential readers on links of 45 MiB/s got 125 to 161 MiB/s. Their files had been written at the same time, and blobs go in turn to the shards of
+the latest growth, so at any offset all eight read from the same three shards. Eight requests that queue at three links keep 3 * 8 / (8 + 2) = 2.4 of them busy,
+and the readers' drift added the rest. A growth now adds at least six shards, for which that formula gives 3.7 links. The rate became 166, 177 and 182 MiB/s.
+The price is three more shards for a tree that just exceeds the shard size.
 
 ## Wrong guesses
 
