@@ -51,17 +51,21 @@ In several runs `destination_limit_seconds` exceeded the drain's time, so it als
 
 `bench/drain --shape skewed --nodes 8 --nodes-per-link 1 --copies 100 --data-size 5G` took 3.7 and 8.1 times its roofline of 0.7 s on 10 Gbit/s links. The suspects were
 the event loops, with 180,000 small objects, and the plan. The runs below recorded each thread's time on a CPU and in the run queue, and skipped the read-back.
-The machine had a load of 100 to 150, so all but the first raised the cluster's scheduling priority during the drain.
+The machine had a load of 100 to 150, so all but the first and the idle one raised the cluster's scheduling priority during the drain.
 
 | links | cores that the nodes got | ratio | an event loop ran; waited for a CPU, s | links' median use |
 |---|---|---|---|---|
 | 10 Gbit/s | 1.5 | 61 | 2.4 to 5.2; 22 to 37 | 0.03 |
 | 10 Gbit/s | 12, 14 | 2.48, 2.33 | 0.6 to 1.1; 0.4 to 0.8 | 0.49, 0.53 |
+| 10 Gbit/s, on an idle machine, with the read-back | 22.5, all processes together | 1.93 | | 0.70 |
 | 5 Gbit/s | 12, 11 | 1.37, 1.42 | | 0.85 |
 | 2.5 Gbit/s, 3 GiB | 7.8 | 1.20, 1.18, 1.21 | | 0.92 to 0.93 |
 
 The cause is CPU time. The nodes need 4.4 to 5.6 s of it per GiB, tenants included, which is no more than for a rack without huge volumes. One node per link makes the
 roofline so short that it needs 31 to 34 cores, and a ratio of 1.5 needs 21 to 23. With enough cores, the same shape and topology meet the target.
+
+**At 10 Gbit/s the target stays missed, at 1.93.** That run's 27 s of CPU time over 32 vCPUs are a floor of 1.13. Its last fifth was a tail with the links below 30%. In another run,
+38 of the 42 huge shards handed off in the last quarter, since their transfers end together and each then compares its keys. Staggering their ends would hide that. It was not built.
 
 Neither suspect is the cause. The busiest destination had 0.98 to 1.09 times the roofline. Tenants and their replication took over half of an event loop's profile, merging the pulled keys
 and extents 9%, and the comparison 5%. So nothing in the product was changed.
