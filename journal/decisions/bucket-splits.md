@@ -49,6 +49,8 @@ for the lower limit of 64.
 - A connection needs a base in each range (R11), each proof takes two bytes of `HTTP/1.1 `, and so a DeleteObjects over six ranges failed.
   It now reads every range's position first, and obtains one proof for all. That still failed over 100 ranges, where the deletions
   caused merges and each arrival needed a further proof. The ranges now run concurrently, and wait for each other before a proof.
+- That still failed in 15 of 24 deletions during a split, with 500. A part waited for the proof of its lowest keys, which had just moved, and further keys followed
+  meanwhile. A part now runs in descending order, so it empties the donor first, and none of 24 failed.
 - A range that could not split retried for ever, so an idle fleet never became quiet. Idle retries now back off to 15 minutes.
 - Small parts counted as small objects, but no split moves a part. Objects of one small part each filled a shard to four times its size.
 

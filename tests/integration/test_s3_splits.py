@@ -122,6 +122,16 @@ def test_one_deletion_of_a_new_connection_spans_many_ranges(endpoint):
     assert "Contents" not in bucket.client.list_objects_v2(Bucket="wide")
 
 
+@pytest.mark.parametrize("index", range(3))
+def test_one_deletion_succeeds_while_splits_move_its_keys(endpoint, index):
+    bucket = SplittingBucket(endpoint, f"moving{index}", shard_size=64 * SHARD_SIZE)
+    bucket.put_random_objects(150)
+    bucket.cluster.run("volume", "resize", bucket.name, "--size", 0, "--shard-size", SHARD_SIZE // 2)
+    wait_until(lambda: bucket.count_ranges() > 1, "the first split", interval=0)
+    bucket.delete_objects(list(bucket.objects))
+    assert "Contents" not in bucket.client.list_objects_v2(Bucket=bucket.name)
+
+
 def test_increasing_keys_with_expiry_reuse_their_shards(endpoint):
     bucket = SplittingBucket(endpoint, "log")
     period_size = SHARD_SIZE // OBJECT_SIZE

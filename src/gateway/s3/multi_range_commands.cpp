@@ -91,6 +91,11 @@ Task<S3Result<std::vector<bucket::DeleteObjects::Result>>> delete_keys(BucketHan
       indexes.push_back(is_repeated ? indexes.back() + 1
                                     : std::ranges::lower_bound(command.keys, key) - command.keys.begin());
     }
+    // A split gives its lowest keys away, and each arrival needs a further proof (R11). In descending order, the keys
+    // that the donor still has are deleted before the first of those proofs, and so cannot follow.
+    std::ranges::sort(indexes, [&](std::size_t left, std::size_t right) {
+      return std::tie(command.keys[right], left) < std::tie(command.keys[left], right);
+    });
     std::span<const std::size_t> rest = indexes;
     do {
       bucket::DeleteObjects part{.condition = command.condition, .authority = command.authority};
