@@ -121,6 +121,22 @@ def test_restore_returns_versions_and_uploads_and_keeps_keys_and_settings(endpoi
     assert client.get_object(**name, Key="upload")["Body"].read() == b"".join(parts)
 
 
+def test_upload_that_is_completed_again_after_a_restore_is_not_served_from_the_cache(endpoint):
+    bucket = SplittingBucket(endpoint, "completed")
+    client, address = bucket.client, {"Bucket": "completed", "Key": "key"}
+    upload = {**address, "UploadId": client.create_multipart_upload(**address)["UploadId"]}
+    bucket.create_snapshot("open")
+
+    def complete_upload(data):
+        etag = client.upload_part(**upload, PartNumber=1, Body=data)["ETag"]
+        client.complete_multipart_upload(**upload, MultipartUpload={"Parts": [{"PartNumber": 1, "ETag": etag}]})
+        assert client.get_object(**address)["Body"].read() == data
+
+    complete_upload(os.urandom(OBJECT_SIZE))
+    bucket.restore_snapshot("open")
+    complete_upload(os.urandom(OBJECT_SIZE))
+
+
 def test_restored_objects_count_against_the_quota_of_the_bucket(endpoint):
     bucket = SplittingBucket(endpoint, "quota", "--size", 4 * SHARD_SIZE)
     bucket.put_random_objects(100)

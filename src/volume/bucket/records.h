@@ -238,6 +238,7 @@ struct BlobRecord {
   Generation lease_generation = 0;     // An owner of release 0.4 extends the lease of another generation once.
   std::vector<std::uint64_t> readers;  // That share the lease. 0 stands for any that will not release it.
   bool is_fenced = false;              // A restore may have undone chunks of this staged blob, so it can only expire.
+  bool is_restored = false;            // A restore may have undone the completion of this upload.
 };
 
 // A range of the root's extents that is a hole, because a data shard holds its bytes. Manifests and parts thus address

@@ -67,6 +67,7 @@ Status copy_snapshot_state(Bucket& bucket, Sequence source) {
 void fence_blob(Bucket& bucket, BlobId id, BlobRecord blob, std::uint64_t restore_ms) {
   if (blob.state == BlobRecord::State::upload) {
     blob.revision = make_range_shard_id(bucket.get_transaction());
+    blob.is_restored = true;
     store_blob(bucket, id, blob, blob.expiry_ms);
   } else if (blob.state == BlobRecord::State::staged && !std::exchange(blob.is_fenced, true)) {
     store_blob(bucket, id, blob, std::min(blob.expiry_ms, restore_ms));

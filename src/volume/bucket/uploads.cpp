@@ -143,6 +143,10 @@ Handled<StoredReply> handle_command(Bucket& bucket, CompleteUpload& command) {
                   .size = size,
                   .blob = command.upload,
                   .part_count = static_cast<std::uint32_t>(command.segments.size())};
+  // A gateway can have cached an undone completion, which had the same blob and date. Other objects keep revision 0,
+  // since a gateway of release 0.4 drops the field from Condition::if_unchanged.
+  if (upload->is_restored || bucket.get_transaction().get_loss_generation() != 0)
+    info.revision = make_range_shard_id(bucket.get_transaction());
   bucket.store(make_key(Table::manifests, command.upload),
                ManifestRecord{.segments = std::move(command.segments), .part_digests = command.part_digests});
   return publish_object(bucket, command.key, {.info = std::move(info)}, *replaced, start_ms,
