@@ -135,7 +135,7 @@ TEST_F(BucketSnapshot, FreeThatWasListedBeforeARestoreIsRefused) {
   execute(0, PutObject{.key = "a", .blob = staged.blob});
   create_snapshot();
   execute(0, DeleteObjects{{"a"}});
-  cluster->simulator.run_for(10s);
+  cluster->simulator.run_for(std::chrono::milliseconds(kRetirementGraceMs) + 1s);
   execute(0, ReclaimSpace{});
   const std::uint64_t last_restore = execute(1, GetBucket{}).reply.last_restore;
   const Releases releases = execute(0, ListReleases{}).reply;
