@@ -48,7 +48,7 @@ class Guest {
 // Returns the memory of a guest that has submitted the heads 0 to 3.
 std::string create_full_queue() {
   Guest guest(std::string(kMemorySize, '\0'));
-  for (std::uint16_t head = 0; head < kLayout.size; ++head)
+  for (std::uint32_t head = 0; head < kLayout.size; ++head)
     guest.get_field(kLayout.available_address + 4 + std::size_t{2} * ((kFirstIndex + head) % kLayout.size)) = head;
   guest.get_field(kLayout.available_address + 2) = static_cast<std::uint16_t>(kFirstIndex + kLayout.size);
   guest.get_field(kLayout.used_address + 2) = kFirstIndex;
