@@ -26,7 +26,8 @@ class ProbedCommands:
             time.sleep(self.generator.uniform(0, self.last_seconds / 2))
             probe()
         killer.cancel()
-        _, errors = command.communicate(timeout=1)
+        assert command.poll() is not None, f"{arguments} has not ended after {COMMAND_TIMEOUT_SECONDS} s"
+        _, errors = command.communicate()
         if command.returncode == 0:
             self.last_seconds = min(time.monotonic() - start, 0.5)
         outcome = "done" if command.returncode == 0 else "killed" if command.returncode < 0 else "not_done"
