@@ -46,6 +46,13 @@ class FailingHost:
         link_rate = self.fleet.options.link_rate
         return round(8 * byte_count / link_rate / link_count, 2) if link_rate else None
 
+    def compute_largest_volume_limit(self) -> float | None:
+        """Returns the seconds in which one link carries the host's largest copy. No volume here has shards."""
+        byte_count = max(entry["allocated_bytes"] for entry in self.entries.values() for role in COPY_ROLES
+                         if entry[role] in self.node_names)
+        link_rate = self.fleet.options.link_rate
+        return round(8 * byte_count / link_rate, 2) if link_rate else None
+
     def compute_sender_limit(self) -> float | None:
         """Returns the seconds in which the host with the most surviving copies sends them."""
         sent_bytes = dict.fromkeys(self.links.values(), 0)
@@ -94,6 +101,7 @@ def run_host_loss(fleet: LoadedFleet) -> Document:
     unrelated_names = fleet.names - select_names(host.entries, ROLES, host.node_names)
     return {"repair_seconds": repair_seconds, "lost_bytes": lost_bytes,
             "roofline_seconds": host.compute_roofline(lost_bytes, host.node_names),
+            "largest_volume_seconds": host.compute_largest_volume_limit(),
             "sender_limit_seconds": host.compute_sender_limit(),
             "unrelated_latency_ms": {"before": fleet.summarize_latencies(unrelated_names, before),
                                      "during": fleet.summarize_latencies(unrelated_names, during)}}
