@@ -60,6 +60,7 @@ release: how it showed, its cause, its fix and its test. An entry describes the 
 - [Slow hosts](decisions/slow-hosts.md)
 - [Resuming the replication stream](decisions/stream-resumption.md)
 - [The calls of a failover](decisions/failover-calls.md)
+- [The calls of a move](decisions/move-calls.md)
 - [Bounding the work that a fault causes](decisions/admission.md)
 - [The order of a restarted node's catch-ups](decisions/restart-order.md)
 - [What the transport sends after a timeout](decisions/transport-overload.md)

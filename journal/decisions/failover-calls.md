@@ -20,6 +20,6 @@ first 8 s of such an outage, `keep_position` was 7,153 of 31,033 calls. On real 
 
 ## The calls of a move
 
-A simulated drain of 750 idle volumes on 60 nodes makes 35 calls per role change: 8.7 `exchange`, 7.7 `keep_position`, 2 `subscribe`, about 2 each of `scan`, `get_node` and `probe`,
-and 3 for the data. Halving that was not attempted. Most of the first two are votes, announcements, the checks before a copy's release (R6) and the positions that refute a reverted disk (R28),
-so each saving needs a proof.
+A simulated drain of 750 idle volumes on 60 nodes made 35 calls per role change: 8.7 `exchange`, 7.7 `keep_position`, 2 `subscribe`, about 2 each of `scan`, `get_node` and `probe`,
+and 3 for the data. Most of the first two are votes, announcements, the checks before a copy's release (R6) and the positions that refute a reverted disk (R28),
+so each saving needs a proof. [move-calls.md](move-calls.md) has the later savings.

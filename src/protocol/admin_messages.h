@@ -149,6 +149,7 @@ struct VerbRequest {
   bool allows_return = false;   // For replace_witness: a displaced node may still take its role back.
   bool is_copy_slow = false;    // With `is_planned`: that copy may be failing, so it gets only the usual grace period.
   bool checks_clients = false;  // With `deletes_snapshots`, which otherwise also erases a volume that is in use.
+  bool skips_settling = false;  // The reply need not wait for the next owner to serve.
 };
 
 struct VerifyReply {

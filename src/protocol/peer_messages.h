@@ -59,6 +59,7 @@ struct ExchangeReply {
   std::vector<MoveId> started_moves;
   std::vector<PeerDrain> requested_drains;      // For prepare: those of NodeIntent::draining_peers that have not ended.
   DiskState disk_state = DiskState::unchecked;  // For catch_up: since the member's listed boot.
+  bool accepts_roles = false;  // The node is not cordoned, and stores no drain of its own. Version 0.4 does not tell.
 };
 
 // Every step of the ownership protocol. Whichever side has the earlier generation learns the other's. Everything that
@@ -330,11 +331,15 @@ struct CompareIndexRequest {
   bool accepts_stored_checksums = false;  // It then reads only the extents that have none.
 };
 
+struct ReleaseCopyReply {
+  bool is_synced = false;  // The receiver's copy is complete on stable storage. Version 0.4 syncs only for an exchange.
+};
+
 // From a superseded copy to each current one. Succeeds once the receiver no longer needs the sender's data (R6), and
 // fails with `busy` while it checks that.
 struct ReleaseCopyRequest {
   static constexpr Method kMethod = Method::release_copy;
-  using Reply = EmptyReply;
+  using Reply = ReleaseCopyReply;
   Target target;
   Member sender;
 };

@@ -60,6 +60,9 @@ MUTATIONS = [
     Mutation("R6-delete-before-complete", "node/moves/copy_release.cpp",
              "if (!state || !state->is_complete) co_return false;",
              "if (!state || !state->is_complete) co_return state.has_value();"),
+    Mutation("R6-release-before-sync", "node/handlers/peer_handlers.cpp",
+             "co_await context.node.store.sync(); co_return ReleaseCopyReply", "co_return ReleaseCopyReply",
+             "node_test", "MoveCalls.*"),
     Mutation("R7-one-copy-acknowledges", "replication/owner_pipeline.cpp",
              "if (!co_await wait_for_acknowledgement(reply)) co_return;",
              "if (is_active_) { co_await synced; if (!is_stopped_) commit(through); }"

@@ -48,7 +48,7 @@ using ReleasedLayouts = std::tuple<
     Layout<RackShare, 4>, Layout<NameIndexStatus, 3>, Layout<NodeStatus, 25>, Layout<MovePlan, 15>,
     Layout<CopyReport, 4>, Layout<Mutation, 3>, Layout<Operation, 6>, Layout<ChangeRange, 5>, Layout<ChangeBatch, 3>,
     Layout<ChangeChunk, 2>, Layout<Change, 2>, Layout<HistoryPosition, 2>, Layout<FindNodeRequest, 1>,
-    Layout<ListNodesRequest, 1>>;
+    Layout<ListNodesRequest, 1>, Layout<ReleaseCopyReply, 0>>;
 // clang-format on
 
 template <typename T, typename... Layouts>

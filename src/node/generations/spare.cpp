@@ -134,8 +134,11 @@ Task<Status> reserve_role(Volume& volume, Member candidate) {
     return make_error(code, "node {} cannot become a member of volume '{}': {}", candidate.name, volume.get_name(),
                       reason);
   };
-  if (const Result<ExchangeReply> stored = co_await volume.get_peers().notify_peer(candidate); !stored)
-    co_return refuse(ErrorCode::unreachable, stored.error().message);
+  const Result<ExchangeReply> stored = co_await volume.get_peers().notify_peer(candidate);
+  if (!stored) co_return refuse(ErrorCode::unreachable, stored.error().message);
+  // The candidate was not cordoned when it had the record, so the scans of a later drain find that.
+  if (stored->node == candidate && stored->accepts_roles && find_peer_drain(node.intent, candidate.name) == nullptr)
+    co_return Status();
   const Result<NodeStatus> status =
       co_await node.transport.call(candidate.name, GetNodeRequest{}, {.timeout = kReservationTimeout});
   if (!status) co_return refuse(ErrorCode::unreachable, status.error().message);

@@ -20,6 +20,13 @@ namespace {
 constexpr Duration kNotifyTimeout = 2s;
 // A node that is unresponsive for longer learns from its own catch-up or an orchestrator.
 constexpr Duration kAnnouncementTimeout = 4min;
+constexpr Duration kFallbackDelay = 100ms;
+
+// True if the owner of `configuration` was running and complete when that was chosen.
+bool starts_at_once(const Configuration& configuration) {
+  return follows_handoff(configuration) ||
+         (!configuration.history.empty() && configuration.history.back().cause == Cause::witness_change);
+}
 
 }  // namespace
 
@@ -57,7 +64,9 @@ Task<> VolumeExchange::find_later_generation() {
   co_await queries.join();
 }
 
-void VolumeExchange::start_announcement(const Member& peer) { volume_.spawn(announce_to(peer, false)); }
+void VolumeExchange::start_announcement(const Member& peer, std::vector<Member> fallbacks) {
+  volume_.spawn(run_announcement(peer, std::move(fallbacks)));
+}
 
 void VolumeExchange::announce_generation() {
   const Configuration& configuration = volume_.get_configuration();
@@ -65,13 +74,42 @@ void VolumeExchange::announce_generation() {
   std::vector<Member> recipients = std::exchange(pending_announcements_, {});
   if (is_owner && configuration.generation > 0) recipients.insert(recipients.begin(), configuration.witness);
   std::set<NodeId> announced{node_.self.id};
+  const auto add_recipient = [&](const Member& peer) {
+    return std::ranges::count(recipients, peer.id, &Member::id) > 0 && announced.insert(peer.id).second;
+  };
+  // An owner informs its mirror and its witness itself, so they need no announcement unless it is late.
+  if (starts_at_once(configuration)) {
+    if (is_owner) {
+      if (add_recipient(configuration.mirror)) volume_.spawn(announce_unless_active());
+    } else if (add_recipient(configuration.owner)) {
+      std::vector<Member> fallbacks;
+      for (const Member& member : {configuration.mirror, configuration.witness}) {
+        if (add_recipient(member)) fallbacks.push_back(member);
+      }
+      start_announcement(configuration.owner, std::move(fallbacks));
+    }
+  }
   for (const Member& peer : recipients) {
     const bool is_own_witness = is_owner && peer.id == configuration.witness.id;
-    if (announced.insert(peer.id).second) volume_.spawn(announce_to(peer, is_own_witness));
+    if (add_recipient(peer)) volume_.spawn(run_announcement(peer, {}, is_own_witness));
   }
 }
 
-Task<> VolumeExchange::announce_to(Member peer, bool is_persistent) {
+Task<> VolumeExchange::announce_unless_active() {
+  co_await sleep_for(kFallbackDelay);
+  if (!volume_.get_owner()->is_active()) start_announcement(volume_.get_configuration().mirror, {});
+}
+
+Task<> VolumeExchange::run_announcement(Member peer, std::vector<Member> fallbacks, bool is_persistent) {
+  TaskScope scope;
+  const Future<bool> has_answered = start_task(scope, announce_to(std::move(peer), is_persistent));
+  if (!fallbacks.empty() && !(co_await has_answered.wait_for(kFallbackDelay) && has_answered.get_value())) {
+    for (const Member& fallback : fallbacks) start_announcement(fallback, {});
+  }
+  co_await scope.join();
+}
+
+Task<bool> VolumeExchange::announce_to(Member peer, bool is_persistent) {
   Backoff backoff(50ms, 30s);
   const Instant deadline = is_persistent ? Instant::max() : get_time() + kAnnouncementTimeout;
   for (int attempt = 0; get_time() < deadline && node_.check_peer(peer); ++attempt) {
@@ -80,10 +118,11 @@ Task<> VolumeExchange::announce_to(Member peer, bool is_persistent) {
     if (reply && owner != nullptr && peer.id == volume_.get_configuration().witness.id)
       owner->confirm_witness(reply->node);
     if (!reply && attempt == 0) co_await copy_deletion_record();
-    if (reply || reply.error().code == ErrorCode::wrong_node) co_return;
+    if (reply || reply.error().code == ErrorCode::wrong_node) co_return reply.has_value();
     if (is_connection_failure(reply.error().code)) co_await node_.monitor.wait_for_answer(peer, deadline);
     co_await sleep_for(backoff.draw_delay());
   }
+  co_return false;
 }
 
 // Substitutes for a member that misses a deletion, so that old disks of the other two do not revive the volume (R13).
@@ -113,6 +152,7 @@ Task<Result<ExchangeReply>> VolumeExchange::handle_exchange(ExchangeRequest requ
     reply.is_detached = record.is_detached;
     reply.detaching_move = record.detaching_move;
     reply.can_host_copy = node_.can_host_copy();
+    reply.accepts_roles = !node_.is_cordoned() && !is_peer_drained(node_.intent, node_.self, nullptr);
     reply.aborted_moves = record.aborted_moves;
     reply.started_moves = record.started_moves;
     reply.is_relearned = record.is_relearned;

@@ -24,14 +24,17 @@ class VolumeExchange {
   // The next generation to be installed is sent to these members.
   void announce_after_install(std::vector<Member> recipients) { pending_announcements_ = std::move(recipients); }
   void add_announcement(const Member& recipient) { pending_announcements_.push_back(recipient); }
-  // Notifies `peer` in the background, with retries.
-  void start_announcement(const Member& peer);
+  // Notifies `peer` in the background, with retries. So it does `fallbacks`, unless `peer` answers promptly.
+  void start_announcement(const Member& peer, std::vector<Member> fallbacks);
   // For the start of a generation. An owner also informs its witness, until that answers.
   void announce_generation();
 
  private:
   bool perform_action(const ExchangeRequest& request);
-  Task<> announce_to(Member peer, bool is_persistent);
+  // Yields true if `peer` has answered.
+  Task<bool> announce_to(Member peer, bool is_persistent);
+  Task<> run_announcement(Member peer, std::vector<Member> fallbacks, bool is_persistent = false);
+  Task<> announce_unless_active();
   Task<> copy_deletion_record();
 
   Volume& volume_;

@@ -334,12 +334,13 @@ Task<Result<CompareIndexReply>> handle_compare_index(HandlerContext& context, Co
   co_return reply;
 }
 
-Task<Result<EmptyReply>> handle_release_copy(HandlerContext& context, ReleaseCopyRequest request) {
+Task<Result<ReleaseCopyReply>> handle_release_copy(HandlerContext& context, ReleaseCopyRequest request) {
   FHV_TRY(co_return, check_peers(context, request.target.node, request.sender));
   FHV_TRY_VALUE(co_return, volume, find_current_volume(context, request.target));
   if (!volume->is_active_copy() || !volume->is_complete()) co_return volume->refuse_in_state("release a copy of");
   FHV_TRY(co_return, co_await context.scrubber.release_superseded_copy(*volume, request.sender));
-  co_return EmptyReply{};
+  co_await context.node.store.sync();
+  co_return ReleaseCopyReply{.is_synced = true};
 }
 
 }  // namespace

@@ -195,7 +195,7 @@ Task<Result<VolumeStatus>> await_verb(Volume& volume, const VerbRequest& request
                             "generation {} of volume '{}' was ended by {} instead", request.target.generation,
                             volume.get_name(), get_cause_name(cause));
   }
-  co_await wait_until_settled(volume, request.verb);
+  if (!request.skips_settling) co_await wait_until_settled(volume, request.verb);
   co_return volume.get_status();
 }
 

@@ -9,17 +9,28 @@ namespace fhv {
 namespace {
 
 constexpr Duration kReleaseTimeout = 30s;
+constexpr Duration kDirectReleaseTimeout = 2s;
 // A quarantined copy leaves this fraction of the capacity to tenants and to the node's other transfers.
 constexpr std::uint64_t kHeadroomDivisor = 16;
 
 // Before it agrees, a complete `copy` takes the sectors that it knows to be lost.
-Task<bool> request_release(Volume& volume, Member copy) {
-  const Result<ExchangeReply> state = co_await volume.get_peers().notify_peer(copy);
-  if (!state || !state->is_complete) co_return false;
+Task<Result<ReleaseCopyReply>> send_release_request(Volume& volume, const Member& copy, Duration timeout) {
   const NodeContext& node = volume.get_node();
   const Configuration& configuration = volume.get_configuration();
   const ReleaseCopyRequest request{{configuration.volume, copy.id, configuration.generation}, node.self};
-  co_return (co_await node.transport.call(copy.name, request, {.timeout = kReleaseTimeout})).has_value();
+  co_return co_await node.transport.call(copy.name, request, {.timeout = timeout});
+}
+
+// After a move, `copy` is usually complete and in this generation, so that one request suffices. Otherwise an exchange
+// comes first, which brings both nodes to the same generation.
+Task<bool> request_release(Volume& volume, Member copy, bool expects_release = false) {
+  if (expects_release) {
+    const Result<ReleaseCopyReply> reply = co_await send_release_request(volume, copy, kDirectReleaseTimeout);
+    if (reply && reply->is_synced && volume.get_node().check_peer(copy)) co_return true;
+  }
+  const Result<ExchangeReply> state = co_await volume.get_peers().notify_peer(copy);
+  if (!state || !state->is_complete) co_return false;
+  co_return (co_await send_release_request(volume, copy, kReleaseTimeout)).has_value();
 }
 
 bool is_rebuilding(const Volume& volume) {
@@ -71,12 +82,13 @@ Task<> supply_lost_sectors(Volume& volume) {
 Task<> delete_when_released(Volume& volume, std::vector<VolumeId> ids) {
   const Configuration& configuration = volume.get_configuration();
   bool is_trimmed = false;
-  for (Backoff backoff(50ms, 10s);;) {
+  bool expects_release = follows_handoff(configuration);
+  for (Backoff backoff(50ms, 10s);; expects_release = false) {
     co_await sleep_for(backoff.draw_delay());
     const bool was_rebuilding = is_rebuilding(volume);
     // The owner comes last, since the mirror's backfill can reveal the owner's damage.
-    const bool has_mirror_released = co_await request_release(volume, configuration.mirror);
-    const bool has_owner_released = co_await request_release(volume, configuration.owner);
+    const bool has_mirror_released = co_await request_release(volume, configuration.mirror, expects_release);
+    const bool has_owner_released = co_await request_release(volume, configuration.owner, expects_release);
     if (!was_rebuilding && has_owner_released && has_mirror_released) break;
     if (!is_trimmed && is_rebuilding(volume) && lacks_space_for_rebuild(volume, ids))
       is_trimmed = co_await trim_quarantined_copies(volume);

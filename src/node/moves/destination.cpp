@@ -18,6 +18,7 @@ constexpr Duration kHandoffTimeout = 30s;
 constexpr Duration kMinSearchInterval = 10s;
 constexpr Duration kMaxSearchInterval = 1min;
 constexpr Duration kVerdictPollInterval = 200ms;
+constexpr Duration kAnnouncementDelay = 20ms;
 
 bool is_final_refusal(const Error& error) {
   return !error.detail.empty() && (error.code == ErrorCode::not_found || error.code == ErrorCode::busy);
@@ -25,14 +26,14 @@ bool is_final_refusal(const Error& error) {
 
 }  // namespace
 
-void Destination::start() {
+void Destination::start(bool is_subscribed) {
   scope_.cancel();
   if (is_displaced(volume_.get_configuration(), node_.self.id)) {
     scope_.spawn(role_return_.run_displacement_watch());
   } else {
     role_return_.reset();
   }
-  scope_.spawn(run_tasks());
+  scope_.spawn(run_tasks(is_subscribed));
 }
 
 void Destination::stop() {
@@ -41,7 +42,7 @@ void Destination::stop() {
   machine_.drop_stream();
 }
 
-Task<> Destination::run_tasks() {
+Task<> Destination::run_tasks(bool is_subscribed) {
   // The owner refuses a return during another move, so a displaced node repeats it.
   for (Backoff backoff(200ms, kSubscribeInterval);; co_await sleep_for(backoff.draw_delay())) {
     TaskScope admitted_return;
@@ -52,7 +53,7 @@ Task<> Destination::run_tasks() {
       begin_move(*plan, volume_.get_copy().allocated_bytes);
     }
     superseded_copy_.record_move(get_plan());
-    co_await run_move();
+    co_await run_move(std::exchange(is_subscribed, false));
     if (!is_displaced(volume_.get_configuration(), node_.self.id)) break;
     co_await supply_lost_sectors(volume_);
   }
@@ -84,7 +85,8 @@ Task<Status> Destination::admit_move(MovePlan plan, std::uint64_t total_bytes) {
   stop();
   begin_move(plan, total_bytes);
   const Generation generation = volume_.get_configuration().generation;
-  const Result<SubscribeReply> reply = co_await send_subscription(make_subscription());
+  const SubscribeRequest request = make_subscription();
+  const Result<SubscribeReply> reply = co_await send_subscription(request);
   const std::optional<MovePlan>& current = volume_.get_record().incoming_move;
   // A generation change has already restarted the tasks, which may have subscribed.
   const bool is_unchanged = volume_.get_configuration().generation == generation && current && current->id == plan.id;
@@ -92,7 +94,8 @@ Task<Status> Destination::admit_move(MovePlan plan, std::uint64_t total_bytes) {
     end_move(plan.id);
     co_return std::unexpected(reply.error());
   }
-  if (is_unchanged) start();
+  if (is_unchanged && reply) record_subscription(request, reply);
+  if (is_unchanged) start(/*is_subscribed=*/reply.has_value());
   co_await node_.store.sync();
   if (reply) co_return Status{};
   co_return make_error(ErrorCode::unknown, "the owner did not confirm the move, which continues: {}",
@@ -122,7 +125,7 @@ std::uint64_t Destination::get_reserved_bytes() const {
 }
 
 // A destination ends a move only on a serving owner's refusal, never on a timeout (R4).
-Task<> Destination::run_move() {
+Task<> Destination::run_move(bool is_subscribed) {
   // A new generation starts a new connection. An obsolete move stays hidden from scans until the owner refuses it.
   if (!is_move_obsolete(*get_move_status(), volume_.get_configuration()))
     errors_.record_connection_state(/*is_connected=*/true, get_time());
@@ -130,6 +133,8 @@ Task<> Destination::run_move() {
   // Each rollback logs a record, so a hung disk causes at most one.
   sync_latency_ = co_await node_.health.run_timed_sync();
   machine_.observe_disk_stall(sync_latency_);
+  if (is_subscribed && machine_.may_postpone_subscription(get_plan(), volume_.get_copy()) && !node_.refuses_copies())
+    co_await changed_.wait_for(draw_jitter(kSubscribeInterval));
   Instant next_search_time = get_time();
   HandoffAdmission admission;
   for (Backoff backoff(5ms, kSubscribeInterval);;) {
@@ -230,10 +235,13 @@ Task<> Destination::send_verb(Verb verb) {
   const VerbRequest request{.target = {configuration.volume, configuration.owner.id, configuration.generation},
                             .verb = verb,
                             .move = get_plan().id,
-                            .initiator = get_plan().initiator};
+                            .initiator = get_plan().initiator,
+                            .skips_settling = true};
   const Result<VolumeStatus> reply =
       co_await node_.transport.call(configuration.owner.name, request, {.timeout = kHandoffTimeout});
   if (!reply) errors_.record_error(reply.error(), get_time());
+  // The announcement of the successor is on its way, and cancels this task.
+  if (reply && reply->configuration.generation > configuration.generation) co_await sleep_for(kAnnouncementDelay);
   co_await volume_.get_peers().notify_peer(configuration.owner);
 }
 

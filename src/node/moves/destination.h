@@ -16,8 +16,9 @@ class Destination {
  public:
   explicit Destination(Volume& volume) : volume_(volume), node_(volume.get_node()) {}
 
-  // Restarts the tasks for the record as it is now. Neither is callable from those tasks.
-  void start();
+  // Restarts the tasks for the record as it is now. Neither is callable from those tasks. With `is_subscribed`, the
+  // owner has just accepted a subscription of the move.
+  void start(bool is_subscribed = false);
   void stop();
   void notify_intent_change() { changed_.notify_all(); }
 
@@ -46,8 +47,8 @@ class Destination {
   // destination.cpp: the lifetime of a move, and its subscriptions and verbs.
   void begin_move(const MovePlan& plan, std::uint64_t total_bytes);
   void clear_move();
-  Task<> run_tasks();
-  Task<> run_move();
+  Task<> run_tasks(bool is_subscribed);
+  Task<> run_move(bool is_subscribed);
   SubscribeRequest make_subscription() const;
   Task<Result<SubscribeReply>> send_subscription(SubscribeRequest request);
   void record_subscription(const SubscribeRequest& request, const Result<SubscribeReply>& reply);

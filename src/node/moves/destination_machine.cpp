@@ -39,6 +39,11 @@ bool DestinationMachine::is_ready(const CopyState& copy) const {
   return stream_state_ == StreamState::live && is_compared() && copy.gaps.empty();
 }
 
+// An offline move can need a second subscription to detach the volume, and a stalled disk to restart the stream.
+bool DestinationMachine::may_postpone_subscription(const MovePlan& plan, const CopyState& copy) const {
+  return stream_state_ == StreamState::live && !is_ready(copy) && !plan.is_offline && !has_disk_stalled_;
+}
+
 DestinationMachine::Step DestinationMachine::choose_step(const SubscribeRequest& request,
                                                          const StepContext& context) const {
   if (must_abort_move(request.move.plan, context)) return Step::abort;

@@ -39,6 +39,8 @@ class DestinationMachine {
   // `retained_sequence` has no effect while that of an earlier, unfinished seed applies.
   void begin_move(Sequence retained_sequence);
   bool is_ready(const CopyState& copy) const;
+  // For a move whose first subscription the owner has just accepted. True if a second one would change nothing yet.
+  bool may_postpone_subscription(const MovePlan& plan, const CopyState& copy) const;
   // For a subscription that the owner has accepted.
   Step choose_step(const SubscribeRequest& request, const StepContext& context) const;
 

@@ -179,12 +179,11 @@ Status MoveSource::check_no_offline_move() const {
                         volume_.get_name());
 }
 
-// Any member may become the next owner, which must refuse the id and accept its abort.
+// The next owner must refuse the id and accept its abort. A ballot spreads it, so any two members suffice.
 void MoveSource::record_start(MoveId move) {
   if (is_move_unfinished(volume_.get_record(), move)) return;
   volume_.learn_started_moves({move});
-  volume_.get_peers().start_announcement(volume_.get_configuration().mirror);
-  volume_.get_peers().start_announcement(volume_.get_configuration().witness);
+  volume_.get_peers().start_announcement(volume_.get_configuration().mirror, {volume_.get_configuration().witness});
 }
 
 void MoveSource::start_abort(MoveId move) {

@@ -10,8 +10,9 @@ namespace {
 
 class NewMember : public VolumeFixture {
  protected:
-  static bool is_status_query_of_n3(const ReceivedCall& call) {
-    return call.method == std::to_underlying(Method::get_node) && call.client_name == "n0" && call.server_name == "n3";
+  // Its reply tells that n3 is not cordoned.
+  static bool is_reservation_of_n3(const ReceivedCall& call) {
+    return call.method == std::to_underlying(Method::exchange) && call.client_name == "n0" && call.server_name == "n3";
   }
 
   void cordon_nodes(std::initializer_list<const char*> names) {
@@ -57,7 +58,7 @@ TEST_F(NewMember, DrainOfASpareWaitsForADelayedVote) {
 TEST_F(NewMember, DrainOfANewWitnessWaitsForItsDelayedAnswer) {
   bool has_answered = false;
   filter.rewrite_reply = [&](const ReceivedCall& call, const Bytes& reply) {
-    if (is_status_query_of_n3(call) && !std::exchange(has_answered, true)) cluster->network.block_link("n3", "n0");
+    if (is_reservation_of_n3(call) && !std::exchange(has_answered, true)) cluster->network.block_link("n3", "n0");
     return reply;
   };
   caller->spawn(replace_witness());
@@ -69,6 +70,25 @@ TEST_F(NewMember, DrainOfANewWitnessWaitsForItsDelayedAnswer) {
   cluster->network.unblock_link("n3", "n0");
   run_for(5s);
   EXPECT_EQ(format_members(), "n0 n1 n3");
+}
+
+TEST_F(NewMember, WitnessThatIsCordonedAfterItsProbeIsRefused) {
+  bool has_answered = false;
+  filter.rewrite_reply = [&](const ReceivedCall& call, const Bytes& reply) {
+    const bool is_probe = call.method == std::to_underlying(Method::probe) && call.server_name == "n3";
+    if (is_probe && !std::exchange(has_answered, true)) cluster->network.block_link("n3", "n0");
+    return reply;
+  };
+  caller->spawn(replace_witness());
+  ASSERT_TRUE(cluster->simulator.run_until([&] { return has_answered; }, 1s));
+
+  cordon_nodes({"n3"});
+
+  filter.rewrite_reply = nullptr;
+  cluster->network.unblock_link("n3", "n0");
+  run_for(5s);
+  EXPECT_EQ(get_error_code(witness_result), ErrorCode::wrong_state);
+  EXPECT_EQ(format_members(), "n0 n1 n2");
 }
 
 }  // namespace
