@@ -49,17 +49,35 @@ both families in one change of the manifest. That is as atomic as the flush, so 
 Without the streams, one run with ingestion at a load average of 19 gave 1.75 million. The 185,000 objects a second of the problem came from another
 workload, and this benchmark never showed so few.
 
-## What remains
+## The destination's loop
 
-The destination's loop is now busy throughout, so its 0.46 µs per key is a floor of 2.2 million keys a second. Its profile is flat: about a third each
+The destination's loop was then busy throughout, so its 0.46 µs per key was a floor of 2.2 million keys a second. Its profile was flat: about a third each
 for the log record with its copies, for the write buffer, and for page faults, the value cache and the freeing of the batch.
 
-That loop is also why the neighbour's p99 misses its target. It rose from 0.5 ms to 1.5, 1.6, 3.7 and 4.6 ms in the four runs with spare CPUs. A write needs several
-passes, and each has a merge step of 0.13 ms. Two designs were not built:
+That loop was also why the neighbour's p99 missed its target. It rose from 0.5 ms to 1.5, 1.6, 3.7 and 4.6 ms in the four runs with spare CPUs. A write needs several
+passes, and each had a merge step of 0.13 ms.
 
-- The write buffer adopts a sorted run that a worker has laid out, and the log takes its bytes. Every lookup would search one more structure, and the value
-  cache would still need a step per key, since it also remembers absent keys.
-- Merges pause for the time of a step while tenants are active. That halves the rate of every real drain of keys.
+| option | verdict |
+|---|---|
+| Merges pause for the time of a step while tenants are active | Not built. It halves the rate of every real drain of keys |
+| The write buffer keeps the sorted runs of a worker beside its tree | Not built. Every lookup would search one more structure |
+| **A worker builds the tree's leaves, and the loop links them** | Built. Lookups are unchanged, and the loop touches one key in 16 |
+
+The worker also encodes the log records and frees the batch. A step is linked only if one seek finds no live or deleted key in its range, so no stamp needs a comparison; any other step, and
+the replay, insert each key as before. The value cache remembers absent keys, and would need a step per key, so it now forgets all of them at once by an epoch.
+
+`bench/keys --objects 2000000 --files 100000`, three alternating runs at a load average of about 100 on 32 cores, which doubles every CPU time:
+
+| | before | after |
+|---|---|---|
+| Bucket: the destination's loop, µs per key | 1.03, 0.99, 1.06 | 0.51, 0.59, 0.50 |
+| Tree: the same | 1.38, 1.25, 1.36 | 1.02, 0.90, 0.68 |
+| Bucket: the neighbour's p99 before and during the move, ms | 7.5 to 30, 5.5 to 52, 5.6 to 42 | 4.3 to 39, 7.8 to 31, 3.7 to 19 |
+
+Those figures include the neighbour's own writes, which the tree's shorter move amortizes less. At that load the p99 is the wait for a CPU, and shows nothing.
+
+In the profile of that loop, merges now have 39%: 23% for the log, which copies each record three times for its duplicate, 6% for the seek, and 6% for the links. The images for the comparison have 5%, and the
+passes over a received chunk 3%. Most of the rest is the neighbour.
 
 ## Wrong guesses
 

@@ -3,6 +3,7 @@
 #include "base/log.h"
 #include "base/try.h"
 #include "store/layer_merge.h"
+#include "store/merge_steps.h"
 #include "store/snapshots.h"
 
 namespace fhv::store {
@@ -281,6 +282,12 @@ bool Catalog::execute(const MergeRecord& record) {
   index_.store_changes(copy.content, copy.layers, copy.punches, record.changes, record.data_position);
   update_state(record.volume, copy);
   return true;
+}
+
+void Catalog::adopt_keys(VolumeId volume, KeyRun keys) {
+  Copy& copy = modify_copy(volume);
+  index_.adopt_keys(copy.content, std::move(keys));
+  update_state(volume, copy);
 }
 
 bool Catalog::execute(const DropRecord& record) {

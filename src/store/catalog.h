@@ -52,6 +52,9 @@ class Catalog {
   // precondition of Store. After any failure, the catalog must not be used.
   Status execute_record(LogRecord&& record, Position data_position);
 
+  // Has the effect of the MergeRecord from which `keys` was prepared. Precondition: ContentIndex::can_adopt_keys.
+  void adopt_keys(VolumeId volume, KeyRun keys);
+
   // Returns an empty copy if `volume` has none.
   const Copy& get_copy(VolumeId volume) const;
   std::unordered_map<VolumeId, Copy>& get_copies() { return copies_; }

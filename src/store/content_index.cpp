@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "store/log_record.h"
+#include "store/merge_steps.h"
 #include "store/packed_changes.h"
 #include "store/snapshots.h"
 
@@ -39,6 +40,10 @@ Extent make_extent(const Operation& operation, Sequence stamp, Position data_pos
     return {range, stamp, operation.type == Operation::Type::lose_extent ? Extent::kLost : Extent::kTombstone};
   const auto [base, version_stamp] = decode_descriptor(operation);
   return {range, version_stamp, base, std::max(stamp, version_stamp)};
+}
+
+KeyRange get_index_range(KeyKind kind, const KeyRun& keys) {
+  return {std::string(IndexKey(kind, {keys.copy}, keys.start)), std::string(IndexKey(kind, {keys.copy}, keys.end))};
 }
 
 // Each tombstone is looked up in every layer.
@@ -143,6 +148,21 @@ void ContentIndex::store_changes(ContentSummary& copy, Layers& layers, DeferredP
     }
     data_position += get_extent_size(operation);
   }
+}
+
+bool ContentIndex::can_adopt_keys(const ContentSummary& copy, const KeyRun& keys) {
+  const bool is_unused =
+      keys.copy == copy.id && key_table_.is_range_unused(get_index_range(KeyKind::live_key, keys)) &&
+      (copy.deleted_key_count == 0 || key_table_.is_range_unused(get_index_range(KeyKind::deleted_key, keys)));
+  return key_table_.take_status() && is_unused;
+}
+
+void ContentIndex::adopt_keys(ContentSummary& copy, KeyRun keys) {
+  copy.highest_stamp = std::max(copy.highest_stamp, keys.highest_stamp);
+  copy.add_key_bytes(keys.key_bytes);
+  values_.invalidate_absent_keys();
+  const KeyRange range = get_index_range(KeyKind::live_key, keys);
+  key_table_.adopt_entries(range, std::move(keys.entries));
 }
 
 // The keys of a transfer are sorted and nearly all new, so one seek replaces a lookup of each.

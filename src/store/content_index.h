@@ -5,6 +5,8 @@
 
 namespace fhv::store {
 
+struct KeyRun;
+
 // The keys and extents of all copies. Deleted keys are stored apart from live ones, so that scans do not meet them,
 // and every deletion is also queued in stamp order, so that removing tombstones needs no scan of the content.
 //
@@ -35,6 +37,10 @@ class ContentIndex {
   // The same for each of `changes`, whose extent data is contiguous from `data_position` on.
   void store_changes(ContentSummary& copy, Layers& layers, DeferredPunches& punches, std::span<const Change> changes,
                      Position data_position);
+  // True if `keys` was prepared for `copy`, which has no live or deleted key in its range. False after an error.
+  bool can_adopt_keys(const ContentSummary& copy, const KeyRun& keys);
+  // Has the effect of store_changes for the changes of `keys`. Precondition: can_adopt_keys(copy, keys).
+  void adopt_keys(ContentSummary& copy, KeyRun keys);
   // Removes a bounded number of the tombstones that are stamped at or below `horizon` and hide nothing in `layers`.
   void remove_tombstones(ContentSummary& copy, const Layers& layers, Sequence horizon);
   void queue_tombstone(ContentSummary& copy, const Operation& operation, Sequence stamp);

@@ -4,10 +4,12 @@
 
 #include "base/log.h"
 #include "base/try.h"
+#include "io/background.h"
 #include "store/change_scan.h"
 #include "store/extent_reader.h"
 #include "store/index_salvage.h"
 #include "store/key_scanner.h"
+#include "store/merge_steps.h"
 #include "store/packed_changes.h"
 #include "store/reclaimer.h"
 #include "store/recovery.h"
@@ -18,23 +20,7 @@
 namespace fhv::store {
 namespace {
 
-// A merge is logged and applied in steps of this size, which bounds the delay of other requests and their syncs.
-constexpr std::size_t kMergeStepChanges = 256;
-constexpr std::size_t kMergeStepBytes = 128 * kKiB;
 constexpr Duration kFullMergeRetryInterval = 100ms;
-
-// Removes the changes of one step from `changes`, and advances `data_position` past their extent data.
-MergeRecord take_merge_step(VolumeId volume, std::span<Change>& changes, Position& data_position) {
-  MergeRecord record{volume, {}, data_position};
-  record.changes.reserve(std::min(changes.size(), kMergeStepChanges));
-  for (std::size_t size = 0; !changes.empty() && record.changes.size() < kMergeStepChanges && size < kMergeStepBytes;
-       changes = changes.subspan(1)) {
-    size += get_payload_size(changes.front().operation);
-    data_position += get_extent_size(changes.front().operation);
-    record.changes.push_back(std::move(changes.front()));
-  }
-  return record;
-}
 
 template <typename T>
 Task<T> await_future(Future<T> future) {
@@ -368,24 +354,55 @@ class DiskStore final : public Store {
       FHV_TRY_VALUE(co_return, written, co_await write);
       pin.emplace(std::move(written));
     }
-    Position data_position = pin ? pin->get_range().position : streams_->get_bulk().get_end();
+    const Position data_position = pin ? pin->get_range().position : streams_->get_bulk().get_end();
+    const bool uses_worker = has_many_keys(changes);
+    std::vector<MergeStep> steps;
+    if (uses_worker) {
+      auto prepare_steps = [=, copy = catalog_.get_copy(volume).content.id, changes = std::move(changes)]() mutable {
+        std::vector<MergeStep> prepared = split_merge(volume, std::move(changes), data_position);
+        for (MergeStep& step : prepared) {
+          prepare_merge_step(step, copy);
+          yield_cpu_periodically();
+        }
+        return prepared;
+      };
+      steps = co_await worker_.run(std::move(prepare_steps), io_class);
+    } else {
+      steps = split_merge(volume, std::move(changes), data_position);
+    }
     // Merges take turns, so that one pass of the event loop has one step, however many are in progress.
     const Future<Done> finished, previous = std::exchange(last_merge_, finished);
     if (!previous.is_ready()) {
       co_await previous;
       co_await sleep_for(0s);
     }
-    for (std::span<Change> remaining = changes; !remaining.empty();) {
-      MergeRecord record = take_merge_step(volume, remaining, data_position);
-      co_await checkpointer_->wait_for_capacity();
-      co_await loader_->load_merged_entries(volume, record.changes);
+    for (MergeStep& step : steps) {
+      co_await run_merge_step(volume, step, *token);
       if (token->is_discarded) break;
-      modify(std::move(record));
-      if (!remaining.empty()) co_await sleep_for(0s);
+      if (&step != &steps.back()) co_await sleep_for(0s);
     }
     finished.set_value({});
     checkpointer_->record_activity();
+    // Freeing the changes takes milliseconds.
+    if (uses_worker) std::ignore = run_background_job([steps = std::move(steps)]() mutable { steps.clear(); });
     co_return Status();
+  }
+
+  Task<> run_merge_step(VolumeId volume, MergeStep& step, const MergeToken& token) {
+    co_await checkpointer_->wait_for_capacity();
+    bool adopts_keys = false;
+    if (step.keys) {
+      co_await loader_->load_entries(
+          [&] { adopts_keys = index_.can_adopt_keys(catalog_.get_copy(volume).content, *step.keys); });
+    }
+    if (!adopts_keys) co_await loader_->load_merged_entries(volume, step.get_changes());
+    if (token.is_discarded) co_return;
+    if (step.encoded_record.empty()) step.encoded_record = encode_chain(step.record);
+    const Position position = streams_->get_log().write_encoded_record(step.encoded_record);
+    if (!adopts_keys) co_return execute(std::move(step.record), position);
+    ++modification_count_;
+    catalog_.adopt_keys(volume, std::move(*step.keys));
+    checkpointer_->record_activity();
   }
 
   Task<Result<PackedChanges>> read_planned_changes(Result<ChangePlan> plan, IoClass io_class) {

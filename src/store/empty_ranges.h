@@ -36,6 +36,12 @@ class EmptyRanges {
     add_range(std::string(key) + '\0', std::move(removed.key()));
   }
 
+  // Call it if any keys in [start, end) become live.
+  void remove_range(std::string_view start, std::string_view end) {
+    auto range = starts_by_end_.upper_bound(start);
+    while (range != starts_by_end_.end() && range->second < end) range = starts_by_end_.erase(range);
+  }
+
  private:
   static constexpr std::size_t kMaxRangeCount = 4096;
 

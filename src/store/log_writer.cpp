@@ -38,7 +38,7 @@ void LogWriter::DuplicateQueue::write_batch(LogWriter& log, Position limit, bool
 LogWriter::LogWriter(SegmentFiles& files, DiskScheduler& scheduler, Options options)
     : StreamWriter(files, scheduler, std::move(options)), salt_(files.get_layout().salt), last_record_end_(get_end()) {}
 
-Position LogWriter::write_record(const LogRecord& record, std::span<const Bytes> data) {
+Position LogWriter::write_encoded_record(const ByteChain& encoded, std::span<const Bytes> data) {
   // A duplicate makes recovery accept its record, so the record's extent data must be durable by then.
   const Position durable_end = get_durable_end();
   if (near_queue_.has_record_before(durable_end)) near_queue_.write_batch(*this, durable_end, /*covers_padding=*/true);
@@ -48,7 +48,6 @@ Position LogWriter::write_record(const LogRecord& record, std::span<const Bytes>
   }
 
   const Position start = get_end();
-  const ByteChain encoded = encode_chain(record);
   const auto size = static_cast<std::uint32_t>(get_total_size(encoded));
   append(view_object(RecordHeader{.encoded_size = size}));
   for (const Bytes& part : encoded) append(part.view());

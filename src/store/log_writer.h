@@ -12,7 +12,10 @@ class LogWriter final : public StreamWriter {
   LogWriter(SegmentFiles& files, DiskScheduler& scheduler, Options options);
 
   // `data` is the extent data of an AppendRecord. Returns its position.
-  Position write_record(const LogRecord& record, std::span<const Bytes> data = {});
+  Position write_record(const LogRecord& record, std::span<const Bytes> data = {}) {
+    return write_encoded_record(encode_chain(record), data);
+  }
+  Position write_encoded_record(const ByteChain& encoded, std::span<const Bytes> data = {});
 
  private:
   // The records that are still to be repeated, in log order.

@@ -193,6 +193,11 @@ std::optional<std::string_view> Table::find_value(std::string_view key) {
   return is_found.value_or(false) ? std::optional<std::string_view>(database_value_) : std::nullopt;
 }
 
+bool Table::is_range_unused(const KeyRange& range) {
+  const WriteBuffer::Entry* entry = active_->find_lower_bound(range.start).get_entry();
+  return (entry == nullptr || entry->key >= range.end) && !Cursor(*this, range).is_valid();
+}
+
 std::shared_ptr<const WriteBuffer> Table::freeze() {
   skipped_count_ = 0;
   frozen_ = std::exchange(active_, std::make_shared<WriteBuffer>());

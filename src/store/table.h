@@ -101,6 +101,13 @@ class Table {
     empty_ranges_.remove_key(key);
   }
   void delete_key(std::string_view key) { active_->delete_key(key); }
+  // True if no key in `range` is live, or has been deleted since the last call to freeze.
+  bool is_range_unused(const KeyRange& range);
+  // Precondition: the keys of `entries` are in `range`, and is_range_unused(range).
+  void adopt_entries(const KeyRange& range, std::unique_ptr<WriteBuffer> entries) {
+    active_->adopt_entries(std::move(entries));
+    empty_ranges_.remove_range(range.start, range.end);
+  }
   // Takes effect at the next checkpoint. Precondition: `range` is never read or written again.
   void discard_range(KeyRange range) { active_->delete_range(std::move(range)); }
   // Returns the first database error since the last call.

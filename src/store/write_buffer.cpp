@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <bit>
-#include <span>
 #include <utility>
 
 namespace fhv::store {
@@ -75,6 +74,14 @@ struct WriteBuffer::Node {
     std::shift_right(slots.begin() + index, slots.begin() + ++count, 1);
     slots[index] = slot;
   }
+
+  // `child`, whose lowest key is that of `slot`, follows children[index].
+  void insert_child(std::size_t index, Node& child, const Slot& slot) {
+    child.next = std::exchange(children[index]->next, &child);
+    insert_slot(index, slot);
+    std::shift_right(children + index + 1, children + count + 1, 1);
+    children[index + 1] = &child;
+  }
 };
 
 WriteBuffer::Iterator::Iterator(const Node* leaf, std::size_t slot) : leaf_(leaf), slot_(slot) {
@@ -120,16 +127,13 @@ void WriteBuffer::put_value(std::string_view key, std::string_view value, std::s
 // Full nodes are split on the way down, so the parent of each has a free slot.
 WriteBuffer::Entry& WriteBuffer::find_or_add_entry(std::string_view key) {
   if (root_ == nullptr) root_ = create_node(/*is_leaf=*/true);
-  if (root_->count == kSlotCount) {
-    Node* parent = create_node(/*is_leaf=*/false);
-    parent->children[0] = std::exchange(root_, parent);
-  }
+  if (root_->count == kSlotCount) add_root();
   const Probe probe{key};
   Node* node = last_leaf_ != nullptr && last_leaf_->can_take(probe) ? last_leaf_ : root_;
   std::size_t index = node->find_index(probe);
   while (node->children != nullptr) {
     if (node->children[index]->count == kSlotCount) {
-      split_child(*node, index);
+      split_child(*node, index, kSlotCount / 2);
     } else {
       node = node->children[index];
     }
@@ -144,21 +148,61 @@ WriteBuffer::Entry& WriteBuffer::find_or_add_entry(std::string_view key) {
   return *entry;
 }
 
-void WriteBuffer::split_child(Node& parent, std::size_t index) {
-  constexpr std::size_t kKeptCount = kSlotCount / 2;
+void WriteBuffer::adopt_entries(std::unique_ptr<WriteBuffer> other) {
+  Node* leaf = other->root_;
+  while (leaf->children != nullptr) leaf = leaf->children[0];
+  while (leaf != nullptr) insert_leaf(*std::exchange(leaf, std::exchange(leaf->next, nullptr)));
+  byte_count_ += other->byte_count_;
+  deletion_count_ += other->deletion_count_;
+  adopted_buffers_.push_back(std::move(other));
+}
+
+void WriteBuffer::insert_leaf(Node& leaf) {
+  if (root_ == nullptr) {
+    root_ = &leaf;
+    return;
+  }
+  if (root_->children == nullptr || root_->count == kSlotCount) add_root();
+  const Probe probe{leaf.slots[0].entry->key, leaf.slots[0].head};
+  Node* parent = root_;
+  std::size_t index = parent->find_index(probe);
+  while (parent->children[index]->children != nullptr) {
+    if (parent->children[index]->count == kSlotCount) {
+      split_child(*parent, index, kSlotCount / 2);
+    } else {
+      parent = parent->children[index];
+    }
+    index = parent->find_index(probe);
+  }
+  Node& left = *parent->children[index];
+  const std::size_t lower_count = left.find_index(probe);
+  if (lower_count == 0) {
+    // Only the first leaf can lack a lower key.
+    std::swap(left.slots, leaf.slots);
+    std::swap(left.count, leaf.count);
+  } else if (lower_count < left.count) {
+    split_child(*parent, index, lower_count);
+    return insert_leaf(leaf);
+  }
+  parent->insert_child(index, leaf, leaf.slots[0]);
+}
+
+void WriteBuffer::add_root() {
+  Node* parent = create_node(/*is_leaf=*/false);
+  parent->children[0] = std::exchange(root_, parent);
+}
+
+void WriteBuffer::split_child(Node& parent, std::size_t index, std::size_t kept_count) {
   Node& left = *parent.children[index];
   const bool is_leaf = left.children == nullptr;
   Node& right = *create_node(is_leaf);
   // An inner node's middle slot moves to the parent, and a leaf's is copied there.
-  const std::size_t first_moved = is_leaf ? kKeptCount : kKeptCount + 1;
-  std::ranges::copy(std::span(left.slots).subspan(first_moved), right.slots.begin());
-  if (!is_leaf) std::copy(left.children + first_moved, left.children + kSlotCount + 1, right.children);
-  right.count = kSlotCount - first_moved;
-  right.next = std::exchange(left.next, &right);
-  left.count = kKeptCount;
-  parent.insert_slot(index, left.slots[kKeptCount]);
-  std::shift_right(parent.children + index + 1, parent.children + parent.count + 1, 1);
-  parent.children[index + 1] = &right;
+  const std::size_t first_moved = is_leaf ? kept_count : kept_count + 1;
+  std::copy(left.slots.begin() + first_moved, left.slots.begin() + left.count, right.slots.begin());
+  if (!is_leaf) std::copy(left.children + first_moved, left.children + left.count + 1, right.children);
+  right.count = left.count - first_moved;
+  left.count = kept_count;
+  parent.insert_child(index, right, left.slots[kept_count]);
 }
 
 WriteBuffer::Node* WriteBuffer::create_node(bool is_leaf) {

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <cstdint>
+#include <memory>
 #include <memory_resource>
 #include <string>
 #include <vector>
@@ -56,6 +57,9 @@ class WriteBuffer {
     ++deletion_count_;
   }
   void delete_range(KeyRange range) { deleted_ranges_.push_back(std::move(range)); }
+  // Takes the entries of `other` by linking its leaves, and so touches only the first key of each. Precondition:
+  // `other` has entries and no deleted range, and this buffer has no entry from its first key to its last.
+  void adopt_entries(std::unique_ptr<WriteBuffer> other);
 
   const std::vector<KeyRange>& get_deleted_ranges() const { return deleted_ranges_; }
   std::uint64_t get_byte_count() const { return byte_count_; }
@@ -67,12 +71,15 @@ class WriteBuffer {
 
   const Node* find_leaf(const Probe& probe) const;
   Entry& find_or_add_entry(std::string_view key);
-  // Moves the upper half of the full `parent.children[index]` to a new node. Precondition: `parent` is not full.
-  void split_child(Node& parent, std::size_t index);
+  void insert_leaf(Node& leaf);
+  void add_root();
+  // Moves the slots of `parent.children[index]` from `kept_count` on to a new node. Precondition: `parent` is not full.
+  void split_child(Node& parent, std::size_t index, std::size_t kept_count);
   Node* create_node(bool is_leaf);
   void* allocate_bytes(std::size_t size, std::size_t alignment);
 
-  std::pmr::monotonic_buffer_resource arena_;  // Holds the nodes, entries, keys and values.
+  std::pmr::monotonic_buffer_resource arena_;                  // Holds the nodes, entries, keys and values.
+  std::vector<std::unique_ptr<WriteBuffer>> adopted_buffers_;  // For their arenas.
   Node* root_ = nullptr;
   Node* last_leaf_ = nullptr;  // Of the last change. A transfer's next key usually belongs there too.
   std::vector<KeyRange> deleted_ranges_;

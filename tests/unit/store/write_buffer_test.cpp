@@ -48,5 +48,39 @@ TEST(WriteBuffer, AgreesWithAnOrderedMap) {
   EXPECT_EQ(next.get_entry(), nullptr);
 }
 
+TEST(WriteBuffer, AdoptsEntriesBeforeBetweenAndAfterItsOwn) {
+  const auto format_key = [](std::uint64_t number) { return std::to_string(10'000'000 + number); };
+  for (std::uint64_t seed = 0; seed < 20; ++seed) {
+    std::mt19937_64 random(seed);
+    WriteBuffer buffer;
+    std::map<std::uint64_t, std::string> expected;
+    for (int step = 0; step < 30 * static_cast<int>(seed) + 3; ++step) {
+      const std::uint64_t first = random() % 100'000;
+      const std::string value = std::to_string(step);
+      if (expected.contains(first) || random() % 3 == 0) {
+        buffer.put_value(format_key(first), value, " is rewritten");
+        expected[first] = value + " is rewritten";
+        continue;
+      }
+      auto other = std::make_unique<WriteBuffer>();
+      for (std::uint64_t number = first, end = first + 1 + random() % 700; number < end; ++number) {
+        if (!expected.emplace(number, value).second) break;
+        other->put_value(format_key(number), value, {});
+      }
+      const std::uint64_t min_byte_count = buffer.get_byte_count() + other->get_byte_count();
+      buffer.adopt_entries(std::move(other));
+      ASSERT_GE(buffer.get_byte_count(), min_byte_count);
+    }
+    WriteBuffer::Iterator next = buffer.find_lower_bound({});
+    for (const auto& [number, value] : expected) {
+      ASSERT_NE(next.get_entry(), nullptr);
+      ASSERT_EQ(buffer.find_entry(format_key(number)), next.get_entry());
+      ASSERT_EQ(next.get_entry()->get_value(), value);
+      next.advance();
+    }
+    EXPECT_EQ(next.get_entry(), nullptr);
+  }
+}
+
 }  // namespace
 }  // namespace fhv::store
