@@ -38,6 +38,7 @@ release: how it showed, its cause, its fix and its test. An entry describes the 
 - [Draining a rack in which one volume holds most of the data](decisions/huge-volume-drain.md)
 - [Interrupted seeds](decisions/interrupted-seeds.md)
 - [When a repair starts](decisions/repair-start.md)
+- [Evening out the receivers of a repair](decisions/witness-balance.md)
 
 ### Transfers
 

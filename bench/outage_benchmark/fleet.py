@@ -32,7 +32,8 @@ def select_names(entries: dict[str, Document], roles: Collection[str], node_name
 
 
 def is_balancer_move(history_entry: Document) -> bool:
-    return (history_entry["cause"], history_entry["initiator"]) == ("move", "sender balance")
+    return (history_entry["cause"], history_entry["initiator"]) in {("move", "sender balance"),
+                                                                    ("witness_change", "witness balance")}
 
 
 class LoadedFleet:

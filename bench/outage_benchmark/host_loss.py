@@ -53,15 +53,15 @@ class FailingHost:
         link_rate = self.fleet.options.link_rate
         return round(8 * byte_count / link_rate, 2) if link_rate else None
 
-    def compute_sender_limit(self) -> float | None:
-        """Returns the seconds in which the host with the most surviving copies sends them."""
-        sent_bytes = dict.fromkeys(self.links.values(), 0)
+    def compute_link_limit(self, is_sender: bool) -> float | None:
+        """Returns the seconds in which the busiest host sends its surviving copies, or receives them as a witness."""
+        link_bytes = dict.fromkeys(self.links.values(), 0)
         for entry in self.entries.values():
             for role, other_role in (COPY_ROLES, COPY_ROLES[::-1]):
                 if entry[role] in self.node_names:
-                    sent_bytes[self.links[entry[other_role]]] += entry["allocated_bytes"]
+                    link_bytes[self.links[entry[other_role if is_sender else "witness"]]] += entry["allocated_bytes"]
         link_rate = self.fleet.options.link_rate
-        return round(8 * max(sent_bytes.values()) / link_rate, 2) if link_rate else None
+        return round(8 * max(link_bytes.values()) / link_rate, 2) if link_rate else None
 
     def start_outage(self) -> float:
         log_progress(f"Stopping {', '.join(self.node_names)}")
@@ -93,6 +93,7 @@ def run_host_loss(fleet: LoadedFleet) -> Document:
     host = FailingHost(fleet)
     fleet.set_load(1)
     before = measure_interval(fleet.options.window)
+    host.entries = fleet.cluster.scan_volumes()  # The orchestrator balances the fleet meanwhile.
     repair_seconds = host.wait_for_repair(host.start_outage())
     during = before[1], time.monotonic_ns()
     fleet.cluster.erase_nodes(host.node_names)
@@ -102,7 +103,8 @@ def run_host_loss(fleet: LoadedFleet) -> Document:
     return {"repair_seconds": repair_seconds, "lost_bytes": lost_bytes,
             "roofline_seconds": host.compute_roofline(lost_bytes, host.node_names),
             "largest_volume_seconds": host.compute_largest_volume_limit(),
-            "sender_limit_seconds": host.compute_sender_limit(),
+            "sender_limit_seconds": host.compute_link_limit(is_sender=True),
+            "receiver_limit_seconds": host.compute_link_limit(is_sender=False),
             "unrelated_latency_ms": {"before": fleet.summarize_latencies(unrelated_names, before),
                                      "during": fleet.summarize_latencies(unrelated_names, during)}}
 

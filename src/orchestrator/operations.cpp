@@ -12,6 +12,7 @@
 #include "fleet/volumes.h"
 #include "io/partial_effect.h"
 #include "orchestrator/draining_peers.h"
+#include "orchestrator/witness_plan.h"
 
 namespace fhv {
 namespace {
@@ -420,6 +421,7 @@ Task<> run_orchestrator(Reconciler& reconciler) {
       // Between scans, only the end of one of its own moves can give the balance more to do.
       if (get_time() >= balance_time && (is_full_scan || is_balancing))
         is_balancing = plan_sender_balance(planner, recent_moves.list_volumes());
+      if (get_time() >= balance_time && is_full_scan) plan_witness_balance(planner);
     });
     reconciler.send_actions();
     co_await reconciler.wait_for_pass();

@@ -204,6 +204,7 @@ std::optional<Relocation> Planner::choose_relocation(const VolumeView& volume, c
     request.copy_name = result.owner;
     request.other_member_name = result.mirror;
     request.excluded_name = excluded_name;
+    if (role == Role::witness) request.limits.scope = limits.scope;
     request.limits.max_sharing_cost =
         limits.max_sharing_cost - topology.get_sharing_cost({.owner = result.owner, .mirror = result.mirror});
     return placement_.choose_node(request);
