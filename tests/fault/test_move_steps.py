@@ -32,7 +32,8 @@ PARTIES = {
 
 
 def test_every_step_of_the_node_is_listed():
-    sources = "".join(path.read_text() for path in (REPOSITORY / "src/node").glob("*.cpp"))
+    paths = [path for path in (REPOSITORY / "src/node").rglob("*.cpp") if path.parent.name != "offload"]
+    sources = "".join(path.read_text() for path in paths)
     assert set(re.findall(r'observe_step\("(\w+)"\)', sources)) == {*STEPS, *SLICE_STEPS}
 
 
