@@ -3,6 +3,7 @@
 #include "io/task_pool.h"
 #include "node/handlers/handlers.h"
 #include "node/roles/owner_role.h"
+#include "node/roles/owner_work.h"
 
 namespace fhv {
 namespace {
@@ -144,6 +145,7 @@ Task<> ShareReserver::run_polls() {
   const auto needs_poll = [&](std::uint64_t amount, std::uint64_t rate) {
     return rate != 0 && 2 * static_cast<double>(amount) > static_cast<double>(rate) * (interval / 1.0s);
   };
+  LocalVolume root(volume_);
   std::uint64_t reserved_count = 0;
   const auto subtract_shares = [&](std::uint64_t limit, std::uint64_t rate) {
     return std::max(limit - std::min(limit, reserved_count * rate), rate);
@@ -153,7 +155,7 @@ Task<> ShareReserver::run_polls() {
     const bool is_busy = needs_poll(request_count_, share.iops) || needs_poll(byte_count_, share.bandwidth);
     std::vector<Task<Status>> polls;
     for (std::uint32_t index = 1; is_busy && index < shard_count; ++index) {
-      if (!reporting_indexes_.contains(index)) polls.push_back(poll_shard(index, reserved_count));
+      if (!reporting_indexes_.contains(index)) polls.push_back(poll_shard(root, index, reserved_count));
     }
     request_count_ = byte_count_ = reserved_count = 0;
     reporting_indexes_.clear();
@@ -165,16 +167,16 @@ Task<> ShareReserver::run_polls() {
   is_running_ = false;
 }
 
-Task<Status> ShareReserver::poll_shard(std::uint32_t index, std::uint64_t& reserved_count) {
-  const std::optional<bool> is_unused = co_await await_with_timeout(confirm_share_unused(index), kPollTimeout);
+Task<Status> ShareReserver::poll_shard(VolumeClient& root, std::uint32_t index, std::uint64_t& reserved_count) {
+  const std::optional<bool> is_unused = co_await await_with_timeout(confirm_share_unused(root, index), kPollTimeout);
   if (!is_unused.value_or(false)) ++reserved_count;
   co_return Status();
 }
 
-Task<bool> ShareReserver::confirm_share_unused(std::uint32_t index) {
-  const Configuration& root = volume_.get_configuration();
-  const ChargeLimitsRequest poll{get_shard_id(root.volume, root.properties, index)};
-  const Result<std::shared_ptr<VolumeClient>> shard = co_await root_.open_shard(poll.volume);
+Task<bool> ShareReserver::confirm_share_unused(VolumeClient& root, std::uint32_t index) {
+  const Configuration& configuration = root.get_configuration();
+  const ChargeLimitsRequest poll{get_shard_id(configuration.volume, configuration.properties, index)};
+  const Result<std::shared_ptr<VolumeClient>> shard = co_await root.open_shard(poll.volume);
   if (!shard) co_return false;
   const auto call_owner = [&] {
     return volume_.get_node().transport.call((*shard)->get_configuration().owner.name, poll, kRootCall);

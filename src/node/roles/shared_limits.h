@@ -4,13 +4,13 @@
 
 #include <set>
 
-#include "node/roles/owner_work.h"
 #include "protocol/limit_messages.h"
 #include "replication/owner_pipeline.h"
 
 namespace fhv {
 
 class Volume;
+class VolumeClient;
 struct HandlerContext;
 
 // Reports what the owner of a further shard has served to the root, and delays its next requests as the root answers.
@@ -50,13 +50,12 @@ class ShareReserver {
 
  private:
   Task<> run_polls();
-  Task<Status> poll_shard(std::uint32_t index, std::uint64_t& reserved_count);
+  Task<Status> poll_shard(VolumeClient& root, std::uint32_t index, std::uint64_t& reserved_count);
   // Yields true only if the shard's owner answers that it does not use its share.
-  Task<bool> confirm_share_unused(std::uint32_t index);
+  Task<bool> confirm_share_unused(VolumeClient& root, std::uint32_t index);
 
   Volume& volume_;
   OwnerPipeline& pipeline_;
-  LocalVolume root_{volume_};
   // Since the previous poll.
   std::uint64_t request_count_ = 0, byte_count_ = 0;
   std::set<std::uint32_t> reporting_indexes_;
