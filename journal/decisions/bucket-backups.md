@@ -42,3 +42,14 @@ Requests overlap, so the changes of one key must commute. A new current version 
   resume the old ranges of a log. A delay of some days would conflict with an unchanged source later. The pause is a setting, which the gateway removes at the first write.
 - **Readers do not block an import**, unlike a disk's. S3 clients hold no state, and one health check would otherwise stop the backups.
 - A policy names its bucket, and a gateway refuses every request if it cannot apply a setting. An import under another name therefore drops the policy.
+
+## Speed
+
+`bench/standby bucket --nodes 3`, on loopback and tmpfs, on 32 shared vCPUs. 1% of the objects were put again, spread over all keys.
+
+| objects | load average | full export | increment | share | full import | increment |
+|---|---|---|---|---|---|---|
+| 100,000 of 8 KiB | 130 | 5.4, 5.5, 5.7 s | 75, 94, 100 ms | 1.7% | 2.1, 2.3, 2.4 s | 0.20, 0.21, 0.28 s |
+| A million of 100 bytes | 307 | 3.7, 4.1, 4.2 s | 0.70, 0.74, 0.98 s | 17 to 26% | 2.6, 2.7, 2.8 s | 0.35, 0.42, 0.51 s |
+
+The second misses the target of 5%. It was not profiled, but it runs the same scan of stamps as [a tree's](tree-backups.md).

@@ -28,13 +28,17 @@ does not contain. The comparison stays strict, and the manual says to mount the 
 
 **A missed target.** After 1% of a million files of 100 bytes were rewritten, the increment's export took 1.2 s, which is 37% of the full one's
 3.2 s and not 5%. The guess was that the stamps make the cost follow the change. They do so only per file of the index: the filter skips a file whose highest
-stamp is old, and scans any other. The time fits a scan of all 4 million keys at 0.3 µs each; it was not profiled. The floor is about 30 ms, 1% of the full export.
-With 100,000 files of 8 KiB, whose data dominates, it is 2%. Neither remedy was built:
+stamp is old, and scans any other. A later run at a load average of 115 took 2.7 s of 6.1 s, and showed the cause. A compaction had merged the changes into all ten files of the
+index's last level, so the owner read 350 MB through RocksDB's iterator, while the exporter used 0.1 s of CPU time. The profile is flat, with `memcmp` at 10%.
+The floor is about 30 ms, 1% of the full export.
+With 100,000 files of 8 KiB, whose data dominates, it is 2%. No remedy was built:
 
 | remedy | estimate |
 |---|---|
 | A highest stamp per block of the index | Names and positions would be skipped, but a block of 8 KiB holds over 50 inodes or contents, so about half of those blocks have a change. Not 5% |
 | A second index by stamp | Meets the target, and adds an entry to every write of a key, on the path of all tenants and moves |
+| Each file lists its newest 2% of keys in a property | Costs only compactions and about half the memory of the Bloom filter. The 30,000 lookups would take about 150 ms, which is near 5% |
+| Read the keys of the snapshot's layer | It has exactly the overwritten and deleted keys, but none of the new ones |
 
 ## The scheduled backup
 
@@ -42,8 +46,13 @@ The base of an increment is the standby's latest snapshot whose id the source ha
 snapshot but the base looked simplest, but a second runner could then delete the snapshot that the first is committing. Only earlier ones are
 deleted (R42). A later one, left by a failed attempt, is sent first, so a volume that keeps failing holds two snapshots and not one per pass.
 
-An unchanged volume costs three reads and no write: two catalogs, and one list of changes since the base for each shard.
-A pass over 10,000 took 3.3 to 3.8 s. Transfers are limited to four, but have no lower priority than tenants, and their effect on those was not measured.
+An unchanged volume costs four reads and no write: two catalogs, and for each shard one list of changes since the base on each side.
+A pass over 10,000 took 28, 30 and 32 s at a load average of 143. Before it listed the standby's changes, it took 3.3 to 3.8 s on a much less busy machine; the two were not alternated.
+
+**Transfers do not yield to tenants.** They are limited to four, and have a tenant's priority. `bench/standby tenant --nodes 3 --files 2000 --file-size 1048576` puts 4 KiB on four connections
+beside the full backup of a bucket with the same owner. At a load average of 136, with both clusters on that machine, the tenant went from 3,800 to 4,800 puts a second to 1,600 to 2,300, and its
+p99 from 6.5 to 6.9 ms to 9.8 to 15 ms. That does not separate the owner's queue from the shared cores. A smaller window than 32 MiB would slow a distant standby, and a
+background class for reads would have to reach the owner's loop, its disk and its link. Neither was built.
 
 ## Access keys
 

@@ -330,6 +330,35 @@ def test_increments_interrupt_splits_and_outlast_a_failover(create_cluster):
     assert bucket.describe_copy() == describe_bucket(bucket.client, bucket.name)
 
 
+def test_standby_without_a_gateway_frees_replaced_objects(create_cluster):
+    source, standby = create_cluster(3), create_cluster(3)
+    source.run("volume", "create", "bucket", "--kind", "bucket", "--shard-size", MIB)
+    client = S3Endpoint(source).create_client(source.run_json("key", "create", "--volume", "bucket"))
+
+    def replace_object(size):
+        """Returns the bytes that the standby's shards then hold."""
+        client.put_object(Bucket="bucket", Key="object", Body=os.urandom(size))
+        source.run("backup", "run", "--to-cluster", standby.directory, "--once", "--keep", 1)
+        return sum(shard["allocated_bytes"] for shard in standby.get_volume("bucket")["shards"])
+
+    assert replace_object(3 * MIB) >= 3 * MIB
+    wait_until(lambda: replace_object(10) < MIB, "an import to free the first object", timeout=120, interval=1)
+
+
+def test_tenant_credential_exports_its_own_bucket_and_imports_nothing(sites):
+    bucket, other = CopiedBucket(sites, "--shard-size", MIB), CopiedBucket(sites)
+    modify_bucket(bucket.client, bucket.name, 1, count=30)
+    expected = bucket.export_new_snapshot()
+    other.export_new_snapshot()
+    directory = bucket.source.root / make_name("credential")
+    bucket.source.run("credential", "create", make_name("host"), "--volume", bucket.name, "--output", directory)
+    assert bucket.source.run("snapshot", "export", f"{bucket.name}@{bucket.snapshot_name}", "--cluster", directory,
+                             text=False, stderr=subprocess.DEVNULL).stdout == expected
+    for arguments in ["export", f"{other.name}@{other.snapshot_name}"], ["import", bucket.name]:
+        result = bucket.source.run("snapshot", *arguments, "--cluster", directory, expected_status=None)
+        assert result.returncode != 0 and "credential" in result.stderr and not result.stdout
+
+
 def test_clone_has_the_versions_of_its_snapshot_and_grants_no_access(sites):
     bucket = CopiedBucket(sites, "--shard-size", MIB, "--size", "1G")
     cluster, name = bucket.source, bucket.name
