@@ -77,6 +77,13 @@ def test_campaign_with_splitting_buckets(run_scenario, arguments):
     assert report["shard_counts"]["bucket"] > 6
 
 
+@pytest.mark.large
+def test_campaign_with_restores_of_a_split_bucket(run_scenario):
+    report = run_scenario("campaign --nodes 8 --racks 4 --drain-rack r0 --volumes 3 --split-buckets 1 --snapshots "
+                          "--rounds 2")
+    assert report["events"]["bucket_restore_done"] > 0
+
+
 @pytest.mark.parametrize("arguments", [
     pytest.param("--rounds 1 --faults kill freeze gateway_restart total_power_loss", id="small"),
     pytest.param("--rounds 2 --nodes 8 --racks 4 --drain-rack r0", id="large", marks=pytest.mark.large)])

@@ -1,85 +1,71 @@
-"""The load of `--bucket-snapshots`. S3 cannot read a snapshot, so each one is restored in order to read it."""
+"""Restores a split bucket to one of three snapshots, and compares all its objects after each command."""
 
-import itertools
+import contextlib
 import random
 import time
-from concurrent.futures import ThreadPoolExecutor
 
 from fault_suite.clients import BucketClient
-from fault_suite.history import OK, History, Operation
 from fault_suite.probed_commands import ProbedCommands
 from fault_suite.split_load import SPLIT_SHARD_SIZE
-from fault_suite.workload import COMMAND_TIMEOUT_SECONDS, create_volumes, repeat_until_acknowledged
+from fault_suite.tree_restores import make_files
+from fault_suite.workload import RECOVERY_TIMEOUT_SECONDS, RETRY_TIMEOUTS, create_volumes, repeat_until_success
 from harness import wait_until
 
-ROUND_KEY_COUNT = 8
-MAX_DEPENDENT_WRITE_COUNT = 200
+FILLER_COUNT = 8
+FILLER_SIZE = 32 << 10
+
+
+def make_objects(value):
+    """Each snapshot has more small objects than the previous one, so the ranges of no two have the same bounds."""
+    fillers = {f"own{value}/filler{index}": bytes([value]) * FILLER_SIZE for index in range(value * FILLER_COUNT)}
+    return {**make_files(value), **fillers}
 
 
 class BucketRestoreCycle:
-    """Each round writes new keys of a bucket that splits, since a restore would break their histories."""
-
     def __init__(self, workload):
         self.workload, self.name = workload, f"restored-bucket{workload.seed}"
+        self.generator = random.Random(f"{workload.seed}/bucket_restores")
         create_volumes(workload.cluster, [{"name": self.name, "kind": "bucket", "shard_size": SPLIT_SHARD_SIZE}])
         workload.transient_names.add(self.name)
-        self.writer = workload.add_bucket_client(BucketClient, "dependent", self.name)
-        self.reader = workload.add_bucket_client(BucketClient, "restored", self.name)
-        self.reader.history = History()
-        self.commands = ProbedCommands(workload, random.Random(f"{workload.seed}/{self.name}"))
-        self.first_snapshot = None
+        self.key = workload.cluster.run_json("key", "create", "--volume", self.name)
+        self.snapshots = {value: make_objects(value) for value in (1, 2, 3)}
+        for value, objects in self.snapshots.items():
+            self.use_bucket(lambda client: self.write_objects(client, objects))
+            repeat_until_success(workload.cluster, "snapshot", "create", f"{self.name}@{value}")
 
-    def write_keys(self, keys):
-        for key in keys:
-            repeat_until_acknowledged(lambda: self.writer.write(key))
+    def use_bucket(self, function):
+        client = self.workload.get_endpoint("bucket", RETRY_TIMEOUTS[-1]).create_client(self.key)
 
-    def create_snapshot(self, path, keys):
-        """Returns the start and the end of the command, or None if it has failed."""
-        with ThreadPoolExecutor(1) as executor:
-            start = time.monotonic()
-            creation = executor.submit(self.workload.record_command, "bucket_snapshot", "snapshot", "create", path)
-            for key in itertools.islice(itertools.cycle(keys), MAX_DEPENDENT_WRITE_COUNT):
-                if creation.done() or self.writer.write(key).outcome != OK:
-                    break
-            return creation.result() and (start, time.monotonic())
+        def try_function():
+            with contextlib.suppress(*BucketClient.error_types):
+                return [function(client)]
 
-    def check_snapshot(self, path, keys, interval):
-        """A probe would count as a client, and prevent the restore."""
-        wait_until(lambda: self.commands.run_command("bucket_restore", ["snapshot", "restore", path], lambda: None),
-                   f"the restore of {path}", COMMAND_TIMEOUT_SECONDS, 1)
-        values = {key: repeat_until_acknowledged(lambda: self.reader.read(key)).value for key in keys}
-        self.workload.history.operations.extend(
-            [Operation(path, "bucket", self.name, key, "read", value, *interval) for key, value in values.items()])
-        self.workload.history.add_event("snapshot", *interval, volume=self.name, path=path, values=values)
+        return wait_until(try_function, f"access to {self.name}", RECOVERY_TIMEOUT_SECONDS)[0]
 
-    def run_round(self, index):
-        path = f"{self.name}@s{index}"
-        keys = [str(index * ROUND_KEY_COUNT + offset) for offset in range(ROUND_KEY_COUNT)]
-        self.write_keys(keys)
-        interval = self.create_snapshot(path, keys)
-        self.write_keys(keys)
-        for key in keys:
-            repeat_until_acknowledged(lambda: self.writer.read(key, "read_final"))
-        if not interval:
-            return
-        self.check_snapshot(path, keys, interval)
-        if self.first_snapshot:
-            self.workload.record_command("bucket_snapshot_delete", "snapshot", "delete", path)
-        else:
-            self.first_snapshot = (path, keys, interval)
+    def list_keys(self, client):
+        return [entry["Key"] for entry in client.list_objects_v2(Bucket=self.name).get("Contents", [])]
 
-    def run_rounds(self):
-        for index in itertools.count():
-            self.run_round(index)
-            if self.workload.stop_requested.is_set():
-                return
+    def write_objects(self, client, objects):
+        for key in set(self.list_keys(client)) - set(objects):
+            client.delete_object(Bucket=self.name, Key=key)
+        for key, data in objects.items():
+            client.put_object(Bucket=self.name, Key=key, Body=data)
 
-    def read_back(self):
-        """The first snapshot has outlasted every fault and split."""
-        if self.first_snapshot:
-            self.check_snapshot(*self.first_snapshot)
-        return {}
+    def read_objects(self, client):
+        return {key: client.get_object(Bucket=self.name, Key=key)["Body"].read() for key in self.list_keys(client)}
 
-    def start(self):
-        self.workload.start_thread(self.run_rounds)
-        self.workload.final_steps.append(self.read_back)
+    def run_restores(self):
+        """No client probes meanwhile, since a restore waits until the requests have stopped."""
+        commands, possible_values = ProbedCommands(self.workload, self.generator), {max(self.snapshots)}
+        while not self.workload.stop_requested.wait(self.generator.uniform(0, 0.5)):
+            value, start = self.generator.choice(list(self.snapshots)), time.monotonic()
+            arguments = ["snapshot", "restore", f"{self.name}@{value}"]
+            is_done = commands.run_command("bucket_restore", arguments, probe=lambda: None)
+            possible_values = {value} if is_done else possible_values | {value}
+            objects = self.use_bucket(self.read_objects)
+            # The request of a command that did not succeed can arrive between two gets.
+            while not is_done and objects != (later_objects := self.use_bucket(self.read_objects)):
+                objects = later_objects
+            self.workload.history.add_event(
+                "restore", start, time.monotonic(), volume=self.name, possible_values=sorted(possible_values),
+                values=[value for value, expected in self.snapshots.items() if objects == expected])

@@ -1,4 +1,4 @@
-"""The load of `--snapshots`: snapshots of the disks and file trees, and restores of two further volumes.
+"""The load of `--snapshots`: snapshots of the disks and file trees, and restores of further volumes.
 
 Each key of a snapshot enters the history as a read that lasted as long as `fhv snapshot create`, whenever it is read.
 """
@@ -12,6 +12,7 @@ import time
 
 import nbd
 
+from fault_suite.bucket_restores import BucketRestoreCycle
 from fault_suite.clients import BlockClient, FileClient
 from fault_suite.history import FAILED, LOG_KEY, OK, History, Operation
 from fault_suite.probed_commands import ProbedCommands
@@ -189,6 +190,8 @@ def start_snapshot_load(workload):
     restore_cycle = RestoreCycle(workload)
     workload.start_thread(restore_cycle.run_restores)
     workload.start_thread(TreeRestoreCycle(workload).run_restores)
+    if workload.split_names:
+        workload.start_thread(BucketRestoreCycle(workload).run_restores)
     for volume in volumes:
         workload.start_thread(volume.run_commands)
         workload.start_thread(volume.run_dependent_writes)
