@@ -47,6 +47,7 @@ Rewinding revives state that other processes believe to be gone. Each of these h
 | A put, staged before the cut and written after it | It publishes holes. Its record is unchanged, so the difference does not show it | A pass over the expirations marks every staged blob |
 | `OpenShardBlob` for a blob staged after the cut | A leak | The highest freed id becomes the root's position |
 | A gateway's cached object, whose upload is completed again with other parts | It has the same blob and date, so the gateway serves the old bytes. A model-run review found this | That completion gets a new revision |
+| A slow get of such an object | It continues with the new parts, which have the same offsets | Each `ReadChunk` names the time of the completion |
 | `CompleteUpload` with an undone part list | Further parts reach its revision again | Each upload gets a new revision |
 
 The first plan discarded the staged blobs. A donor's stale copy of one that the recipient has published would then have released a live blob, so they are only marked.

@@ -117,7 +117,7 @@ Task<S3Result<Bytes>> ObjectReader::read_chunk(std::size_t max_length) {
 }
 
 Task<S3Result<Bytes>> ObjectReader::fetch_chunk(bucket::Segment segment) {
-  const bucket::ReadChunk command{info_.blob, segment, key_};
+  const bucket::ReadChunk command{info_.blob, segment, key_, info_.published_unix_ms};
   FHV_TRY_VALUE(co_return, chunk, co_await bucket_.execute(command, {}, Step::continuation));
   co_return std::move(chunk.data);
 }

@@ -260,6 +260,9 @@ Handled<ChunkReply> handle_command(Bucket& bucket, ReadChunk& command) {
   if (!blob || (blob->state != State::published && blob->state != State::retired)) {
     return std::unexpected(Outcome::blob_expired);
   }
+  if (blob->completed_unix_ms != 0 && command.published_unix_ms != 0 &&
+      blob->completed_unix_ms != command.published_unix_ms)
+    return std::unexpected(Outcome::blob_expired);
   if (auto valid = check_chunk(bucket, blob->range, command.segment); !valid) return std::unexpected(valid.error());
   const auto redirect = attach_or_redirect(bucket, {command.blob, command.segment.offset, command.segment.length});
   if (!redirect) return std::unexpected(redirect.error());

@@ -456,6 +456,9 @@ struct ReadChunk {
   BlobId blob = 0;
   Segment segment;
   std::string key;
+  // Of the object, or 0. A restore or an accepted loss lets an upload be completed again, with other bytes at the same
+  // offsets. The readers of its undone completion then get `blob_expired`.
+  std::uint64_t published_unix_ms = 0;
 };
 
 // Extends the lifetime of a staged or retired blob, or that which a published one has if it is retired soon.

@@ -230,15 +230,16 @@ struct BlobRecord {
   std::uint64_t expiry_ms = 0;      // Its entry in Table::expirations; 0 if it has none.
   std::uint64_t charged_bytes = 0;  // The quota that a staged blob or an upload holds.
   std::uint64_t retired_ms = 0;
-  std::string object_key;              // Of an upload, or of a blob in Table::transient_blobs.
-  std::uint64_t revision = 0;          // Of an upload.
-  std::uint64_t retained_bytes = 0;    // The overhead of a staged or retired blob.
-  std::uint64_t reader_expiry_ms = 0;  // The end of the first period of a reader's lease; 0 in the second.
-  std::uint64_t object_size = 0;       // Of a retired blob, whose range also covers unused parts.
-  Generation lease_generation = 0;     // An owner of release 0.4 extends the lease of another generation once.
-  std::vector<std::uint64_t> readers;  // That share the lease. 0 stands for any that will not release it.
-  bool is_fenced = false;              // A restore may have undone chunks of this staged blob, so it can only expire.
-  bool is_restored = false;            // A restore may have undone the completion of this upload.
+  std::string object_key;               // Of an upload, or of a blob in Table::transient_blobs.
+  std::uint64_t revision = 0;           // Of an upload.
+  std::uint64_t retained_bytes = 0;     // The overhead of a staged or retired blob.
+  std::uint64_t reader_expiry_ms = 0;   // The end of the first period of a reader's lease; 0 in the second.
+  std::uint64_t object_size = 0;        // Of a retired blob, whose range also covers unused parts.
+  Generation lease_generation = 0;      // An owner of release 0.4 extends the lease of another generation once.
+  std::vector<std::uint64_t> readers;   // That share the lease. 0 stands for any that will not release it.
+  bool is_fenced = false;               // A restore may have undone chunks of this staged blob, so it can only expire.
+  bool is_restored = false;             // A restore may have undone the completion of this upload.
+  std::uint64_t completed_unix_ms = 0;  // ObjectInfo::published_unix_ms of a completed upload, since release 0.5.
 };
 
 // A range of the root's extents that is a hole, because a data shard holds its bytes. Manifests and parts thus address

@@ -136,7 +136,6 @@ Handled<StoredReply> handle_command(Bucket& bucket, CompleteUpload& command) {
   const auto record = bucket.load<UploadRecord>(upload_key);
   const std::uint64_t start_ms = record ? record->created_unix_ms : bucket.get_unix_ms();
   bucket.delete_named_key(upload_key);
-  release_blob(bucket, command.upload, *upload, State::published, 0);
   queue_reclamation(bucket, State::part_index, {command.upload});
   apply_default_retention(bucket, command.attributes, command.sender_unix_ms);
   ObjectInfo info{.attributes = std::move(command.attributes),
@@ -145,12 +144,15 @@ Handled<StoredReply> handle_command(Bucket& bucket, CompleteUpload& command) {
                   .part_count = static_cast<std::uint32_t>(command.segments.size())};
   // A gateway can have cached an undone completion, which had the same blob and date. Other objects keep revision 0,
   // since a gateway of release 0.4 drops the field from Condition::if_unchanged.
-  if (upload->is_restored || bucket.get_transaction().get_loss_generation() != 0)
-    info.revision = make_range_shard_id(bucket.get_transaction());
+  const bool may_be_repeated = upload->is_restored || bucket.get_transaction().get_loss_generation() != 0;
+  if (may_be_repeated) info.revision = make_range_shard_id(bucket.get_transaction());
   bucket.store(make_key(Table::manifests, command.upload),
                ManifestRecord{.segments = std::move(command.segments), .part_digests = command.part_digests});
-  return publish_object(bucket, command.key, {.info = std::move(info)}, *replaced, start_ms,
-                        record ? record->copied_unix_ms : 0);
+  const StoredReply reply = publish_object(bucket, command.key, {.info = std::move(info)}, *replaced, start_ms,
+                                           record ? record->copied_unix_ms : 0);
+  if (may_be_repeated) upload->completed_unix_ms = bucket.get_state().object_clock.time_ms;
+  release_blob(bucket, command.upload, *upload, State::published, 0);
+  return reply;
 }
 
 Handled<NoReply> handle_command(Bucket& bucket, AbortUpload& command) {

@@ -37,6 +37,26 @@ TEST_F(BucketLoss, RootRefusesAnObjectWithoutItsManifest) {
   EXPECT_TRUE(is_corrupt(GetObject{"key"}));
 }
 
+TEST_F(BucketLoss, ReaderOfALostCompletionGetsNoBytesOfTheNextOne) {
+  const BlobId upload = execute_ok(CreateUpload{"key"}).reply.blob;
+  const std::vector<KeyValue> open_rows = bucket_.list_rows("a", "z");
+  const auto complete_upload = [&](char value) {
+    scheduler_.advance_time(1s);
+    put_part(upload, 1, 100, value);
+    execute_ok(CompleteUpload{"key", upload, 1, {{0, 100}}});
+    return ReadChunk{upload, {0, 100}, "key", execute_ok(GetObject{"key"}).reply.info.published_unix_ms};
+  };
+  const ReadChunk lost_read = complete_upload('a');
+  for (const KeyValue& row : bucket_.list_rows("a", "z"))
+    bucket_.apply_operation({.type = Operation::Type::delete_key, .key = row.key});
+  for (const KeyValue& row : open_rows)
+    bucket_.apply_operation({.type = Operation::Type::put_key, .key = row.key, .data = row.value});
+  Configuration& configuration = bucket_.edit_configuration();
+  configuration.reported_loss.accepted_generation = ++configuration.generation;
+  EXPECT_EQ(execute_ok(complete_upload('b')).data, make_data(100, 'b'));
+  EXPECT_EQ(get_outcome(lost_read), Outcome::blob_expired);
+}
+
 TEST_F(BucketLoss, KeysMustBeAddedAgain) {
   Configuration& configuration = bucket_.edit_configuration();
   configuration.properties.tenant = "acme";
