@@ -183,6 +183,11 @@ TEST_F(SimulatedFleet, MovePullsBehindTheCursorOfItsNewMirror) {
 
 TEST_F(SimulatedFleet, TwoOrchestratorsAdoptMovesOfKilledDrainAndCopyNothingTwice) {
   start_cluster(12, 4, 60);
+  std::size_t copy_count = 0;
+  for (const NodeEntry& node : get_rack("r0")) {
+    const NodeStatus status = scan().nodes.get_status(node.name).value();
+    copy_count += status.owner_count + status.mirror_count;
+  }
   auto drainer = cluster->create_caller("drainer");
   static_cast<void>(start_on(*drainer, drain_nodes(drainer->get_transport(), get_rack("r0"), 64 * kKiB, {})));
   cluster->simulator.run_for(100ms);
@@ -202,8 +207,10 @@ TEST_F(SimulatedFleet, TwoOrchestratorsAdoptMovesOfKilledDrainAndCopyNothingTwic
     }
   }
   for (const NodeView& node : view.nodes) sent_bytes += node.status->transfer_bytes_sent;
-  EXPECT_EQ(completed_ids, started_ids);
-  EXPECT_LT(sent_bytes, started_ids.size() * kDataSize * 11 / 10);
+  // The command spreads its moves over a second, so the orchestrators start the rest.
+  EXPECT_TRUE(std::ranges::includes(completed_ids, started_ids));
+  EXPECT_EQ(completed_ids.size(), copy_count);
+  EXPECT_LT(sent_bytes, copy_count * kDataSize * 11 / 10);
   expect_drained("r0");
 }
 
