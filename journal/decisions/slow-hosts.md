@@ -55,4 +55,7 @@ The first version named the host after 4.2 to 8.0 s, and the p99 afterwards was 
 times, so the floor is the drain itself, which fills the links. With 10 ms, four volumes were still handed to the slow host before its first wait began, and left it at the mark. The drain took 6.2 to 8.4 s
 instead of 1.7 s, which is the wait for the verdict.
 
+Three later pairs of runs, at a load average of 120 to 180 on 32 cores, alternated a delay of 10 ms with one of 1 µs. The ratios were 19.8, 13.7 and 11.8 with the slow disk, and 9.9, 21.0 and 10.7 without.
+So the slow disk's own part is again below the drain's noise, and nothing was changed for it. That load also delayed the mark to 42.5, 10.1 and 9.0 s.
+
 The wait first began at 4 ms and applied only to volumes that had been written in their generation, which let six through. Since a disk under 9 ms is not marked within the wait, that only delayed the drain.
