@@ -1,6 +1,8 @@
 """Snapshots of buckets, restored and then read through S3."""
 
+import concurrent.futures
 import os
+import threading
 
 import pytest
 
@@ -135,6 +137,37 @@ def test_upload_that_is_completed_again_after_a_restore_is_not_served_from_the_c
     complete_upload(os.urandom(OBJECT_SIZE))
     bucket.restore_snapshot("open")
     complete_upload(os.urandom(OBJECT_SIZE))
+
+
+def test_restore_is_refused_while_the_bucket_is_in_use_or_a_later_version_is_locked(endpoint):
+    cluster, bucket = endpoint.cluster, SplittingBucket(endpoint, "locked")
+    client, name = bucket.client, {"Bucket": "locked"}
+    client.put_bucket_versioning(**name, VersioningConfiguration={"Status": "Enabled"})
+    client.put_object_lock_configuration(**name, ObjectLockConfiguration={"ObjectLockEnabled": "Enabled"})
+    bucket.put_object("early", ObjectLockLegalHoldStatus="ON")
+    bucket.create_snapshot("s")
+    bucket.put_random_objects(60)
+    bucket.put_object("late", ObjectLockLegalHoldStatus="ON")
+    is_stopped = threading.Event()
+
+    def send_requests():
+        while not is_stopped.wait(0.05):
+            client.head_object(**name, Key="early")
+
+    with concurrent.futures.ThreadPoolExecutor(1) as executor:
+        requests = executor.submit(send_requests)
+        try:
+            assert "is open in a gateway" in cluster.run("snapshot", "restore", "locked@s", expected_status=3).stderr
+        finally:
+            is_stopped.set()
+        requests.result()
+    assert 'version of the object "late"' in cluster.run("snapshot", "restore", "locked@s", expected_status=3).stderr
+    assert '"late"' in cluster.run_json("snapshot", "list", "locked")["restore_refusal"]
+    bucket.verify_objects(client)
+    client.put_object_legal_hold(**name, Key="late", LegalHold={"Status": "OFF"})
+    bucket.restore_snapshot("s")
+    assert "restore_refusal" not in cluster.run_json("snapshot", "list", "locked")
+    bucket.verify_objects(client)
 
 
 def test_restored_objects_count_against_the_quota_of_the_bucket(endpoint):

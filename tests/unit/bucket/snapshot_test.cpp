@@ -262,6 +262,109 @@ TEST_F(BucketSnapshot, RestoreFinishesAfterACrashAtAnyStep) {
   EXPECT_GT(step, 20U);
 }
 
+class LockedBucketSnapshot : public BucketSnapshot {
+ protected:
+  LockedBucketSnapshot() { enable_lock(); }
+
+  void enable_lock() { execute(0, SetVersioning{VersioningStatus::enabled, LockRules{}}); }
+  std::uint64_t get_unix_ms() { return execute(0, GetBucket{}).reply.agreed_unix_ms; }
+  ObjectLock make_retention(RetentionMode mode, Duration duration) { return {{mode, get_unix_ms() + duration / 1ms}}; }
+  void put_locked_object(const std::string& key, const ObjectLock& lock) {
+    ASSERT_EQ(execute_on_key(PutObject{key, {.lock = lock}}, "locked").outcome, Outcome::ok);
+  }
+  void change_lock(const std::string& key, const ObjectLock& lock) {
+    const UpdateObject update{.key = key,
+                              .expected_info = execute_on_key(GetObject{key}).reply.info,
+                              .retention = lock.retention,
+                              .has_legal_hold = lock.has_legal_hold,
+                              .authority = {get_unix_ms(), /*bypasses_governance=*/true}};
+    ASSERT_EQ(execute_on_key(update).outcome, Outcome::ok);
+  }
+  Task<> send_restore(snapshot::SnapshotInfo source) {
+    const snapshot::Restore command{source.name, source.id};
+    EXPECT_TRUE(co_await snapshot::execute_command(*root, command));
+  }
+  void expect_refusal(const std::string& key) {
+    const ObjectInfo info = execute_on_key(GetObject{key}).reply.info;
+    const Status status = restore_snapshot();
+    ASSERT_FALSE(status);
+    EXPECT_TRUE(status.error().message.ends_with(fmt::format("locked version of the object {:?}", key)))
+        << status.error().message;
+    EXPECT_EQ(execute_on_key(GetObject{key}).reply.info, info);
+  }
+};
+
+TEST_F(LockedBucketSnapshot, RestoreIsRefusedUntilTheRetentionOfALaterVersionEnds) {
+  const Contents contents = put_small_objects('x');
+  create_snapshot();
+  put_locked_object("a", make_retention(RetentionMode::compliance, 1h));
+  expect_refusal("a");
+  cluster->simulator.run_for(61min);
+  ASSERT_TRUE(restore_snapshot());
+  expect_contents(contents);
+}
+
+TEST_F(LockedBucketSnapshot, RestoreIsRefusedIfItWouldWeakenALock) {
+  const ObjectLock original = make_retention(RetentionMode::governance, 1h);
+  put_locked_object("a", original);
+  create_snapshot();
+  change_lock("a", make_retention(RetentionMode::governance, 2h));
+  expect_refusal("a");
+  change_lock("a", {original.retention, true});
+  expect_refusal("a");
+  change_lock("a", {original.retention, false});
+  EXPECT_TRUE(restore_snapshot());
+  change_lock("a", {{RetentionMode::compliance, original.retention.until_unix_ms}});
+  expect_refusal("a");
+}
+
+TEST_F(LockedBucketSnapshot, LockedVersionThatASplitHasMovedOrAMarkerHidesIsNoObstacle) {
+  put_locked_object("a", make_retention(RetentionMode::compliance, 1h));
+  create_snapshot();
+  put_small_objects('x');
+  cluster->simulator.run_for(2s);
+  ASSERT_FALSE(execute(0, DescribeRange{}).reply.serves_key("a"));
+  execute_on_key(DeleteObjects{{"a"}});
+  ASSERT_TRUE(restore_snapshot());
+  EXPECT_EQ(execute_on_key(GetObject{"a"}).data.view(), "locked");
+}
+
+TEST_F(LockedBucketSnapshot, PutThatARangeAcknowledgesDuringARestoreKeepsItsLock) {
+  std::set<bool> refusals;
+  for (std::size_t step = 1; step < 24 && !HasFailure(); ++step) {
+    SCOPED_TRACE(step);
+    create_bucket();
+    enable_lock();
+    put_small_objects('x');
+    cluster->simulator.run_for(2s);
+    ASSERT_TRUE(execute(1, DescribeRange{}).reply.serves_key("a"));
+    const snapshot::SnapshotInfo info = create_snapshot();
+    const ObjectLock lock = make_retention(RetentionMode::compliance, 1h);
+    process->caller->spawn(send_restore(info));
+    run_until_request(step);
+    ASSERT_EQ(execute(1, PutObject{"a", {.lock = lock}}, "locked").outcome, Outcome::ok);
+    cluster->simulator.run_for(5s);
+    refusals.insert(run_task(snapshot::fetch_catalog(*root)).value().state.is_last_restore_refused);
+    EXPECT_EQ(execute_on_key(GetObject{"a"}).data.view(), "locked");
+  }
+  EXPECT_EQ(refusals.size(), 2U);
+}
+
+TEST_F(BucketSnapshot, BucketIsDeletedByForceDuringABlockedRestore) {
+  put_small_objects('x');
+  cluster->simulator.run_for(2s);
+  const snapshot::SnapshotInfo info = create_snapshot();
+  // Without its cut, shard 1 cannot be restored.
+  VolumeClient& shard = *run_task(open_bucket_shard(*root, 1)).value();
+  run_task(snapshot::execute_command(shard, snapshot::Synchronize{info.cut})).value();
+  run_task(snapshot::execute_command(*root, snapshot::Restore{info.name, info.id})).value();
+  cluster->simulator.run_for(5s);
+  ASSERT_TRUE(run_task(snapshot::fetch_catalog(*root)).value().state.restore.value().failure);
+  EXPECT_EQ(execute(0, PutKey{KeyId{1}, "key", KeyState::revoked}).outcome, Outcome::ok);
+  const Status deleted = caller->run_task(delete_volume(get_transport(), "data", "test", {}, DeletionMode::forced));
+  EXPECT_TRUE(deleted) << deleted.error().message;
+}
+
 TEST_F(BucketSnapshot, BucketWithASnapshotCannotBeClosedAndAClosedOneGetsNone) {
   create_snapshot();
   EXPECT_EQ(execute(0, CloseBucket{}).outcome, Outcome::has_snapshots);
