@@ -62,3 +62,27 @@ versions as a backup does. A refusal releases them unchanged.
 
 A deletion counts every valid access key as a client. A restore keeps the keys, so it looks only for recent requests.
 DeleteBucket closes a bucket for good before it erases the volume, and the erasure refuses snapshots. So the closing now refuses them too.
+
+## Measurements
+
+`bench/bucket-snapshots`, on 8 nodes in tmpfs, three runs each. Other work kept the 32-vCPU VM at a load average of 120 to 210, which the control's longest put shows.
+The times are those of the whole command, in ms. A restore also waits until the last request is 6 s old, which is excluded.
+
+| | 1,000 objects of 16 bytes, whole | a million of 16 bytes, 34 shards | 1,000 of 1 MiB, 16 shards |
+|---|---|---|---|
+| create | 26, 17, 16 | 75, 47, 39 | 40, 36, 28 |
+| delete | 26, 17, 17 | 28, 39, 24 | 23, 33, 30 |
+| restore, after 1% more objects | 38, 28, 26 | 592, 1,054, 1,246 | 81, 66, 74 |
+| restore of every object | 45, 43, 40 | 67,917, 67,076, 50,644 | 2,509, 2,376, 2,622 |
+| one client's longest put, with a creation | 9, 7, 8 | 104, 82, 113 | 30, 52, 25 |
+| the same without | 10, 8, 5 | 74, 81, 80 | 67, 19, 30 |
+
+A restore of everything rewrites only 15,000 to 20,000 small objects a second. The guess was that each step crossed the
+deletions ahead of it again. But in a profile with 200,000 objects, the list of changes had 12%, and single lookups in RocksDB 48%: of the snapshot's value, and of the
+replaced version on each copy, before and while it is applied. A merge of two sorted scans, stored as a sorted run like the keys of a move, would avoid them. It was not built.
+
+## What the simulator found
+
+- A shard that was added after the snapshot is restored to nothing. That path had served only disks, and kept every key. The first tests through S3 passed, since the records
+  lay outside the bounds until a later slice met them.
+- The trim after a repair pinned blobs again, which only a loss needs and only its sweep undoes. One seed in about 400 leaked their records.
