@@ -96,7 +96,8 @@ Status check_bounds_confirmed(Transaction& transaction) {
                     get_display_name(transaction.get_properties()));
 }
 
-Result<bool> has_object_lock(Transaction& transaction) {
+Result<bool> may_have_locked_versions(Transaction& transaction) {
+  if (transaction.get_loss_generation() != 0) return true;
   bool has_lock = false;
   FHV_TRY(
       return, run_on_bucket(transaction, [&](Bucket& bucket) { has_lock = bucket.get_versioning().lock.has_value(); }));

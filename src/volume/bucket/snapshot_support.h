@@ -11,7 +11,8 @@ namespace fhv::bucket {
 Status check_snapshot_creation(Transaction& transaction);
 // Fails with `busy` while the shard's bounds await their repair after an accepted loss.
 Status check_bounds_confirmed(Transaction& transaction);
-Result<bool> has_object_lock(Transaction& transaction);
+// For a root. An accepted loss can remove the setting of object lock, and leave locked versions.
+Result<bool> may_have_locked_versions(Transaction& transaction);
 
 // True if a restore gives `key` the value that it has in the snapshot.
 bool is_restored_key(std::string_view key);

@@ -121,11 +121,11 @@ Result<CutNumber> run_command(Transaction& transaction, const Restore& command) 
                       transaction.get_properties().name);
   }
   if (restore && !restore->failure) return make_restoring_error(transaction, *restore);
-  FHV_TRY_VALUE(return, checks_locks, is_bucket(transaction) ? bucket::has_object_lock(transaction) : false);
+  FHV_TRY_VALUE(return, checks_locks, is_bucket(transaction) ? bucket::may_have_locked_versions(transaction) : false);
   // The shards may be partly restored, so they no longer show the locked versions.
   if (restore && checks_locks) {
     return make_error(ErrorCode::fenced,
-                      "bucket '{}' has object lock, so its restore of snapshot '{}' must finish first",
+                      "bucket '{}' may have locked versions, so its restore of snapshot '{}' must finish first",
                       transaction.get_properties().name, restore->source.name);
   }
   return begin_catalog_restore(transaction, catalog, command, std::nullopt, checks_locks);

@@ -4,7 +4,9 @@
 #include "client/snapshot_client.h"
 #include "fleet/snapshots.h"
 #include "gateway_fixture.h"
+#include "replication/owner_transaction.h"
 #include "support/bucket_snapshot_reader.h"
+#include "volume/bucket/snapshot_support.h"
 
 namespace fhv::bucket {
 namespace {
@@ -348,6 +350,16 @@ TEST_F(LockedBucketSnapshot, PutThatARangeAcknowledgesDuringARestoreKeepsItsLock
     EXPECT_EQ(execute_on_key(GetObject{"a"}).data.view(), "locked");
   }
   EXPECT_EQ(refusals.size(), 2U);
+}
+
+TEST_F(BucketSnapshot, RestoreChecksTheLocksAfterALossThatMayIncludeTheirSetting) {
+  Configuration configuration = root->get_configuration();
+  Store& store = cluster->get_host(configuration.owner.name).get_store();
+  for (const bool has_loss : {false, true}) {
+    configuration.reported_loss.accepted_generation = has_loss ? 2 : 0;
+    OwnerTransaction transaction(store, configuration, nullptr, 0);
+    EXPECT_EQ(may_have_locked_versions(transaction).value(), has_loss);
+  }
 }
 
 TEST_F(BucketSnapshot, BucketIsDeletedByForceDuringABlockedRestore) {
