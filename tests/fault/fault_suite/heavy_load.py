@@ -8,7 +8,7 @@ import time
 import nbd
 
 from fault_suite.abandoning_tenant import AbandoningBlockTenant
-from fault_suite.bucket_restores import BucketRestoreCycle
+from fault_suite.bucket_snapshots import BucketSnapshotCycle
 from fault_suite.bucket_space import check_bucket_space
 from fault_suite.clients import BlockClient, FileClient, get_offset, get_size
 from fault_suite.clone_load import start_clone_load
@@ -188,7 +188,7 @@ def start_load(workload, options, operator_count, defers_snapshots=False, erase_
     if options.tenant:
         MeteredTenant(workload).start()
     if options.bucket_snapshots:
-        BucketRestoreCycle(workload).start()
+        BucketSnapshotCycle(workload).start()
     if options.object_lock:
         start_locked_version_loads(workload)
     if options.vhost:
