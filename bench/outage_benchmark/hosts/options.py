@@ -41,7 +41,10 @@ def parse_arguments(words: list[str]) -> argparse.Namespace:
     add("host")
     add("--data-directory", type=Path, required=True, help="gets a directory for each node")
     add("--capacity", default="1G", help="of each node")
-    add_step("create", steps.create_volumes)
+    add = add_step("create", steps.create_volumes)
+    add("--parts", type=parse_count, default=1, help="the number of machines that share this step")
+    add("--part", type=int, default=0, help="this machine's index among them")
+    add_step("orchestrator", steps.start_orchestrator)
     add_step("tenants", steps.run_tenants)("host")
     add_step("scan", steps.scan_fleet)("phase", choices=report.SCAN_PHASES)
     add_step("drain", steps.drain_rack)
@@ -53,4 +56,6 @@ def parse_arguments(words: list[str]) -> argparse.Namespace:
     arguments = parser.parse_args(words)
     if "racks" in arguments and not MIN_RACK_COUNT <= arguments.racks <= len(arguments.hosts):
         parser.error(f"--racks {arguments.racks} is not between {MIN_RACK_COUNT} and the {len(arguments.hosts)} hosts")
+    if "part" in arguments and not 0 <= arguments.part < arguments.parts:
+        parser.error(f"--part {arguments.part} is not between 0 and {arguments.parts - 1}")
     return arguments

@@ -67,12 +67,18 @@ def start_nodes(arguments: argparse.Namespace) -> int:
 
 
 def create_volumes(arguments: argparse.Namespace) -> int:
-    """Starts an orchestrator on this machine, and creates every volume."""
+    """Creates the volumes, or one part of them."""
     cluster = open_machine(arguments)
-    cluster.spawn_command("orchestrator", "orchestrator", "run")
+    volumes = read_plan(arguments.cluster).list_volumes()[arguments.part::arguments.parts]
     cluster.create_volumes([{"name": volume.name, "kind": volume.kind, "size": DISK_SIZE * (volume.kind == "block")}
-                            for volume in read_plan(arguments.cluster).list_volumes()])
+                            for volume in volumes])
     (cluster.root / "volumes.jsonl").unlink()
+    return 0
+
+
+def start_orchestrator(arguments: argparse.Namespace) -> int:
+    """Starts an orchestrator on this machine."""
+    open_machine(arguments).spawn_command("orchestrator", "orchestrator", "run")
     return 0
 
 
