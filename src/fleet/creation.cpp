@@ -49,6 +49,7 @@ struct Item {
   Status* result = nullptr;
   Configuration claim;
   bool has_renamed_bucket = false;
+  bool was_claimed = false;  // In the last attempt.
 };
 
 using Items = std::vector<Item*>;
@@ -276,12 +277,15 @@ class BatchCreator {
       const Instant start_time = get_time();
       for (Item* item : items) *item->result = {};
       fill_time_ = {};
+      const auto attempted_count = std::ssize(items);
       co_await run_attempt(items);
       std::erase_if(items, [](const Item* item) { return !is_retryable_failure(*item); });
       deadline = deadline.value_or(get_time() + kRetryTimeout);
       if (items.empty() || start_time >= *deadline) co_return;
       // Racing creators that see each other's claims all cancel. One attempt has to fit between the others' retries.
-      backoff = std::max(backoff, get_time() - start_time - fill_time_);
+      // An item that has met a claim before it made its own obstructs nobody.
+      const auto claimed_count = std::ranges::count_if(items, &Item::was_claimed);
+      backoff = std::max(backoff, (get_time() - start_time - fill_time_) * claimed_count / attempted_count);
       co_await sleep_for(Duration(draw_random() % (2 * backoff).count()));
     }
   }
@@ -343,6 +347,7 @@ class BatchCreator {
     std::optional<NodeTable> sample = co_await place_on_sample(items, shards_by_root);
     const bool is_sampled = sample.has_value();
     const NodeTable nodes = is_sampled ? std::move(*sample) : co_await place_on_fleet(items, shards_by_root);
+    for (Item* item : items) item->was_claimed = item->result->has_value();
     items = select_items(items, true);
     co_await send_claims(items);
     co_await spread_claims(select_items(items, true), nodes);

@@ -91,6 +91,37 @@ TEST_F(SampledCreation, RacingCreatorsCreateANameOnce) {
   EXPECT_EQ(list_live_volumes(scan()).size(), 2);
 }
 
+TEST_F(SampledCreation, LargeBatchDoesNotPauseForTheClaimOfAKilledCreator) {
+  bool has_claimed = false;
+  filter.is_rejected = [&](const ReceivedCall& call) {
+    has_claimed |= call.method == std::to_underlying(Method::resolve_claims);
+    return has_claimed && call.client_name == "killed";
+  };
+  const std::unique_ptr<SimulatedCaller> killed = cluster->create_caller("killed");
+  killed->spawn([](Transport& transport) -> Task<> {
+    std::ignore = co_await create_volume(transport, make_spec("disk0"), "test");
+  }(killed->get_transport()));
+  ASSERT_TRUE(cluster->simulator.run_until([&] { return has_claimed; }, 1min));
+  killed->cancel_tasks();
+
+  // As in a fleet of thousands of nodes, an attempt for all names takes much longer than one for a few.
+  cluster->network.set_cpu_costs("operator", {.message = 6ms});
+  Instant last_call_time = cluster->simulator.get_time();
+  Duration longest_pause{};
+  filter.is_rejected = [&](const ReceivedCall& call) {
+    if (call.client_name != "operator") return false;
+    const Instant now = cluster->simulator.get_time();
+    longest_pause = std::max(longest_pause, now - std::exchange(last_call_time, now));
+    return false;
+  };
+  specs.clear();
+  for (int index = 0; index < 300; ++index) specs.push_back(make_spec(fmt::format("disk{}", index)));
+  for (const Status& status : caller->run_task(create_volumes(get_transport(), specs, "test")))
+    EXPECT_TRUE(status) << status.error().message;
+  EXPECT_LT(longest_pause, 6s);
+  filter.is_rejected = {};
+}
+
 TEST_F(SampledCreation, SpreadsCopiesEvenly) {
   for (int index = 1; index < 500; ++index) ASSERT_TRUE(create_disk(fmt::format("v{}", index)));
   for (const NodeView& node : scan().nodes)
