@@ -16,6 +16,7 @@ namespace {
 constexpr std::size_t kWindowSize = 32;        // Nodes that are queried at a time.
 constexpr Duration kWindowSlotTimeout = 50ms;  // A slower node no longer delays the sweep.
 constexpr Duration kStragglerTimeout = 400ms;  // How long a conclusive search waits for the remaining nodes.
+constexpr Duration kMinHolderTimeout = 300ms;
 constexpr std::size_t kMemberCount = 3;
 constexpr Duration kMinSweepPausePerNode = 100ms, kMaxSweepPausePerNode = 400ms;
 constexpr Duration kMinSearchPause = 500ms, kMaxSearchPause = 4s;
@@ -118,7 +119,8 @@ Task<Result<VolumeStatus>> Locator::locate_volume(std::string name, VolumeId vol
 Task<Locator::HintedSearch> Locator::locate_by_hints(const std::string& name, VolumeId volume, VolumeId root) {
   for (bool is_first_attempt = true;; is_first_attempt = false) {
     const auto hints = co_await fetch_hints(name, volume);
-    if (!hints) co_return HintedSearch{.lacks_answers = get_time() < holder_timeout_time_ + kMaxSearchPause};
+    const bool lacks_holder = (!hints || hints->empty()) && get_time() < holder_timeout_time_ + kMaxSearchPause;
+    if (!hints) co_return HintedSearch{.lacks_answers = lacks_holder};
     const auto search = std::make_shared<Search>(name, volume, root);
     co_await query_hinted_members(search, *hints);
     co_await await_answers(*search);
@@ -131,7 +133,8 @@ Task<Locator::HintedSearch> Locator::locate_by_hints(const std::string& name, Vo
         live->configuration.generation >= hints->at(live->configuration.volume).generation)
       co_return HintedSearch{*live};
     if (!search->unanswered.empty() || !is_first_attempt)
-      co_return HintedSearch{.lacks_answers = !search->unanswered.empty() || search->is_index_unreachable};
+      co_return HintedSearch{.lacks_answers =
+                                 lacks_holder || !search->unanswered.empty() || search->is_index_unreachable};
     co_await sleep_for(kHintPublicationTimeout);
   }
 }
@@ -142,7 +145,10 @@ Task<std::optional<std::map<VolumeId, LocationHint>>> Locator::fetch_hints(std::
   const Instant start_time = get_time();
   std::vector<QueryHintsReply> replies = co_await hint_reader_.fetch_hints(std::move(holder_names), name, volume);
   // Holders that are down refuse at once. A timeout also ends the lookups that have only just joined that call.
-  if (replies.empty() && get_time() > start_time + kMinSearchPause) holder_timeout_time_ = get_time();
+  // A holder that has restarted or missed a publication lacks hints that the silent ones have.
+  const bool has_hint = std::ranges::any_of(replies, [](const QueryHintsReply& reply) { return !reply.hints.empty(); });
+  if (!has_hint && replies.size() < kHintCopyCount && get_time() >= start_time + kMinHolderTimeout)
+    holder_timeout_time_ = get_time();
   std::erase_if(replies, [&](const QueryHintsReply& reply) { return !admit_report(reply.node, reply.banned_nodes); });
   if (replies.empty()) co_return std::nullopt;
   std::map<VolumeId, LocationHint> hints;

@@ -48,8 +48,9 @@ class LargeFleetHintTest : public LocationHintTest {
  protected:
   LargeFleetHintTest() : LocationHintTest(500) {}
 
-  void freeze_holders(Duration duration) {
-    for (const std::string& holder : HintHolders(transport.list_nodes()).select_by_name("d0")) {
+  void freeze_holders(Duration duration, std::size_t first_index = 0) {
+    const std::vector<std::string> holders = HintHolders(transport.list_nodes()).select_by_name("d0");
+    for (const std::string& holder : std::span(holders).subspan(first_index)) {
       SimulatedProcess& process = cluster.get_host(holder).get_process();
       process.freeze(false);
       admin->spawn([](SimulatedProcess& frozen, Duration delay) -> Task<> {
@@ -66,6 +67,15 @@ TEST_F(LargeFleetHintTest, OpeningSweepsOnlyIfTheHoldersStaySilent) {
   EXPECT_LE(transport.called_nodes.size(), kHintCopyCount + 1);
   freeze_holders(1h);
   EXPECT_TRUE(open_volume("d0"));
+}
+
+TEST_F(LargeFleetHintTest, OpeningWaitsForSilentHoldersIfTheThirdLacksTheHint) {
+  const std::string holder = HintHolders(transport.list_nodes()).select_by_name("d0").front();
+  cluster.get_host(holder).crash(/*loses_power=*/false);
+  cluster.start_hosts();
+  freeze_holders(5s, /*first_index=*/1);
+  ASSERT_TRUE(open_volume("d0"));
+  EXPECT_LT(transport.called_nodes.size(), 100);  // Each attempt also reads the name index.
 }
 
 TEST_F(LocationHintTest, NameIndexAloneProvesAbsence) {
