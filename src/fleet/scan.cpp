@@ -255,7 +255,8 @@ class RecordQuery {
             .includes_residual = options_.includes_residual,
             .includes_rack_shares = options_.includes_rack_shares,
             .includes_archived = view_.includes_archived,
-            .tenant = options_.tenant};
+            .tenant = options_.tenant,
+            .selects_buckets = options_.selects_buckets};
   }
 
   Task<> ask_answering_nodes(ScanRequest request) {

@@ -34,6 +34,7 @@ struct ScanOptions {
   Duration timeout = 2500ms;
   ScanCaches* caches = nullptr;  // For a caller that repeats its scans. It must outlive them.
   std::string tenant;  // Unless empty, the result is complete only for that tenant's volumes and its key volume.
+  bool selects_buckets = false;  // The result is complete only for buckets.
 };
 
 // Asks every node in parallel, and asks again about the volumes on which the answers disagree.

@@ -69,6 +69,7 @@ struct ScanRequest {
   std::vector<StatusDigest> known_digests;  // See protocol/scan_cache.h.
   std::string
       tenant;  // Unless empty, selects the records of its volumes and of its key volume. Version 0.4 ignores it.
+  bool selects_buckets = false;  // Omits the other kinds. Version 0.4 ignores it.
 };
 
 // Returns every record, including claims and residual ones, with one of `names` (R16).

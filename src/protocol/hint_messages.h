@@ -19,7 +19,7 @@ struct LocationHint {
   std::vector<std::string> member_names;  // The owner first. Empty for a deleted volume.
 };
 
-// Version 0.4 lacks both methods.
+// Version 0.4 lacks these methods.
 struct PublishHintsRequest {
   static constexpr Method kMethod = Method::publish_hints;
   using Reply = EmptyReply;
@@ -40,6 +40,17 @@ struct QueryHintsRequest {
   using Reply = QueryHintsReply;
   std::vector<std::string> names;  // These select roots only.
   std::vector<VolumeId> volumes;
+};
+
+struct ClaimExpiryScanReply {
+  bool is_granted = false;
+};
+
+// A holder grants an S3 gateway's scan of all buckets unless it has granted one within `max_age_ms`.
+struct ClaimExpiryScanRequest {
+  static constexpr Method kMethod = Method::claim_expiry_scan;
+  using Reply = ClaimExpiryScanReply;
+  std::uint32_t max_age_ms = 0;
 };
 
 }  // namespace fhv

@@ -73,6 +73,8 @@ enum class Method : std::uint16_t {
   vote_on_inventory,
   apply_inventory_edit,
   join_cluster,
+  check_rack,
+  claim_expiry_scan,
 };
 
 // Names what a request is meant for. The receiver checks all three fields.

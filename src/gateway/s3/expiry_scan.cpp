@@ -2,14 +2,18 @@
 
 #include "base/try.h"
 #include "client/routed_volume.h"
-#include "fleet/volumes.h"
+#include "fleet/scan.h"
 #include "io/task_pool.h"
+#include "naming/hint_holders.h"
+#include "ownership/shards.h"
+#include "protocol/hint_messages.h"
 
 namespace fhv::s3 {
 namespace {
 
 constexpr Duration kFirstScanDelay = 1min;
 constexpr Duration kScanInterval = 1h;
+constexpr Duration kMaxRefusalTime = 500ms;
 constexpr std::size_t kConcurrentBucketCount = 8;
 
 struct Scan {
@@ -36,6 +40,21 @@ Task<Status> check_bucket(Scan& scan, const Configuration& configuration) {
   co_return co_await bucket::visit_ranges(probe, check_range);
 }
 
+// A scan contacts every node and bucket, so the gateways of a large fleet share theirs. Yields false if another has
+// begun within `max_age`, or if every holder is too busy to tell.
+Task<bool> claim_scan(Transport& transport, Duration max_age) {
+  const ClaimExpiryScanRequest request{static_cast<std::uint32_t>(max_age / 1ms)};
+  bool has_timed_out = false;
+  for (const std::string& name : HintHolders(transport.list_nodes()).select_by_id({})) {
+    const Instant send_time = get_time();
+    const Result<ClaimExpiryScanReply> reply = co_await transport.call(name, request);
+    if (reply) co_return reply->is_granted;
+    if (reply.error().code == ErrorCode::permission_denied) co_return false;  // The scan would be refused too.
+    has_timed_out |= get_time() > send_time + kMaxRefusalTime;
+  }
+  co_return !has_timed_out;
+}
+
 }  // namespace
 
 // An unavailable bucket is left to the next scan.
@@ -43,11 +62,15 @@ Task<> run_expiry_scans(Gateway& gateway) {
   Scan scan{gateway};
   for (Duration delay = kFirstScanDelay;; delay = kScanInterval) {
     co_await sleep_for(delay);
-    const Result<std::vector<Configuration>> volumes = co_await list_volumes(gateway.transport);
-    if (!volumes) continue;
+    // The first scan frees what this gateway's predecessor has left, so any that began since its start will do.
+    if (!co_await claim_scan(gateway.transport, std::min(delay, kScanInterval / 2))) continue;
+    const FleetView view =
+        co_await scan_fleet(gateway.transport, {.includes_residual = false, .selects_buckets = true});
     std::vector<Task<Status>> checks;
-    for (const Configuration& volume : *volumes) {
-      if (volume.properties.kind == VolumeKind::bucket) checks.push_back(check_bucket(scan, volume));
+    for (const VolumeView* volume : list_live_volumes(view)) {
+      const VolumeProperties& properties = volume->configuration.properties;
+      if (properties.kind == VolumeKind::bucket && !has_parent(properties) && volume->state != VolumeState::unknown)
+        checks.push_back(check_bucket(scan, volume->configuration));
     }
     std::ignore = co_await await_first_failure(std::move(checks), kConcurrentBucketCount);
   }

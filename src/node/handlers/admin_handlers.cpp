@@ -159,6 +159,7 @@ Task<Result<ScanReply>> handle_scan(HandlerContext& context, ScanRequest request
     std::optional<VolumeStatus> status = context.volumes.find_status(entry.id);
     if (!status || !(request.tenant.empty() || belongs_to_tenant(status->configuration.properties, request.tenant)))
       continue;
+    if (request.selects_buckets && status->configuration.properties.kind != VolumeKind::bucket) continue;
     status->is_authoritative = entry.confirmation.get_value() && entry.pipeline->is_active();
     reply.volumes.push_back(std::move(*status));
   }

@@ -49,6 +49,12 @@ class HintTable {
     co_return reply;
   }
 
+  Task<Result<ClaimExpiryScanReply>> handle_scan_claim(ClaimExpiryScanRequest request) {
+    const bool is_granted = get_time() >= scan_grant_time_ + request.max_age_ms * 1ms;
+    if (is_granted) scan_grant_time_ = get_time();
+    co_return ClaimExpiryScanReply{is_granted};
+  }
+
  private:
   struct Entry {
     LocationHint hint;
@@ -73,6 +79,7 @@ class HintTable {
   Entries entries_;
   std::set<std::pair<std::string, VolumeId>> ids_by_name_;  // Of the roots.
   Instant next_sweep_time_;
+  Instant scan_grant_time_ = Instant::min();
 };
 
 }  // namespace
@@ -86,6 +93,9 @@ void add_hint_handlers(Dispatcher& dispatcher, HandlerContext& context) {
                                             [table](QueryHintsRequest request, const Identity& identity) {
                                               return table->handle_query(std::move(request), identity);
                                             });
+  dispatcher.add_handler<ClaimExpiryScanRequest>(
+      Identity::Role::administrator,
+      [table](ClaimExpiryScanRequest request, const Identity&) { return table->handle_scan_claim(request); });
   context.node.install_observers.emplace_back(
       std::bind_front(&HintPublisher::handle_install, std::make_shared<HintPublisher>(context.node, context.volumes)));
 }

@@ -35,5 +35,27 @@ TEST_F(ExpiryScan, FreesTheExpiredDataOfABucketThatNoRequestUses) {
   EXPECT_EQ(execute(bucket::GetBucket{}).reply.used_bytes, 0U);
 }
 
+TEST_F(ExpiryScan, GatewaysOfALargeFleetShareOneScanThatOmitsDisks) {
+  constexpr std::size_t kNodeCount = 30;
+  start_cluster(kNodeCount, 3, 5);
+  std::size_t scan_call_count = 0, record_count = 0;
+  cluster->network.set_call_observer([&](const ReceivedCall& call) -> ReplyObserver {
+    if (call.method != std::to_underlying(Method::scan)) return {};
+    ++scan_call_count;
+    return [&](const Result<Bytes>& reply) { record_count += decode<ScanReply>(reply.value()).value().volumes.size(); };
+  });
+  const ProcessContext context(caller->get_process());
+  const std::unique_ptr<Client> client = create_client(get_transport(), {10s});
+  Gateway gateway(get_transport(), *client, {});
+  TaskScope scope;
+  for (int index = 0; index < 10; ++index) scope.spawn(run_expiry_scans(gateway));
+  cluster->simulator.run_for(70s);
+  EXPECT_EQ(scan_call_count, kNodeCount);
+  cluster->simulator.run_for(1h);
+  EXPECT_EQ(scan_call_count, 2 * kNodeCount);
+  EXPECT_EQ(record_count, 0U);
+  cluster->network.set_call_observer({});
+}
+
 }  // namespace
 }  // namespace fhv::s3
