@@ -10,6 +10,7 @@
 #include "cli/units.h"
 #include "io/disk_probe.h"
 #include "io/file.h"
+#include "io/saturation_meter.h"
 #include "io/socket_address.h"
 #include "io/thread_load.h"
 #include "node/node.h"
@@ -150,6 +151,9 @@ Task<Status> run_node(const Arguments& arguments, Transport& transport) {
   NodeOptions options = get_node_options(arguments);
   options.get_probe_stall = [&disk_probe] { return disk_probe.get_stall(); };
   options.get_cpu_time = get_thread_cpu_time;
+  // Peers on the same host share its CPUs, and no network lies between them.
+  if (const auto local = co_await look_up_address(address); local && !local->front().is_local())
+    options.measure_saturation = is_host_saturated;
   auto node = co_await start_node(std::move(options), **store, transport);
   if (!node) co_return make_failure(node.error());
   auto server = co_await open_with_retry(ErrorCode::io_error, [&] {

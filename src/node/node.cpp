@@ -6,6 +6,7 @@
 #include "node/handlers/handlers.h"
 #include "node/health/copy_watch.h"
 #include "node/health/rack_check.h"
+#include "node/health/saturation_notices.h"
 #include "node/identity/bans.h"
 #include "node/identity/identity.h"
 #include "node/metadata.h"
@@ -50,6 +51,8 @@ class StorageNode final : public Node {
     add_peer_handlers(dispatcher_, handlers_);
     context_.transfers.add_handlers(dispatcher_);
     context_.health.add_handler(dispatcher_);
+    rack_check_.add_handler(dispatcher_);
+    dispatcher_.handle_saturation_notice = [this](NodeId sender) { context_.monitor.record_saturation(sender); };
     add_admin_handlers(dispatcher_, handlers_);
     add_claim_handlers(dispatcher_, handlers_);
     add_verb_handlers(dispatcher_, handlers_);
@@ -63,6 +66,7 @@ class StorageNode final : public Node {
     scope_.spawn(run_vacancy_probes(context_));
     scope_.spawn(introduce_node(context_));
     scope_.spawn(follow_root_keys(context_));
+    if (context_.options.measure_saturation) scope_.spawn(run_saturation_notices(context_, volumes_));
   }
 
   const Dispatcher& get_dispatcher() const override { return dispatcher_; }

@@ -32,6 +32,8 @@ struct NodeOptions {
   std::string version;                     // Reported in NodeStatus.
   // Returns the stall of a disk probe, if there is one. Otherwise only the log's syncs reveal a hung disk.
   std::function<Duration()> get_probe_stall;
+  // Returns whether the host has been saturated since the previous call. Without it, the node announces no saturation.
+  std::function<bool()> measure_saturation;
   bool accepts_new_keys = false;  // Starts on a store without evidence that it belongs to this cluster.
   // Without it, or if its result is null, only the keepers can show that the disk is old.
   std::function<Result<std::shared_ptr<PositionFile>>(NodeId)> open_position_file;

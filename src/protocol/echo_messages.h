@@ -19,4 +19,11 @@ struct CountEchoesRequest {
   std::string node_name;
 };
 
+// The sender has found a node of `rack` silent, so the receiver checks its own peers there.
+struct CheckRackRequest {
+  static constexpr Method kMethod = Method::check_rack;
+  using Reply = EmptyReply;
+  std::string rack;
+};
+
 }  // namespace fhv

@@ -4,6 +4,7 @@
 
 #include "base/log.h"
 #include "io/background.h"
+#include "io/saturation_meter.h"
 #include "rpc/handshake_refusal.h"
 #include "rpc/path_check.h"
 #include "rpc/query_limiter.h"
@@ -24,6 +25,8 @@ constexpr int kMaxExtraAttemptCount = 64;
 // Of the whole process, for attempts that follow a timeout. The more nodes are unreachable, the less often each is
 // tried.
 constexpr int kMaxRepeatedAttemptCount = 256;
+// The same while the host is saturated. Its processes share one queue, in which their attempts would time out again.
+constexpr int kMaxSaturatedAttemptCount = 16;
 constexpr Duration kRepeatedAttemptPollInterval = 200ms;
 // Each expiry scans all pending calls, so expiries that are closer together than this share one scan.
 constexpr Duration kTimeoutResolution = 1ms;
@@ -56,7 +59,7 @@ class AttemptQuota {
   ~AttemptQuota() { process_count_ -= own_count_; }
 
   bool try_acquire() {
-    if (process_count_ >= kLimit) return false;
+    if (process_count_ >= kLimit || (process_count_ >= kMaxSaturatedAttemptCount && is_host_saturated())) return false;
     ++process_count_;
     ++own_count_;
     return true;

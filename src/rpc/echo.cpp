@@ -86,8 +86,9 @@ Task<> EchoSocket::receive_datagrams() {
   }
 }
 
-EchoServer::EchoServer(const std::string& address, const ClusterFiles& files)
-    : credential_(files.get_credential()),
+EchoServer::EchoServer(const std::string& address, const ClusterFiles& files, NoticeHandler handle_notice)
+    : handle_notice_(std::make_shared<NoticeHandler>(std::move(handle_notice))),
+      credential_(files.get_credential()),
       loop_watch_([this, &files] {
         const std::scoped_lock lock(mutex_);
         credential_ = files.get_credential();
@@ -116,6 +117,7 @@ EchoServer::~EchoServer() { ::eventfd_write(stop_event_.get(), 1); }
 Task<> EchoServer::serve_requests(UniqueDescriptor descriptor) {
   std::optional<EchoSocket> socket;
   const auto answer_request = [&](EchoDatagram datagram, const SocketAddress& sender, Instant arrival_time) {
+    if (datagram.kind == EchoDatagram::Kind::saturation_notice) post_notice(datagram);
     if (datagram.kind != EchoDatagram::Kind::request || loop_watch_.is_loop_hung()) return;
     datagram.kind = EchoDatagram::Kind::reply;
     datagram.request_arrival_time = arrival_time;
@@ -133,6 +135,20 @@ std::shared_ptr<const Credential> EchoServer::get_credential() {
   }
   const std::scoped_lock lock(mutex_);
   return credential_;
+}
+
+void EchoServer::post_notice(const EchoDatagram& notice) {
+  // A tenant must not delay failovers.
+  if (notice.reference.grant_digest != get_credential()->reference.grant_digest) return;
+  loop_.post([posted = std::weak_ptr(handle_notice_), sender = NodeId{notice.nonce}] {
+    if (const std::shared_ptr<NoticeHandler> handle_notice = posted.lock()) (*handle_notice)(sender);
+  });
+}
+
+void EchoClient::send_saturation_notice(std::string address, NodeId sender) {
+  scope_.spawn(run_request(std::move(address), {.kind = EchoDatagram::Kind::saturation_notice,
+                                                .nonce = sender.value,
+                                                .reference = files_.get_credential()->reference}));
 }
 
 void EchoClient::send_request(std::string address, Answer answer) {

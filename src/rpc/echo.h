@@ -20,13 +20,13 @@ namespace fhv {
 
 // A reply has the size of its request, so a forged source address gains nothing.
 struct EchoDatagram {
-  enum class Kind : std::uint8_t { request, reply };
+  enum class Kind : std::uint8_t { request, reply, saturation_notice };
   enum class Version : std::uint8_t { untimed = 1, timed };
   std::array<char, 4> magic{'F', 'H', 'V', 'E'};
   Version version = Version::untimed;
   Kind kind = Kind::request;
   std::array<std::uint8_t, 2> reserved{};
-  std::uint64_t nonce = 0;
+  std::uint64_t nonce = 0;  // In a saturation notice, the sender's NodeId.
   KeyReference reference;
   Block256 proof{};  // Covers the other fields.
   // Only a timed datagram has these. Each is on the monotonic clock of the host that writes it.
@@ -61,14 +61,19 @@ class EchoSocket {
 // It has a thread of its own, so it also answers while the current event loop waits for a CPU, but not if that is hung.
 class EchoServer {
  public:
-  EchoServer(const std::string& address, const ClusterFiles& files);
+  using NoticeHandler = std::function<void(NodeId sender)>;
+  // `handle_notice` runs on the current event loop.
+  EchoServer(const std::string& address, const ClusterFiles& files, NoticeHandler handle_notice);
   ~EchoServer();
 
  private:
   // These run on the server's thread.
   Task<> serve_requests(UniqueDescriptor descriptor);
   std::shared_ptr<const Credential> get_credential();
+  void post_notice(const EchoDatagram& notice);
 
+  EventLoop& loop_ = EventLoop::get_current();
+  const std::shared_ptr<NoticeHandler> handle_notice_;
   std::mutex mutex_;
   std::shared_ptr<const Credential> credential_;  // Each heartbeat of the event loop updates it.
   Instant next_heartbeat_time_;
@@ -84,6 +89,7 @@ class EchoClient {
   using Answer = std::variant<Future<Done>, Future<TransitTimes>>;
   // Completes `answer` if the reply arrives.
   void send_request(std::string address, Answer answer);
+  void send_saturation_notice(std::string address, NodeId sender);
 
  private:
   struct PendingRequest {

@@ -14,8 +14,10 @@ namespace {
 
 // The last packet of a message is resent only by timeout, which is 200 ms at least by default and doubles up to 2 min.
 constexpr int kMinRetransmissionTimeoutUs = 20'000;
-constexpr int kMaxRetransmissionTimeoutMs = 1000;
-// TCP_RTO_MAX_MS and TCP_RTO_MIN_US. Kernels before Linux 6.15 refuse them and keep their defaults.
+constexpr int kMaxRetransmissionTimeoutMs = 4000;
+// TCP_RTO_MAX_MS and TCP_RTO_MIN_US. Kernels before Linux 6.15 refuse them and keep their defaults. With an
+// upper limit of 1 s, the retransmissions of 15,000 connections keep a host saturated for good
+// (journal/decisions/saturated-hosts.md).
 constexpr int kMaxRetransmissionTimeoutOption = 44, kMinRetransmissionTimeoutOption = 45;
 
 // The start of an authenticate frame. The encoded Grant follows.

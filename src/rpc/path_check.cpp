@@ -4,6 +4,7 @@
 #include <netinet/in.h>
 
 #include "io/future.h"
+#include "io/saturation_meter.h"
 
 namespace fhv {
 namespace {
@@ -38,7 +39,8 @@ Task<bool> is_connection_dropped(const Stream& socket, std::string address) {
   };
   for (Duration interval = kFirstRetryInterval;; interval *= 2) {
     if (!is_stalled()) co_return false;
-    if (co_await can_connect(address)) break;
+    // On a saturated host every connection stalls, and each test would add to the queue.
+    if (!is_host_saturated() && co_await can_connect(address)) break;
     co_await sleep_for(draw_jitter(interval));
   }
   // A partition may have just ended, so only a later retransmission tests the connection.

@@ -254,8 +254,9 @@ class SocketServer final : public RpcServer {
 
   ClusterFiles files_;
   std::unique_ptr<Listener> listener_;
-  EchoServer echo_server_{listener_->get_address(), files_};
   const Dispatcher& dispatcher_;
+  EchoServer echo_server_{listener_->get_address(), files_,
+                          [this](NodeId sender) { dispatcher_.handle_saturation_notice(sender); }};
   boost::intrusive::list<UnauthenticatedPeer, boost::intrusive::constant_time_size<false>> unauthenticated_;
   std::size_t unauthenticated_count_ = 0;
   Instant next_rejection_log_time_;

@@ -55,6 +55,12 @@ class SocketTransport final : public Transport {
     start_echo(node_name, answered);
   }
 
+  void send_saturation_notice(const std::string& node_name, NodeId sender) override {
+    const NodeDirectory::Lookup lookup = look_up_node(node_name);
+    if (lookup.is_ready() && lookup.get_value())
+      echo_client_.send_saturation_notice(lookup.get_value()->address, sender);
+  }
+
   NodeDirectory::Lookup look_up_node(const std::string& node_name) override {
     const NodeEntry* node = files_.find_node(node_name);
     return node != nullptr ? NodeDirectory::Lookup::make_ready(*node) : directory_.look_up_node(node_name);

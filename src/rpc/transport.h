@@ -11,6 +11,7 @@
 
 #include "base/codec.h"
 #include "base/feature_level.h"
+#include "base/ids.h"
 #include "io/future.h"
 
 namespace fhv {
@@ -114,6 +115,8 @@ class Transport {
   virtual void send_echo_request(const std::string& /*node_name*/, const Future<Done>& /*answered*/) {}
   // The same, with the datagrams' times. Nodes of version 0.2 do not reply.
   virtual void send_timed_echo_request(const std::string& /*node_name*/, const Future<TransitTimes>& /*answered*/) {}
+  // Sends one datagram, for Dispatcher::handle_saturation_notice at the node's address. It may be lost.
+  virtual void send_saturation_notice(const std::string& /*node_name*/, NodeId /*sender*/) {}
   // Closes the connections to `node_name`, and fails their calls. An attempt in progress counts as timed out.
   virtual void disconnect(const std::string& node_name) = 0;
   // The current inventory, in file order.
@@ -199,6 +202,8 @@ class Dispatcher {
   const BulkRoutes& get_bulk_routes() const { return bulk_routes_; }
   // The server refuses the issued credentials with these names. A change replaces the pointer.
   std::shared_ptr<const std::set<std::string>> revoked_names;
+  // Is called on the server's thread when a node reports that its host is saturated.
+  std::function<void(NodeId sender)> handle_saturation_notice = [](NodeId) {};
 
   // `identity` must outlive the task.
   Task<Result<ByteChain>> dispatch(std::uint16_t method, Bytes body, const Identity& identity) const;

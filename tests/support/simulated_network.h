@@ -161,6 +161,7 @@ class SimulatedTransport final : public Transport {
                                    CallOptions options) override;
   void send_echo_request(const std::string& node_name, const Future<Done>& answered) override;
   void send_timed_echo_request(const std::string& node_name, const Future<TransitTimes>& answered) override;
+  void send_saturation_notice(const std::string& node_name, NodeId sender) override;
   void disconnect(const std::string& node_name) override;
   std::vector<NodeEntry> list_nodes() override {
     const auto found = network_.inventories_by_process_.find(process_.get_name());

@@ -86,6 +86,17 @@ void SimulatedTransport::send_echo_request(const std::string& node_name, const F
   });
 }
 
+void SimulatedTransport::send_saturation_notice(const std::string& node_name, NodeId sender) {
+  network_.send_datagram(process_.get_name(), node_name, [&network = network_, node_name, sender] {
+    const auto listener = network.listeners_.find(node_name);
+    if (listener == network.listeners_.end()) return;
+    SimulatedTransport& receiver = *listener->second;
+    receiver.process_.post([&receiver, sender] {
+      if (receiver.dispatcher_ != nullptr) receiver.dispatcher_->handle_saturation_notice(sender);
+    });
+  });
+}
+
 // The server's clock has an offset, and drifts by up to 100 parts per million.
 void SimulatedTransport::send_timed_echo_request(const std::string& node_name, const Future<TransitTimes>& answered) {
   SimulatedNetwork& network = network_;

@@ -222,7 +222,8 @@ Task<Result<SubscribeReply>> handle_subscribe(HandlerContext& context, Subscribe
 // If the owner fails after its vote, the old mirror's verdict only completes the move. The new one then needs its own.
 Task<> watch_prepared_handoff(Volume& volume) {
   co_await sleep_for(kLateHandoffDelay);
-  volume.get_node().monitor.anticipate_verdict(volume.get_configuration().owner, volume.get_configuration().witness);
+  co_await volume.get_node().monitor.anticipate_verdict(volume.get_configuration().owner,
+                                                        volume.get_configuration().witness);
 }
 
 Task<Result<EmptyReply>> handle_forward(HandlerContext& context, ForwardRequest request) {

@@ -13,6 +13,16 @@ bool is_path_healthy(std::uint32_t answer_count) { return answer_count + 1 >= kE
 
 }  // namespace
 
+Task<bool> is_echo_answered(Transport& transport, std::string node_name) {
+  constexpr int kRequestCount = 4;
+  const Future<Done> echo;
+  for (int index = 0; index < kRequestCount && !echo.is_ready(); ++index) {
+    transport.send_echo_request(node_name, echo);
+    co_await sleep_for(kEchoInterval);
+  }
+  co_return echo.is_ready();
+}
+
 Task<std::uint32_t> count_echoes(Transport& transport, std::string node_name) {
   const std::array<Future<Done>, kEchoSeriesLength> answers;
   for (Instant send_time = get_time(); const Future<Done>& answer : answers) {

@@ -16,7 +16,12 @@ struct IndirectProbe {
   };
   Finding finding = Finding::unanswered;
   bool is_udp_blocked = false;  // The third node has answered the call, but no echo request.
+
+  bool is_peer_heard() const { return finding == Finding::congested || finding == Finding::partitioned; }
 };
+
+// Sends echo requests for up to 0.2 s.
+Task<bool> is_echo_answered(Transport& transport, std::string node_name);
 
 // Sends kEchoSeriesLength echo requests, and yields the number of timely answers after 0.65 s.
 Task<std::uint32_t> count_echoes(Transport& transport, std::string node_name);

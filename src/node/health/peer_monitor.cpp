@@ -4,6 +4,7 @@
 #include "base/metrics.h"
 #include "io/timeouts.h"
 #include "node/health/indirect_probe.h"
+#include "node/health/rack_neighbours.h"
 
 namespace fhv {
 namespace {
@@ -18,10 +19,17 @@ constexpr int kUnresponsiveTickLimit = kSilentPeerTimeout / kTickInterval;
 // A probe that is answered sooner costs no echo request. They are sparse at first, since an answer may be on its way.
 constexpr int kEchoTickInterval = 4;
 constexpr int kDenseEchoTick = 16;
+constexpr int kSparseEchoTickInterval = 6;
 constexpr int kIndirectProbeTickInterval = 10;
 // Bounds the delay by a third node that hears the peer, so that a partition between two copies still ends.
 constexpr int kCongestedTickLimit = kCongestedPeerTimeout / kTickInterval;
 constexpr int kSlowPeerTickLimit = kSlowPeerTimeout / kTickInterval;
+// For a host that has announced its saturation. If it has failed, a client without a retry timeout must get no error.
+constexpr Duration kSaturatedPeerTimeout = 3500ms;
+static_assert(kLateRequestTimeout + kMaxOwnerReportDelay + kSaturatedPeerTimeout < kMinFailoverTimeout);
+constexpr int kSaturatedTickLimit = kSaturatedPeerTimeout / kTickInterval;
+// A rack counts as running for this long after an echo from another of its hosts.
+constexpr Duration kRackEchoLifetime = (kUnresponsiveTickLimit - kIndirectProbeTickInterval) * kTickInterval;
 // For a peer that is still silent since an earlier verdict. It covers a return that no probe has noticed yet.
 constexpr int kRepeatedTickLimit = 5;
 constexpr Duration kSilenceLifetime = 5min;
@@ -49,13 +57,18 @@ Task<> run_indirect_probe(Transport& transport, std::string peer_name, std::stri
   if (probe.finding != IndirectProbe::Finding::unanswered) latest = probe;
 }
 
-Task<bool> is_echo_answered(Transport& transport, std::string node_name) {
-  const Future<Done> echo;
-  for (int tick_count = 0; tick_count < kEchoTickInterval && !echo.is_ready(); ++tick_count) {
-    transport.send_echo_request(node_name, echo);
-    co_await sleep_for(kTickInterval);
+// Keeps `running_until` in the future while another host in the rack of `node_name` answers, or if there is none.
+Task<> watch_rack(Transport& transport, std::string node_name, Instant& running_until) {
+  const std::vector<std::string> neighbour_names = choose_rack_neighbours(transport, node_name, draw_random());
+  if (neighbour_names.empty()) running_until = Instant::max();
+  for (Future<Done> echo; !neighbour_names.empty();) {
+    for (const std::string& name : neighbour_names) transport.send_echo_request(name, echo);
+    const Instant next_send_time = get_time() + kEchoTickInterval * kTickInterval;
+    if (!co_await echo.wait_until(next_send_time)) continue;
+    running_until = get_time() + kRackEchoLifetime;
+    echo = {};
+    co_await sleep_until(next_send_time);
   }
-  co_return echo.is_ready();
 }
 
 std::string describe_failure(const Future<Result<ProbeReply>>& answer) {
@@ -93,8 +106,22 @@ void PeerMonitor::suspect_peer(const Member& peer, const Member& witness, bool h
   check.has_waiting_client |= has_waiting_client;
 }
 
-void PeerMonitor::anticipate_verdict(const Member& peer, const Member& witness) {
-  if (!silent_peers_.contains(peer.id)) start_check(peer, witness);
+Task<bool> PeerMonitor::anticipate_verdict(Member peer, Member witness) {
+  if (!is_silent(peer.id)) {
+    const Future<Done> ended = start_check(peer, witness).ended;
+    co_await ended.wait_until(Instant::max());
+  }
+  co_return is_silent(peer.id);
+}
+
+void PeerMonitor::record_saturation(NodeId peer) {
+  if (saturation_ends_.insert_or_assign(peer, get_time() + kSaturationLifetime).second)
+    std::erase_if(saturation_ends_, [](const auto& entry) { return entry.second <= get_time(); });
+}
+
+bool PeerMonitor::is_saturated(NodeId peer) const {
+  const auto entry = saturation_ends_.find(peer);
+  return entry != saturation_ends_.end() && get_time() < entry->second;
 }
 
 PeerMonitor::Check& PeerMonitor::start_check(const Member& peer, const Member& witness) {
@@ -132,6 +159,7 @@ Task<> PeerMonitor::run_check(Member peer, const Check& check) {
     transport_.disconnect(peer.name);
   }
   const bool is_silent = !answer.is_ready(), is_anticipated = check.is_anticipated;
+  check.ended.set_value({});
   checks_.erase(peer.id);
   if (!is_silent) silent_peers_.erase(peer.id);
   if (is_silent && silent_peers_.insert(peer.id).second) scope_.spawn(remember_silence(peer));
@@ -219,7 +247,8 @@ Task<> PeerMonitor::run_padded_probe(std::string node_name, Future<Result<ProbeR
 Task<> PeerMonitor::wait_for_probe(const Member& peer, const Check& check, Future<Result<ProbeReply>> answer) {
   IndirectProbe indirect;
   std::map<std::string, TaskScope> indirect_probes;  // By the third node.
-  TaskScope probe, fallback_probes;
+  Instant rack_running_until = Instant::min();
+  TaskScope probe, fallback_probes, rack_watch;
   probe.spawn(send_probe(transport_, peer.name, Channel::control, answer));
   Future<Done> echo;
   int min_tick_limit = 0;
@@ -240,16 +269,26 @@ Task<> PeerMonitor::wait_for_probe(const Member& peer, const Check& check, Futur
       silent_tick_count = 0;
       indirect_probes.clear();
       indirect = {};
+      rack_watch.cancel();
     }
     const bool is_repeated = silent_peers_.contains(peer.id);
     const int tick_limit = is_repeated ? kRepeatedTickLimit : get_silent_tick_limit(indirect.finding);
     const int previous_count = silent_tick_count;
     const bool may_skip_ticks = silent_tick_count < kUnresponsiveTickLimit;
     silent_tick_count += may_skip_ticks ? std::clamp(static_cast<int>(elapsed_tick_count), 1, kMaxTicksPerWakeup) : 1;
-    if (silent_tick_count >= std::max(tick_limit, min_tick_limit)) break;
+    if (is_saturated(peer.id) && silent_tick_count >= kIndirectProbeTickInterval && rack_watch.is_empty())
+      rack_watch.spawn(watch_rack(transport_, peer.name, rack_running_until));
+    // If the witness hears the peer, the saturation of either host explains the silence.
+    const bool is_explained = indirect.is_peer_heard() ? is_saturated(peer.id) || get_time() < own_saturation_end_
+                                                       : is_saturated(peer.id) && get_time() < rack_running_until;
+    const int saturated_tick_limit = is_explained && !is_repeated ? kSaturatedTickLimit : 0;
+    if (silent_tick_count >= std::max({tick_limit, min_tick_limit, saturated_tick_limit})) break;
     const auto is_due = [&](int interval) { return silent_tick_count / interval > previous_count / interval; };
     const bool is_dense = silent_tick_count > kDenseEchoTick && silent_tick_count < kUnresponsiveTickLimit;
-    if (is_repeated || is_dense || is_due(kEchoTickInterval)) transport_.send_echo_request(peer.name, echo);
+    // All peers of a saturated node check it at once, and their requests would overflow its socket.
+    const bool is_sparse = is_saturated(peer.id) && !is_repeated;
+    if (is_sparse ? is_due(kSparseEchoTickInterval) : is_repeated || is_dense || is_due(kEchoTickInterval))
+      transport_.send_echo_request(peer.name, echo);
     if (tick_limit > kUnresponsiveTickLimit && is_due(kIndirectProbeTickInterval)) {
       const std::string& third_name = check.witness_names[indirect_probe_count++ % check.witness_names.size()];
       if (TaskScope& scope = indirect_probes[third_name]; scope.is_empty())

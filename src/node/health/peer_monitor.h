@@ -9,6 +9,9 @@
 
 namespace fhv {
 
+// How long a host counts as saturated after it was last reported so.
+inline constexpr Duration kSaturationLifetime = 20s;
+
 // True if a call that failed with `error` after `call_duration` does not show whether a new connection is accepted.
 bool is_transient_failure(const Error& error, Duration call_duration);
 
@@ -31,8 +34,13 @@ class PeerMonitor {
   void suspect_peer(const Member& peer, const Member& witness, bool has_waiting_client);
   // Checks a peer that no volume suspects yet, without calling the handler. Like any check that finds the peer silent,
   // it shortens the later ones until the peer answers again.
-  void anticipate_verdict(const Member& peer, const Member& witness);
+  // Yields whether the peer is silent.
+  Task<bool> anticipate_verdict(Member peer, Member witness);
   bool is_silent(NodeId peer) const { return silent_peers_.contains(peer); }
+
+  // These let a peer stay silent for longer, unless the rest of its rack is silent too.
+  void record_saturation(NodeId peer);
+  void record_own_saturation() { own_saturation_end_ = get_time() + kSaturationLifetime; }
 
   // For a peer that has left a call unanswered. Yields once a node answers under its name, with Verdict::boot,
   // and with nullopt at `deadline` or the peer's ban. All callers share one series of probes.
@@ -51,6 +59,7 @@ class PeerMonitor {
     bool is_anticipated = true;
     bool has_waiting_client = false;
     std::vector<std::string> witness_names;
+    Future<Done> ended;
   };
   struct Watch {
     Future<std::optional<BootId>> boot;
@@ -59,6 +68,7 @@ class PeerMonitor {
   Task<> run_padded_probe(std::string node_name, Future<Result<ProbeReply>> answer);
   Task<> run_shared_probe(std::string node_name, Future<Result<ProbeReply>> answer);
   Check& start_check(const Member& peer, const Member& witness);
+  bool is_saturated(NodeId peer) const;
   Task<> remember_silence(Member peer);
   Task<> run_check(Member peer, const Check& check);
   Task<> wait_for_probe(const Member& peer, const Check& check, Future<Result<ProbeReply>> answer);
@@ -73,6 +83,8 @@ class PeerMonitor {
   std::map<NodeId, std::shared_ptr<Watch>> watches_;  // Each waiting caller holds another reference.
   std::set<NodeId> unresponsive_peers_;               // By their last verdicts, of which only the first is logged.
   std::set<NodeId> silent_peers_;                     // By a recent verdict, and every probe since.
+  std::map<NodeId, Instant> saturation_ends_;
+  Instant own_saturation_end_ = Instant::min();
   Instant next_padded_probe_time_;
   std::map<std::string, Future<Result<ProbeReply>>> padded_probes_;
   std::map<std::string, Future<Result<ProbeReply>>> shared_probes_;

@@ -115,6 +115,14 @@ Task<std::optional<MovePlan>> RoleReturn::wait_for_turn(TaskScope& admitted_retu
   if (std::exchange(has_started_, false) && has_disk_stalled) ++stalled_count_;
   if (!co_await wait_for_stable_contact(compute_hold_down())) co_return std::nullopt;
   co_await node_.admission.admit_operation(WorkClass::role_return, admitted_return);
+  // The volume's tenant would wait for a saturated host. The pauses end before the copies stop waiting for this node.
+  const Duration grace = node_.options.backfill_grace;
+  for (const Instant deadline = get_time() + grace / 2;
+       get_time() < deadline && node_.options.measure_saturation && node_.options.measure_saturation();) {
+    admitted_return.cancel();
+    co_await sleep_for(Duration(draw_random() % (grace / 4 + 1ms).count()));
+    co_await node_.admission.admit_operation(WorkClass::role_return, admitted_return);
+  }
   if (node_.refuses_copies()) co_return std::nullopt;
   has_started_ = true;
   co_return MovePlan{.id = draw_id<MoveId>(),

@@ -1,5 +1,6 @@
 #include "node/repair/backfill_schedule.h"
 
+#include "node/health/rack_neighbours.h"
 #include "node/volume.h"
 #include "protocol/client_messages.h"
 
@@ -8,25 +9,9 @@ namespace {
 
 // Applies to NodeOptions::backfill_delay while moves need the link, so that a brief outage costs a drain no bytes.
 constexpr int kBusyDelayFactor = 5;
-constexpr std::size_t kRackProbeCount = 3;
 constexpr Duration kDelayPollInterval = 250ms;
 constexpr Duration kProbeInterval = 1s;
 constexpr Duration kMaxProbeInterval = 5s;
-
-// Returns one node each of a few other hosts in the rack of `node_name`. Each observer has its own choice.
-std::vector<std::string> choose_rack_neighbours(const NodeContext& observer, const std::string& node_name) {
-  std::vector<NodeEntry> entries = observer.transport.list_nodes();
-  const auto found = std::ranges::find(entries, node_name, &NodeEntry::name);
-  if (found == entries.end()) return {};
-  std::set host_names{get_host_name(*found)};
-  std::erase_if(entries, [rack = found->rack](const NodeEntry& entry) { return entry.rack != rack; });
-  std::vector<std::string> names;
-  for (std::size_t index = 0; index < entries.size() && names.size() < kRackProbeCount; ++index) {
-    const NodeEntry& entry = entries[(observer.self.id.value % entries.size() + index) % entries.size()];
-    if (host_names.insert(get_host_name(entry)).second) names.push_back(entry.name);
-  }
-  return names;
-}
 
 Task<bool> is_rack_silent(NodeContext& node, const std::vector<std::string>& neighbour_names) {
   std::vector<Future<Result<ProbeReply>>> probes;
@@ -102,7 +87,8 @@ Task<> BackfillSchedule::wait_for_start() {
       if (get_time() < (node.seeded_volumes.empty() ? idle_time : busy_time)) {
         check_time = std::min(check_time, std::max(idle_time, get_time() + kDelayPollInterval));
       } else {
-        if (!neighbour_names) neighbour_names = choose_rack_neighbours(node, displaced->name);
+        if (!neighbour_names)
+          neighbour_names = choose_rack_neighbours(node.transport, displaced->name, node.self.id.value);
         bool must_wait = co_await is_rack_silent(node, *neighbour_names);
         if (!must_wait) must_wait = co_await is_node_returning(*displaced);
         if (!must_wait) must_wait = co_await is_mirror_being_replaced();

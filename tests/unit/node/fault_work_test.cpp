@@ -150,5 +150,54 @@ TEST_F(SilentRack, VerdictEndsWithTheOutage) {
   EXPECT_EQ(report_owner("v1", 1s), 1);
 }
 
+// No client uses the volumes, and most pairs of nodes share none.
+class LargeFleetRackCheck : public SimulatedFleet {
+ protected:
+  void SetUp() override {
+    data_size = 4096;
+    start_cluster(100, 5, 300);
+    cluster->simulator.run_for(10s);
+  }
+
+  std::vector<Configuration> list_volumes_with_copy_on(const std::vector<NodeEntry>& nodes) {
+    std::vector<Configuration> configurations;
+    for (const auto& [id, volume] : scan().volumes) {
+      const auto is_copy_node = [&](const NodeEntry& node) { return has_copy_on(volume.configuration, node.name); };
+      if (std::ranges::any_of(nodes, is_copy_node)) configurations.push_back(volume.configuration);
+    }
+    return configurations;
+  }
+
+  // Freezes `nodes`, and reports one of their volumes to its other copy.
+  void fail_nodes(const std::vector<NodeEntry>& nodes) {
+    const Configuration reported = list_volumes_with_copy_on(nodes).front();
+    const bool is_owner_lost = std::ranges::count(nodes, reported.owner.name, &NodeEntry::name) > 0;
+    const Member& survivor = is_owner_lost ? reported.mirror : reported.owner;
+    for (const NodeEntry& node : nodes) cluster->get_host(node.name).get_process().freeze(false);
+    ASSERT_TRUE(caller->call_node(survivor.name, ReportUnresponsiveRequest{{reported.volume, survivor.id, 1}}));
+    cluster->simulator.run_for(28s);
+  }
+};
+
+TEST_F(LargeFleetRackCheck, OneVerdictLeadsToTheFailoverOfAllIdleVolumes) {
+  fail_nodes(get_rack("r1"));
+  cluster->simulator.run_for(10s);
+  EXPECT_EQ(list_volumes_with_copy_on(get_rack("r1")).size(), 0);
+}
+
+TEST_F(LargeFleetRackCheck, SuspicionSpreadsOnlyThroughThePeersOfASilentNode) {
+  const std::vector<NodeEntry> nodes{get_rack("r1").front()};
+  const std::size_t peer_count = list_volumes_with_copy_on(nodes).size();
+  std::size_t request_count = 0;
+  cluster->network.set_call_observer([&](const ReceivedCall& call) -> ReplyObserver {
+    request_count += call.method == std::to_underlying(Method::check_rack) ? 1 : 0;
+    return {};
+  });
+  fail_nodes(nodes);
+  cluster->network.set_call_observer({});
+  EXPECT_GT(request_count, 0);
+  EXPECT_LE(request_count, peer_count * node_options.max_keeper_count);
+}
+
 }  // namespace
 }  // namespace fhv

@@ -60,6 +60,18 @@ TEST_F(EchoTest, UntimedDatagramKeepsTheSizeThatReleasedNodesAccept) {
   EXPECT_EQ(EchoDatagram{}.get_encoding().size(), 16 + sizeof(KeyReference) + sizeof(Block256));
 }
 
+TEST_F(EchoTest, OnlyANodeCanAnnounceSaturation) {
+  std::vector<NodeId> senders;
+  dispatcher_.handle_saturation_notice = [&](NodeId sender) { senders.push_back(sender); };
+  ASSERT_TRUE(issue_credential(directory_, {.name = "tenant", .volumes = {"disk"}}, root_ / "tenant"));
+  const std::unique_ptr<Transport> tenant = open_transport(root_ / "tenant").value();
+  tenant->send_saturation_notice("n0", NodeId{1});
+  run_for(10ms);
+  transport_->send_saturation_notice("n0", NodeId{2});
+  run_until([&] { return !senders.empty(); });
+  EXPECT_EQ(senders, std::vector{NodeId{2}});
+}
+
 TEST_F(EchoTest, ServerIgnoresAnotherCluster) {
   const std::filesystem::path foreign_directory = root_ / "foreign";
   ASSERT_TRUE(create_credentials(foreign_directory) && save_inventory(foreign_directory, inventory_));
