@@ -57,6 +57,7 @@ release: how it showed, its cause, its fix and its test. An entry describes the 
 ### Failures and large fleets
 
 - [Telling a congested link from a failed node](decisions/failure-detection.md)
+- [False verdicts on saturated hosts](decisions/saturated-hosts.md)
 - [Hung disks, partial partitions, stale inventories and slow name servers](decisions/partial-failures.md)
 - [Slow hosts](decisions/slow-hosts.md)
 - [Resuming the replication stream](decisions/stream-resumption.md)

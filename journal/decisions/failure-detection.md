@@ -165,4 +165,4 @@ Filling 100 hosts at full speed saturated the slowest, and gave two kinds of fal
 | Against a saturated node, after 2 to 13 s | Its echoes had a gap of 1.75 s | The gap may be 5 s once the probe has waited for 1.75 s beside echoes |
 
 A host whose packets queue for 1.75 s from the start still looks dead, and the limit of 3 s allows no longer wait. With both changes, the fill and the read-back of
-2,000 nodes still logged about 1,100 such verdicts. The drain and the outage between them logged none.
+2,000 nodes still logged about 1,100 such verdicts. The drain and the outage between them logged none. [saturated-hosts.md](saturated-hosts.md) has their cause and the remedy.

@@ -46,3 +46,48 @@ largest fleet that the remaining budget of machines allows.
 That run had 60,000 volumes and 1,119 gateways, which opened and filled them in about 50 s without an error. The drain through the rack's loss then
 [succeeded](measurements-0.5.md#a-racks-loss-during-a-drain). It does not prove the fix: the old code was not run at that size, and each holder had 3,400 connections
 to accept instead of 8,800. The orchestrator's files were lost, so the members were reconstructed from the nodes' logs, and "unrelated" there means volumes that kept their generation.
+
+## The question of the second run
+
+Three causes have been found since: [every S3 gateway scanned the fleet](../bugs/s3/every_gateway_scans_fleet.md) a minute after its start, one holder without a hint caused a sweep
+although the other two were only slow, and [saturated hosts got false verdicts](saturated-hosts.md). Do 2,200 gateways now open and fill 250,000 volumes at once, without a false
+verdict? Does one orchestrator then drain 37,000 roles through a rack's loss? The holders' load and the orchestrator's grow with the fleet, so only the full size can tell.
+
+## The second run
+
+The same hosts, 250,000 volumes with 100 GiB, 2,200 gateways, and 12,000 requests a second. The rack lost power 22 s into the drain, for 33 s. By mistake the nodes announced no saturation:
+the check for a loopback address did not resolve host names. So the run is the baseline of that change.
+
+| step | result |
+|---|---|
+| Creation by ten commands | 42 s |
+| All gateways open and fill their volumes at once | 73 s without an error, but with 10,346 false verdicts, mostly against six hosts |
+| Scan under load | 8.5 s; 19 s with one collapsed host; 25 s during the read-back, with 270 nodes silent |
+| Drain | 37,977 volumes and 10.7 GiB in 277 s |
+| Longest request to the failed rack's volumes | 3.6 s in the outage, with 14 of 23,123 volumes over 3 s; 7.0 s at the return |
+| Unrelated p99: before; outage; return | 90; 113; 305 ms |
+| Errors | Two hosts [collapsed](saturated-hosts.md#a-host-that-never-recovered), 90 s and 310 s after the rack's return. Their gateways closed 671 NBD connections. The first never finished its read-back; the other 189 had no wrong block |
+| Slow hosts | The hypervisor took over half of the CPUs of a dozen hosts for a while. The orchestrator marked them, which failed over about 13,000 unrelated volumes by design |
+
+The drain command used one whole core, and moved about 300 volumes a second after the outage. Its profile has 45% in planning (19% choosing nodes, 8% finding the affected volumes, 7% counting copies), and
+21% in system calls. Every pass visits all 250,000 volumes, so a faster drain of small volumes needs incremental plans. The data alone would take under 10 s.
+
+## The question of the third run
+
+Do the announcements remove the false verdicts, do the lower retransmission and connection rates prevent a host's collapse, and do the postponed returns end the wait at the rack's return? Only about
+one host in a hundred collapsed, so a smaller fleet would show nothing.
+
+## The third run
+
+The hypervisor took far more: 13% of the median host's CPUs against 2%, and over 35% of every tenth. So the runs do not compare. This one had [paced announcements](saturated-hosts.md#results), which came too late.
+
+| step | result |
+|---|---|
+| 12,600 names, 800 of them after killed creators, beside ten other commands | Ended after 47 s, with each name created. Whether the killed ones had left claims was not recorded |
+| Fill | 128 s, with 15,807 false verdicts. Two disks could not be opened within 60 s; each had two members on starved hosts |
+| Scan under load | 18.4 s |
+| Drain | Stopped after 190 s at 16,631 of 39,905 volumes, to save the machines' time |
+| Longest request to the failed rack's volumes | 7.6 s in the outage, and 9.1 s at the return. 80 and 315 unrelated volumes exceeded 3 s then too, mostly on two starved hosts |
+| Errors | One host collapsed again, and two more disks could not be opened in the read-back. 187 hosts read 99 GiB back without a wrong block |
+
+So the size works, but only as well as its worst host: of 200, some always lacked most of their CPUs.

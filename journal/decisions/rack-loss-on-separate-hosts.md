@@ -91,3 +91,9 @@ One machine runs 1,008 nodes with 15,060 volumes through this scenario. It canno
 scan take under 15 s with a rack silent, and does one orchestrator keep up with a drain of 37,000 roles? 200 hosts of 20 nodes are the fewest whose disks hold that.
 
 [full-size-run.md](full-size-run.md) has the answer.
+
+## The question of the saturated hosts
+
+The run with 2,000 nodes left false verdicts during the fill, and a wait of 13.8 s at the rack's return. Neither was traced. How do delay and loss develop on a host
+that saturates, and what do the slow requests wait for? Both need a network stack that saturates per host, which one machine lacks. A host's load depends on its own nodes
+and volumes and hardly on the fleet's size, so 40 hosts of the full-size shape suffice: 800 nodes, 50,000 volumes, and two hosts per rack.

@@ -19,7 +19,7 @@ there was. In the [collapse of a drain](drain-start-rate.md), the fleet opened u
 | Priority | A time slice per pass for queries, and one for new connections | Chosen. Everything else stays on the path that it had |
 
 TCP's retransmission timeout keeps its limit of 1 s. Retransmissions were 1 to 6% of the segments in the collapse, and a higher limit would
-delay every connection after a partition.
+delay every connection after a partition. That was wrong for hosts with 15,000 connections, and the limit is [now 4 s](saturated-hosts.md#a-host-that-never-recovered).
 
 ## Results
 
