@@ -1,6 +1,6 @@
 """Restores a split bucket to one of three snapshots, and compares all its objects after each command."""
 
-import contextlib
+import json
 import random
 import time
 
@@ -11,6 +11,7 @@ from fault_suite.tree_restores import make_files
 from fault_suite.workload import RECOVERY_TIMEOUT_SECONDS, RETRY_TIMEOUTS, create_volumes, repeat_until_success
 from harness import wait_until
 
+ENDED_KEY_CODES = ("InvalidAccessKeyId", "SignatureDoesNotMatch")
 FILLER_COUNT = 8
 FILLER_SIZE = 32 << 10
 
@@ -34,11 +35,15 @@ class BucketRestoreCycle:
             repeat_until_success(workload.cluster, "snapshot", "create", f"{self.name}@{value}")
 
     def use_bucket(self, function):
-        client = self.workload.get_endpoint("bucket", RETRY_TIMEOUTS[-1]).create_client(self.key)
-
         def try_function():
-            with contextlib.suppress(*BucketClient.error_types):
-                return [function(client)]
+            try:
+                return [function(self.workload.get_endpoint("bucket", RETRY_TIMEOUTS[-1]).create_client(self.key))]
+            except BucketClient.error_types as error:
+                if any(code in str(error) for code in ENDED_KEY_CODES):  # --all-operations rotates cluster.secret.
+                    result = self.workload.cluster.run("key", "create", "--volume", self.name, "--json",
+                                                       expected_status=None)
+                    self.key = json.loads(result.stdout) if result.returncode == 0 else self.key
+                return None
 
         return wait_until(try_function, f"access to {self.name}", RECOVERY_TIMEOUT_SECONDS)[0]
 
