@@ -82,9 +82,8 @@ have no lock, which a preempted thread of low priority could hold while tenants 
 ## The cipher without AVX-512
 
 On a Zen 3, OpenSSL's cipher was the largest item of a drain's profile: 0.9 of the transfer threads' 3.5 s per GiB. That CPU has VAES and VPCLMULQDQ on 256 bits,
-which OpenSSL 3.0 and Multi-Buffer 1.3 use only together with AVX-512, and the kernel has no kernel TLS. So `avx2_aes_gcm.cpp` is own code. It has no table and no branch
-on a key or on data. The tests compare it with OpenSSL for every size up to 2 KiB, random keys and associated data, and in place; the tests of the record layer run it against OpenSSL's on such a CPU.
-It has had no independent review.
+which OpenSSL 3.0 and Multi-Buffer 1.3 use only together with AVX-512, and the kernel has no kernel TLS. Commit b73412a0 has an own implementation for such CPUs, which agreed with OpenSSL in its tests.
+**It was removed:** a cipher without independent review, on by default, is the wrong risk for a tenth of a drain's time. A newer OpenSSL or Multi-Buffer is the way to that gain.
 
 | 32-vCPU Zen 3 VM | OpenSSL | own |
 |---|---|---|

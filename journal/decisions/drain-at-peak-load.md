@@ -23,6 +23,7 @@ catch-up at the end. Repairs are never deferred. The price is that a failing hos
 ## Results
 
 `bench/drain --kinds block --no-aged --link-rate 1gbit --load peak` on an idle 32-vCPU Zen 3 VM, without the wait for balancing, alternately with and without the order.
+All runs had the [cipher that was removed](bulk-network-path.md#the-cipher-without-avx-512); the links, not the CPUs, limit them.
 The first pair moved 2 GiB, and the others 1.5. The last run also had chunks of up to 4 MiB and a [relaxed reply target](drain-tenant-tail.md).
 
 | seed | ratio: without; with | drain, s | bytes sent per byte | p99 of moved volumes, ms |

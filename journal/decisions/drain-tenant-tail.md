@@ -35,14 +35,14 @@ hashes 6% and the cipher 10%, with no function of the product above 4%.
 
 ## What was tried
 
-Commas separate single runs. *Steady* covers the tenants that do not burst to 1,500 requests a second. All rows but the first have the [faster cipher](bulk-network-path.md#the-cipher-without-avx-512).
+Commas separate single runs. *Steady* covers the tenants that do not burst to 1,500 requests a second. All rows but the first have the [faster cipher](bulk-network-path.md#the-cipher-without-avx-512), which was removed later.
 *Slack* relaxes the pull window's reply target although tenants are busy. *Slices* gives the event loops time slices of 100 µs. Temporary switches selected the variants.
 In about half of the runs, 60% of the tenants had bursts instead of 20%.
 
 | variant | ratio | steady tenants: median, ms | their p99 | longest request of each whole burst on a disk |
 |---|---|---|---|---|
-| Before | 2.62, 2.71 | 3.2, 3.3 | 23, 24 | 113, 169, 170 |
-| **The faster cipher (kept)** | 2.30, 2.43 | 4.0, 3.0 | 34, 18 | 100 to 260 |
+| **No change (kept)** | 2.62, 2.71 | 3.2, 3.3 | 23, 24 | 113, 169, 170 |
+| The faster cipher | 2.30, 2.43 | 4.0, 3.0 | 34, 18 | 100 to 260 |
 | Pauses on a saturated loop | 2.40 | 2.9 | 21 | 67, 187 |
 | Those, slices, and nice 10 instead of 5 | 2.66 | 2.7 | 28 | 24 to 160 |
 | Those, slices, and nice 19; the second pauses below 15% idle | 2.73, 2.71 | 2.5, 2.4 | 12, 16 | 36 to 138 |
@@ -69,7 +69,7 @@ In about half of the runs, 60% of the tenants had bursts instead of 20%.
 | target | on that machine |
 |---|---|
 | A third of 0.4.0's p99 | With a burst, it needs a second thread per node for tenants' requests, or CPUs that the emulated hosts do not share. Without one, even `SCHED_IDLE` leaves 12 ms |
-| Ratio 1.3 | Tenants take 10 of the 26 CPUs that the kernel keeps busy. The moves' 45 CPU s on the other 16 give 2.4, and on all 22 they would give 1.7. Without tenants the ratio is 1.8 |
+| Ratio 1.3 | Tenants take 10 of the 26 CPUs that the kernel keeps busy. The moves' 50 CPU s on the other 16 give 2.65, and on all 22 they would give 1.9. Without tenants the ratio is 1.8 |
 | 50 Gbit/s for one volume | Twelve receiving threads instead of eight, chunks of 4 MiB and larger fragments all left the drain of 12 GiB at 1.9 to 2.1 s, with about 60 Gbit/s in total and 20 to 22 busy CPUs |
 
 The rest of the transfer threads' profile has no large item that the product can remove. On an Emerald Rapids VM, the kernel's copies are 21% of their time at the source and 20% at
@@ -77,5 +77,5 @@ the receiver. Zeroing new pages of sockets and of the tmpfs is 9% at each end an
 
 ## The first working version
 
-be85e26 runs the benchmark with one node per link. With `--nodes 8 --nodes-per-link 1 --link-rate 10gbit --data-size 8G --no-aged`, in one run each, its ratio was 5.18 and this version's 1.94.
+be85e26 runs the benchmark with one node per link. With `--nodes 8 --nodes-per-link 1 --link-rate 10gbit --data-size 8G --no-aged`, in one run each, its ratio was 5.18 and this version's 1.94, with the faster cipher.
 The p99 of moved volumes was 32 and 42 ms, from 14 and 12 before the drain.

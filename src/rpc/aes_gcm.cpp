@@ -110,7 +110,6 @@ std::unique_ptr<AesGcm> create_aes_gcm(const AesGcm::Key& key) {
 #ifdef __x86_64__
   if (VectorAesGcm::is_supported()) return std::make_unique<VectorAesGcm>(key);
 #endif
-  if (std::unique_ptr<AesGcm> cipher = create_avx2_aes_gcm(key)) return cipher;
   return create_portable_aes_gcm(key);
 }
 

@@ -27,8 +27,6 @@ class AesGcm {
 
 // OpenSSL's implementation, for any CPU.
 std::unique_ptr<AesGcm> create_portable_aes_gcm(const AesGcm::Key& key);
-// For a CPU with AVX2 and VAES, such as Zen 3. Null on any other.
-std::unique_ptr<AesGcm> create_avx2_aes_gcm(const AesGcm::Key& key);
 // The fastest implementation for this CPU. With AVX-512 and VAES it takes a quarter of the time of OpenSSL 3.0.
 std::unique_ptr<AesGcm> create_aes_gcm(const AesGcm::Key& key);
 

@@ -25,46 +25,18 @@ std::string draw_text(std::size_t size) {
   return text;
 }
 
-// OpenSSL's comes first.
-std::vector<std::unique_ptr<AesGcm>> create_supported_ciphers(const AesGcm::Key& key) {
-  std::vector<std::unique_ptr<AesGcm>> ciphers;
-  for (const auto create_cipher : {create_portable_aes_gcm, create_avx2_aes_gcm, create_aes_gcm}) {
-    if (std::unique_ptr<AesGcm> cipher = create_cipher(key)) ciphers.push_back(std::move(cipher));
-  }
-  return ciphers;
-}
-
-TEST(AesGcm, ImplementationsAgreeInPlaceOnRandomKeysAndAssociatedData) {
-  std::mt19937 random(1);
-  for (std::size_t size = 1; size < 1100; ++size) {
-    AesGcm::Key key;
-    AesGcm::Nonce nonce;
-    std::ranges::generate(key, std::ref(random));
-    std::ranges::generate(nonce, std::ref(random));
-    const std::string plaintext = draw_text(size), associated_data = draw_text(1 + random() % 600);
-    std::string expected;
-    for (const auto& cipher : create_supported_ciphers(key)) {
-      std::string text = plaintext + std::string(AesGcm::kTagSize, '\0');
-      cipher->encrypt(nonce, associated_data, {text.data(), size}, text.data(), &text[size]);
-      if (expected.empty()) expected = text;
-      ASSERT_EQ(text, expected) << size;
-      ASSERT_TRUE(cipher->decrypt(nonce, associated_data, {text.data(), size}, text.data(), &text[size])) << size;
-      ASSERT_EQ(text.substr(0, size), plaintext);
-    }
-  }
-}
-
 TEST(AesGcm, ImplementationsAgreeAndRejectEveryChangedInput) {
-  const std::vector<std::unique_ptr<AesGcm>> ciphers = create_supported_ciphers({9, 8, 7});
+  const AesGcm::Key key{9, 8, 7};
+  const std::unique_ptr<AesGcm> ciphers[] = {create_portable_aes_gcm(key), create_aes_gcm(key)};
   for (std::size_t size = 1; size <= 16 * kKiB + 1; size += size < 2048 ? 1 : 59) {
     const AesGcm::Nonce nonce{static_cast<std::uint8_t>(size), 5};
     const std::string plaintext = draw_text(size);
-    std::vector<std::string> sealed(ciphers.size());
-    for (std::size_t index = 0; index < ciphers.size(); ++index) {
+    std::array<std::string, 2> sealed;
+    for (std::size_t index = 0; index < 2; ++index) {
       sealed[index].resize(size + AesGcm::kTagSize);
       ciphers[index]->encrypt(nonce, "header", plaintext, sealed[index].data(), &sealed[index][size]);
-      ASSERT_EQ(sealed[0], sealed[index]) << size;
     }
+    ASSERT_EQ(sealed[0], sealed[1]) << size;
     for (const auto& cipher : ciphers) {
       std::string output(size, '\0');
       const auto decrypt_text = [&](const std::string& input, std::string_view header) {
