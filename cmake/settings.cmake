@@ -12,7 +12,8 @@ if(CCACHE)
   set(CMAKE_CXX_COMPILER_LAUNCHER ${CMAKE_COMMAND} -E env CCACHE_BASEDIR=${CMAKE_SOURCE_DIR} CCACHE_NOHASHDIR=1 ${CCACHE})
 endif()
 
-add_compile_options(-O2 -gline-tables-only -gdwarf-4 -fno-omit-frame-pointer -Wall -Wextra -Werror
+# -gdwarf-4 implies full debug information unless -gline-tables-only follows it.
+add_compile_options(-O2 -gdwarf-4 -gline-tables-only -fno-omit-frame-pointer -Wall -Wextra -Werror
                     -Wno-missing-field-initializers -Wno-missing-designated-field-initializers -Wno-missing-braces)
 include_directories(${CMAKE_SOURCE_DIR}/src)
 
