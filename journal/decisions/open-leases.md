@@ -46,3 +46,14 @@ on a loaded 32-vCPU VM, and the new binaries were built with `-O1`.
 
 A client first paused 100 ms between two long polls, so that a failover's generations would share a reply. Three simulated drains fitted into
 that pause, and the client had to search. The pause is 10 ms; under load, the round trip batches the replies anyway.
+
+## A later measurement
+
+`bench/outage idle --nodes 60 --racks 10 --volumes 4000 --generators 20 --link-rate none --data-size 100M --duration 30s --window 130s` has all three kinds of volume and an orchestrator. Each row is one run on a loaded machine.
+
+| version | cores: nodes; gateways; orchestrator | packets per second |
+|---|---|---|
+| 0.4.0 | 0.372; 0.190; 0.017 | 13,203 |
+| 0.5.0 | 0.070; 0.002; 0.034 | 1,315 |
+
+So the packets reach a tenth, and the CPU time 18%, or 13% without the orchestrator. The nodes' share was not profiled. With the default window, while the opens' connections still exist, the ratios were 17% and 23%.

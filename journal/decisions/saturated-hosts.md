@@ -74,3 +74,20 @@ The echo requests were thinned because a starved host of the third run had dropp
 
 The wrong guess was that fewer failovers are simply better. A failover away from such a host is what its tenants need, and a client without a retry timeout waits for only 5 s. So the limit is 3.5 s, the longest
 with which a real failure of a saturated host causes no error. A host that is silent for longer still loses its roles.
+
+## The question of the final limits
+
+No run above had the limit of 3.5 s, and the starved hosts hid the effect of the postponed returns. What do they give in the whole scenario on the 40 hosts of the first trace?
+
+One run, on quiet hosts: the hypervisor took 2% of the median host's CPUs and at most 15%, against 60% in the first trace. So the hosts may explain part of each gain.
+
+| measure | first trace | final limits |
+|---|---|---|
+| False verdicts in the fill | 3,023 | 1,013. All but two were against one host, and 99% came after 3 s or more |
+| False verdicts in the drain and the read-back | About 290 | 0 |
+| Longest request to the failed rack's volumes: outage; return | 5.0 s; 1.9 s | 2.4 s; 0.7 s |
+| Unrelated p99: before; outage; return | About 250 ms in each | 42; 44; 52 ms |
+| Drain of 7,600 volumes | Unfinished after 5 min, behind returns to host A | 143 s |
+| Errors; wrong blocks | 0; 0 | 0; 0 in 20 GiB |
+
+The p99 was 91 ms in the drain's first 5 s. A drain still waits for a return that has begun, however slow its host is.
