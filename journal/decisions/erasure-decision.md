@@ -54,6 +54,10 @@ move's destination just before the handoff and then the witness, so the complete
 over 70 shards exceeded the CPU limit, and the fault phase was halved for it. That hid the cause, so the phase has its length again. Without the copying of deletion
 records, 9 of the 58 runs in `simulation_test` failed.
 
+A later run found a drain that succeeded 7 ms after two nodes had received a deletion from an audit. Its scan had counted both records, although their
+syncs were still running. A node now syncs before it answers a scan of all records that lists a deletion, and a record on a hung disk does not count. Syncing
+before every scan was rejected, since a slow disk would then make a node look unresponsive to the orchestrator.
+
 ## Cases in which the simulator does not erase
 
 Each exclusion was removed in turn, or tested by a directed scenario. The campaign had 2,000 runs and 15,792 erased nodes.

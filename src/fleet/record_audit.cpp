@@ -40,7 +40,7 @@ std::size_t add_deletion_copies(const VolumeView& volume, const NodeTable& nodes
     if (record.state != LocalState::deleted || nodes.find_status(record.node) == nullptr) continue;
     if (hosts.empty()) source = &record.node;
     const NodeView& node = *nodes.find_node(record.node.name);
-    if (has_drain(node)) continue;
+    if (has_drain(node) || has_hung_disk(*node.status)) continue;
     hosts.insert(get_host_name(node.entry));
     racks.insert(node.entry.rack);
   }

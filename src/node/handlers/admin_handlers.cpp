@@ -163,7 +163,13 @@ Task<Result<ScanReply>> handle_scan(HandlerContext& context, ScanRequest request
     status->is_authoritative = entry.confirmation.get_value() && entry.pipeline->is_active();
     reply.volumes.push_back(std::move(*status));
   }
+  // Drains and audits count the deletions that a scan of all records lists, so those must be durable. They count none
+  // on a hung disk, which must still answer in order to be drained.
+  const auto is_deletion = [](const VolumeStatus& status) { return status.configuration.is_deleted; };
+  const bool needs_sync = request.volumes.empty() && request.includes_archived && !has_hung_disk(reply.node) &&
+                          std::ranges::any_of(reply.volumes, is_deletion);
   omit_known_statuses(reply, request.known_digests);
+  if (needs_sync) co_await context.node.store.sync();
   co_return reply;
 }
 

@@ -57,6 +57,35 @@ TEST(AddDeletionCopies, SpreadsTheRecordsOfOneHostOverThreeRacks) {
   }
 }
 
+TEST(AddDeletionCopies, CountsNoRecordOnAHungDisk) {
+  NodeTable nodes = make_answering_nodes(32);
+  VolumeView volume{.configuration = {.volume = VolumeId{1}}};
+  for (const char* name : {"n0", "n8", "n16"})
+    volume.records.push_back({.node = nodes.get_status(name)->node, .state = LocalState::deleted});
+  nodes.find_node("n8")->status->disk_stall_ms = kHungDiskStallMs;
+  DeletionCopies copies;
+  EXPECT_EQ(add_deletion_copies(volume, nodes, copies), 3);
+  EXPECT_EQ(copies.size(), 1);
+}
+
+TEST_F(DeletionRecord, ScanOfArchivedRecordsWaitsUntilADeletionIsDurableOrTheDiskIsHung) {
+  ASSERT_TRUE(delete_first_volume());
+  cluster->simulator.run_for(1s);
+  const std::vector<Member> other_nodes = list_other_nodes();
+  const auto has_no_record = [&](const Member& node) {
+    return caller->call_node(node.name, ScanRequest{}).value().volumes.empty();
+  };
+  const std::string name = std::ranges::find_if(other_nodes, has_no_record)->name;
+  cluster->get_host(name).get_store().set_stalled(true);
+  ASSERT_FALSE(caller->call_node(name, InformRequest{configuration.volume, configuration.owner}, {.timeout = 1s}));
+  EXPECT_FALSE(caller->call_node(name, ScanRequest{}, {.timeout = 1s}));
+
+  cluster->simulator.run_for(std::chrono::milliseconds(kHungDiskStallMs));
+  EXPECT_TRUE(has_hung_disk(caller->call_node(name, ScanRequest{}).value().node));
+  cluster->get_host(name).get_store().set_stalled(false);
+  EXPECT_EQ(caller->call_node(name, ScanRequest{}).value().volumes.size(), 1);
+}
+
 TEST_F(DeletionRecord, NameIndexRefutesAResidualRecordAfterTheLossOfAllOthers) {
   ASSERT_TRUE(caller->run_task(move_volume(get_transport(), {"v0", list_other_nodes().front().name})));
   configuration = scan().volumes.begin()->second.configuration;
