@@ -3,7 +3,7 @@
 ## The problem
 
 With [streams](transfer-streams.md), three drains gave moved volumes a p99 of 303, 26 and 358 ms, against 27 to 43 ms with 0.4.0. Drains of disks alone had given 15 ms, so the
-guess was that trees and buckets stall the event loops while their keys are ingested. That was wrong, and it is no regression either.
+guess was that trees and buckets stall the event loops while their keys are ingested. That was wrong, and 0.4.0 has such values too.
 
 All figures are from an idle 32-vCPU Zen 3 VM: `bench/drain --no-aged --link-rate 25gbit --data-size 10G`, without the wait for balancing.
 
@@ -74,6 +74,20 @@ In about half of the runs, 60% of the tenants had bursts instead of 20%.
 
 The rest of the transfer threads' profile has no large item that the product can remove. On an Emerald Rapids VM, the kernel's copies are 21% of their time at the source and 20% at
 the receiver. Zeroing new pages of sockets and of the tmpfs is 9% at each end and a quarter of the jobs', hashes are 10%, and copies in user space 5 to 7%.
+
+## Against 0.4.0
+
+Alternating runs on new seeds, with the wait for balancing. Commit d154ede1 has the faster cipher, and 25045565 has not; each was a series of its own. The ratios of 0.4.0 in the first series
+include two runs with 6 and 13 stolen seconds.
+
+| version | ratio | p99 of moved volumes, ms | of unmoved ones | of tenants without bursts |
+|---|---|---|---|---|
+| d154ede1 | 2.42, 2.64, 2.53 | 13, 177, 61 | 15, 16, 272 | 14, 17, 27 |
+| 0.4.0 | 5.51, 4.01, 4.49 | 20, 19, 17 | 160, 206, 17 | 20, 18, 15 |
+| 25045565 | 2.75, 2.76 | 29, 473 | 265, 28 | 29, 56 |
+| 0.4.0 | 4.08, 3.89, 4.26 | 17, 17, 241 | 23, 13, 18 | 17, 15, 21 |
+
+Each value above 100 ms coincides with a burst. The faster drain is no gentler than 0.4.0's, and in the second series it was worse for steady tenants too; two runs cannot tell whether that is chance.
 
 ## The first working version
 
