@@ -39,3 +39,15 @@ command's check, survived: the root checks them again when the restore begins.
 
 **Wrong guess:** The wrong bytes ended at a page boundary, which suggested a stale page left by the notification that raises the kernel's size.
 They were the appended 4,096 bytes themselves.
+
+## Runs
+
+The machine had 32 CPUs and a load of 50 to 300, so no run measured a speed.
+
+| run | result |
+|---|---|
+| The campaign with every feature and erasures, seeds 5001 to 5010; the last two at `e2dea83b` | No violation in over a million requests. Seed 5002 stopped at the claim above. Seed 5006 stopped because the harness allowed a second for reading an exited command's pipes, and passed once that was fixed |
+| The upgrade from `170f430` during drains, seeds 5101 and, at `e2dea83b`, 5102 | No violation |
+| 800 new simulation seeds at `e2dea83b`, with 14,884 interrupted moves | None failed |
+| The tests marked `large`, at `e846d2f3` and just after, with S1 to S3 at their stated sizes | One failed, as above. Five did not run: the package from a Git URL, 1,000 local nodes, and three of the benchmarks |
+| Mutations | Only the five new ones and five of moves and transfers ran. Each was caught |
