@@ -140,6 +140,7 @@ release: how it showed, its cause, its fix and its test. An entry describes the 
 
 - [Snapshot layers](decisions/snapshot-layers.md)
 - [The cut of a snapshot across shards, and who leads it](decisions/snapshot-cut.md)
+- [Snapshots of buckets](decisions/bucket-snapshots.md)
 - [Clones](decisions/clones.md)
 - [Backup streams](decisions/backup-stream.md)
 - [Backups of file trees, and a standby site](decisions/tree-backups.md)
