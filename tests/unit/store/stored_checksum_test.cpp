@@ -52,6 +52,8 @@ class SourceTransport final : public Transport {
 class StoredChecksum : public DiskStoreTest {
  protected:
   StoredChecksum() {
+    // Garbage collection splits an extent that crosses the end of a segment, and the parts have no checksum.
+    options_.segment_bytes = 4 * kMiB;
     open_store();
     for (std::uint64_t index = 0; index < kWriteCount; ++index)
       commit({make_write(index * kWriteSize, content_.slice(index * kWriteSize, kWriteSize))});
