@@ -10,6 +10,7 @@ endif()
 project(fhv VERSION 0.5.0 LANGUAGES C CXX)
 
 include(cmake/settings.cmake)
+include(cmake/profile.cmake)
 include(cmake/layers.cmake)
 include(cmake/tests.cmake)
 

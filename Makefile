@@ -15,7 +15,7 @@ compile = cmake -S . -B $(1) -G Ninja --log-level=WARNING -DFHV_SANITIZER=$(2) &
 run_tests = FHV_BUILD_DIRECTORY=$(abspath $(1)) $(PYTHON) -m pytest --numprocesses auto $(PYTEST_ARGS)
 
 .PHONY: build build-all build-asan build-tsan build-fuzz test test-large test-mutations campaign test-asan test-tsan
-.PHONY: fuzz lint demo package clean
+.PHONY: fuzz lint profile demo package clean
 .NOTPARALLEL:
 
 build: dependencies-build
@@ -57,6 +57,12 @@ fuzz: build-fuzz
 lint: dependencies-lint dependencies-test build
 	scripts/lint $(JOBS)
 
+# Replaces cmake/profile.tar.xz. Needs root.
+profile: dependencies-build dependencies-test
+	cmake -S . -B build-profile -G Ninja --log-level=WARNING -DFHV_RECORD_PROFILE=ON
+	cmake --build build-profile -j $(JOBS) --target fhv fhv-load virtqueue_benchmark
+	scripts/record-profile build-profile
+
 demo: dependencies-build
 	$(call compile,build,,fhv fhv-load)
 	$(PYTHON) bench/demo
@@ -65,7 +71,7 @@ package: dependencies-package build
 	packaging/build-package build/fhv dist
 
 clean:
-	rm -rf build build-asan build-tsan build-fuzz dist
+	rm -rf build build-asan build-tsan build-fuzz build-profile dist
 
 dependencies-%:
 	@scripts/install-dependencies $*

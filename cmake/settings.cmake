@@ -22,7 +22,7 @@ add_link_options(-fuse-ld=mold -static-libstdc++ -static-libgcc)
 if(FHV_SANITIZER)
   add_compile_options(-fsanitize=${FHV_SANITIZER} -fno-sanitize-recover=all)
   add_link_options(-fsanitize=${FHV_SANITIZER})
-else()
+elseif(NOT FHV_RECORD_PROFILE)
   # The binary is most of an idle node's resident memory.
   add_link_options(-Wl,--gc-sections,--icf=safe)
 endif()

@@ -36,9 +36,12 @@ release: how it showed, its cause, its fix and its test. An entry describes the 
 - [The start and the end of a drain](decisions/drain-start-and-end.md)
 - [The rate at which a drain starts its role changes](decisions/drain-start-rate.md)
 - [Draining a rack in which one volume holds most of the data](decisions/huge-volume-drain.md)
+- [Where the time of a drain goes on 100 hosts](decisions/where-the-time-goes.md)
+- [Where the time of a drain goes on one machine](decisions/drain-on-one-machine.md)
 - [Interrupted seeds](decisions/interrupted-seeds.md)
 - [When a repair starts](decisions/repair-start.md)
 - [Evening out the receivers of a repair](decisions/witness-balance.md)
+- [Where the seconds of a host's loss go](decisions/host-loss-timeline.md)
 
 ### Transfers
 
@@ -65,6 +68,7 @@ release: how it showed, its cause, its fix and its test. An entry describes the 
 - [The calls of a move](decisions/move-calls.md)
 - [Bounding the work that a fault causes](decisions/admission.md)
 - [The order of a restarted node's catch-ups](decisions/restart-order.md)
+- [Returning roles to a host that is short of CPU time](decisions/role-returns.md)
 - [What the transport sends after a timeout](decisions/transport-overload.md)
 - [What a client sends for stalled volumes](decisions/stalled-clients.md)
 - [How a client follows the owner](decisions/client-routing.md)
@@ -116,6 +120,7 @@ release: how it showed, its cause, its fix and its test. An entry describes the 
 - [File trees: the calls that bypass direct I/O](decisions/file-page-cache.md)
 - [File trees: making the kernel apply a truncation or a chmod](decisions/file-attribute-probe.md)
 - [File trees: the kernel's permission checks without a cache](decisions/file-permissions.md)
+- [Opening a file without a durable write](decisions/lookup-grants.md)
 - [File trees: winning back the cost of the permission checks](decisions/file-request-cost.md)
 - [File trees: sessions, locks and unlinked files](decisions/file-sessions.md)
 - [File trees: where the time of a write goes](decisions/file-throughput.md)
@@ -131,6 +136,7 @@ release: how it showed, its cause, its fix and its test. An entry describes the 
 - [A tenant's bucket with the name of the operator's next disk](decisions/bucket-names.md)
 - [Settings, and the authorization of strangers](decisions/bucket-settings.md)
 - [The cost of a plain request against 0.4.0](decisions/request-cost.md)
+- [Profile-guided optimization](decisions/profile-guided.md)
 - [The layout of versions, and the clock of locks](decisions/bucket-versions.md)
 - [The cost of lifecycle rules](decisions/bucket-lifecycle.md)
 - [Access keys without a central store](decisions/s3-access-keys.md)
@@ -145,6 +151,9 @@ release: how it showed, its cause, its fix and its test. An entry describes the 
 - [Backup streams](decisions/backup-stream.md)
 - [Backups of file trees, and a standby site](decisions/tree-backups.md)
 - [Backups and clones of buckets](decisions/bucket-backups.md)
+- [An index of the keys that changed since a snapshot](decisions/change-index.md)
+- [Backups yield to tenants](decisions/background-reads.md)
+- [Deleting a volume that is backed up](decisions/backup-base.md)
 
 ### Operators and tenants
 
@@ -164,6 +173,7 @@ release: how it showed, its cause, its fix and its test. An entry describes the 
 - [What the simulation found](decisions/simulation-findings.md)
 - [Checking the promises on real processes](decisions/fault-checking.md)
 - [The audit of 0.5.0](decisions/audit-0.5.md)
+- [Closing the losses of 0.4.0 by their own scripts](decisions/reproduction-scripts.md)
 - [Testing the disk store's crash behaviour](decisions/store-crash-test.md)
 - [Addresses and throttled links of a local cluster](decisions/local-cluster-network.md)
 - [Scheduling the checks of a commit](decisions/ci-schedule.md)

@@ -8,8 +8,8 @@
 
 int main(int argument_count, char** arguments) {
   constexpr std::array kViolationNames{
-      "none",       "two successors", "two authoritative copies", "acknowledged write lost",
-      "stale read", "stalled owner",  "name owned twice",         "diverged copies"};
+      "none",          "two successors",   "two authoritative copies", "acknowledged write lost", "stale read",
+      "stalled owner", "name owned twice", "diverged copies",          "overfilled node"};
   std::string text;
   for (int index = 1; index < argument_count; ++index) text.append(arguments[index]).append(" ");
   const auto options = fhv::model::parse_options(text);

@@ -35,6 +35,7 @@ TEST(Model, SmallBoundsHaveNoViolation) {
                              "retired=2 nodes=3 no_recorder plain",
                              "retired=2 no_recorder plain",
                              "inventory_ballots=2",
+                             "capacity=2 writes=2",
                              "builders=1",
                              "builders=2 old_disk=0"}) {
     EXPECT_TRUE(run_search(bounds).is_exhaustive) << bounds;
@@ -115,6 +116,12 @@ const SwitchCase kSwitchCases[] = {
     {"repairs_without_fence", "slices=2 generations=1", Violation::two_authoritative},
     {"attaches_in_any_epoch", "slices=2 generations=1", Violation::two_authoritative},
     {"repair_ignores_versions", "slices=2 generations=1", Violation::two_authoritative},
+    {"ignores_credits", "capacity=2 writes=2", Violation::overfilled_node},
+    {"ignores_tails", "capacity=2 writes=2", Violation::overfilled_node},
+    {"ignores_reservations", "capacity=2 writes=2", Violation::overfilled_node},
+    {"reports_unsent_writes", "capacity=2 writes=2", Violation::overfilled_node},
+    {"lowers_grants", "capacity=2 writes=2", Violation::overfilled_node},
+    {"credit_outlasts_generation", "capacity=2 writes=2", Violation::overfilled_node},
     {"no_open_history", "lineage generations=4 writes=2", Violation::lost_write},
     {"no_branch_points", "lineage generations=5 writes=2 clients=0", Violation::diverged_copies},
     {"no_branch_summary", "lineage generations=5 writes=2 clients=0 replacements=5", Violation::diverged_copies},

@@ -34,6 +34,7 @@ struct Options {
       0;                  // Its operator does not pass --powered-off. Otherwise that assertion is made, and false.
   int builder_count = 0;  // Unless 0, searches NameIndexProtocol instead.
   int inventory_ballot_limit = 0;  // Unless 0, searches InventoryProtocol instead.
+  int credit_capacity = 0;         // Unless 0, searches CreditProtocol instead.
   int table_bits = 26;             // The table of visited states has 2^table_bits slots.
   int depth_first = 0;             // Needs less memory, but gives no trace.
 
@@ -113,6 +114,12 @@ struct Options {
   int one_confirmed_copy_suffices = 0;
   int skips_with_reverted_copy = 0;
   int skips_with_reverted_witness = 0;
+  int ignores_credits = 0;
+  int ignores_tails = 0;
+  int ignores_reservations = 0;
+  int reports_unsent_writes = 0;
+  int lowers_grants = 0;
+  int credit_outlasts_generation = 0;
 };
 
 // `text` holds words of the form name=value, or name for name=1.

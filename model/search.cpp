@@ -4,6 +4,7 @@
 #include <deque>
 #include <ranges>
 
+#include "credit_protocol.h"
 #include "inventory_protocol.h"
 #include "lineage_protocol.h"
 #include "name_index_protocol.h"
@@ -108,6 +109,7 @@ SearchResult search_protocol(const Options& options) {
 
 SearchResult search_states(const Options& options) {
   if (options.slice_limit != 0) return search_protocol<SplitProtocol>(options);
+  if (options.credit_capacity != 0) return search_protocol<CreditProtocol>(options);
   if (options.rack_count != 0) return search_protocol<RackProtocol>(options);
   if (options.retired_count != 0) return search_protocol<RetirementProtocol>(options);
   if (options.inventory_ballot_limit != 0) return search_protocol<InventoryProtocol>(options);

@@ -87,7 +87,8 @@ enum class Violation : std::uint8_t {
   stale_read,
   stalled_owner,
   name_owned_twice,
-  diverged_copies
+  diverged_copies,
+  overfilled_node
 };
 
 // Delivery does not remove a message, which models arbitrary delay, loss and duplication.

@@ -20,12 +20,14 @@ from drain_benchmark.huge_volume import create_huge_volumes, pin_shards
 from drain_benchmark.limits import Transfer, compute_holder_limit
 from drain_benchmark.link_meter import LinkMeter
 from drain_benchmark.options import Options
+from drain_benchmark.phases import RoleChange, read_role_changes, summarize_phases
 from drain_benchmark.population import (PEAK_LINK_FRACTION, assign_rates, assign_sizes, count_copies, create_volumes,
                                         index_shards)
 from drain_benchmark.report import (Interval, compute_ratio, summarize_interruptions, summarize_latencies,
                                     summarize_values)
 from drain_benchmark.storage import MemoryReservation, measure_disk_copy, measure_new_page_cost, mount_huge_pages
 from drain_benchmark.tenants import ProbeRotation, Tenants, build_load_generator
+from drain_benchmark.thread_meter import ThreadMeter
 from drain_benchmark.uplinks import RackUplinks
 
 RACK = "r0"
@@ -62,6 +64,7 @@ class DrainRun:
         self.link_use: Document | None = None
         self.tenant_link_share = 0.0
         self.drain_cpu_seconds: dict[str, float] = {}
+        self.thread_times: Document = {}
         self.uplinks = RackUplinks(list(nodes.values())) if options.oversubscription else None
         if options.link_rate is not None:
             self.set_link_rates(BULK_LINK_RATE)
@@ -253,6 +256,7 @@ class DrainRun:
     def drain_rack(self, roofline: float | None) -> Interval:
         """The drain lasts from the start of the first `fhv drain` to its exit."""
         meter = CpuMeter(self.cluster, self.tenants.list_pids())
+        thread_meter = ThreadMeter(meter.groups["nodes"])
         link_meter = self.start_link_meter()
         start_time = time.monotonic_ns()
         drain = self.start_drain()
@@ -267,6 +271,7 @@ class DrainRun:
                 raise BenchmarkError(f"the drain exceeded --timeout: {self.cluster.read_log_tail('drain')}")
         self.drain_cpu_seconds = meter.measure_seconds()
         self.busy_cores["during"] = meter.measure_cores()
+        self.thread_times = thread_meter.measure_classes()
         self.link_use = link_meter.summarize_use(exit_time.result() / 1e9) if link_meter else None
         self.probes.rotate_probes(set())
         for process in (drain, *further_drains):
@@ -313,6 +318,15 @@ class DrainRun:
             return {**costs, "new_page_cpu_seconds_per_gib": measure_new_page_cost(self.cluster.root)}
         disk_rate = measure_disk_copy(self.cluster.root, min(moved_bytes, DISK_SAMPLE_BYTES), self.options.aged)
         return {**costs, "disk_limit_seconds": compute_ratio(moved_bytes / 2**20, disk_rate)}
+
+    def describe_phases(self, during: Interval) -> Document:
+        """Returns an empty document if the nodes' logs are on other machines."""
+        changes: dict[str, list[RoleChange]] = collections.defaultdict(list)
+        for name in self.other_nodes:
+            if (path := self.cluster.log_directory / f"{name}.log").exists():
+                changes[self.links[name]] += read_role_changes(path)
+        start_time, end_time = (time.time() + (instant - time.monotonic_ns()) / 1e9 for instant in during)
+        return summarize_phases(changes, start_time, end_time)
 
     def run_phases(self) -> Document:
         log_progress(f"Writing {sum(volume.data_bytes for volume in self.volumes) >> 20} MiB to "
@@ -374,6 +388,8 @@ class DrainRun:
             "scan_seconds": scan_seconds,
             "per_node": footprint,
             "busy_cores": self.busy_cores,
+            "phases": self.describe_phases(during),
+            "node_threads": self.thread_times,
             "steal_seconds": round(self.drain_cpu_seconds["stolen"], 2),
             **self.describe_costs(population["bytes_in_rack"]),
             "tenant_link_share": self.tenant_link_share,

@@ -5,10 +5,12 @@ import time
 from collections.abc import Collection
 
 from drain_benchmark.cluster import Document, LocalCluster, log_progress
+from drain_benchmark.link_meter import LinkMeter
 from drain_benchmark.population import (DISK_SIZE, KIND_WEIGHTS, MAX_TENANT_LINK_FRACTION, MEAN_REQUEST_BYTES,
                                         MIN_DATA_BYTES, MIN_DATA_BYTES_PER_IOPS, RATE_SIGMA, SIZE_SIGMA, Volume,
                                         create_access_keys, draw_shares)
-from drain_benchmark.report import Interval, summarize_values
+from drain_benchmark.report import Interval, compute_ratio, summarize_values
+from drain_benchmark.run import BALANCE_QUIET_SECONDS
 from drain_benchmark.tenants import Tenants, build_load_generator
 from outage_benchmark.options import HOST_SCENARIOS, Options
 
@@ -50,7 +52,24 @@ class LoadedFleet:
         log_progress("Opening and filling them")
         self.tenants = Tenants(cluster, build_load_generator(self.options), self.volumes)
         self.tenants.fill_volumes()
+        needs_balance = self.options.scenario in HOST_SCENARIOS and self.options.link_rate is not None
+        self.balance = self.wait_for_balance() if needs_balance else None
         self.set_link_rates(self.options.link_rate or 0)
+
+    def wait_for_balance(self) -> Document:
+        """Lets the orchestrator react to the growth, for which a real fleet has months. Returns what that cost."""
+        start_time = change_time = time.monotonic()
+        entries = self.cluster.scan_volumes()
+        while time.monotonic() < min(change_time + BALANCE_QUIET_SECONDS, start_time + self.options.timeout):
+            time.sleep(1)
+            previous, entries = entries, self.cluster.scan_volumes()
+            if any(entry["move"] or entry["generation"] != previous.get(name, entry)["generation"]
+                   for name, entry in entries.items()):
+                change_time = time.monotonic()
+        nodes = self.cluster.list_nodes().values()
+        return {"seconds": round(change_time - start_time),
+                "moved_fraction": compute_ratio(sum(node["transfer_bytes_sent"] for node in nodes),
+                                                sum(node["allocated_bytes"] for node in nodes))}
 
     def list_rack_nodes(self, rack: str) -> list[str]:
         return [name for name, node in self.nodes.items() if node["rack"] == rack]
@@ -88,6 +107,16 @@ class LoadedFleet:
     def set_load(self, rate_factor: float) -> None:
         """Starts or changes the arrivals, at `rate_factor` times --tenant-iops."""
         self.tenants.broadcast_command("start", lambda _: {"rate_factor": rate_factor})
+
+    def measure_baseline(self) -> tuple[Interval, float]:
+        """Starts the load. Returns the measured interval, and the mean use of the links in it, if they are limited."""
+        self.set_load(1)
+        if self.options.link_rate is None:
+            return measure_interval(self.options.window), 0
+        measure_interval(self.options.window / 3)  # The first requests open connections.
+        pids = {self.cluster.get_link_name(node): node["pid"] for node in self.nodes.values()}
+        link_meter = LinkMeter(list(pids.values()), self.options.link_rate)
+        return measure_interval(self.options.window), link_meter.measure_mean_use()
 
     def stop_load(self) -> None:
         """Waits for the requests in progress."""

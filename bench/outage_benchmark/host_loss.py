@@ -8,8 +8,8 @@ import socket
 import time
 
 from drain_benchmark.cluster import Document, log_progress, record_exit_time, wait_until
-from outage_benchmark.fleet import (COPY_ROLES, DRAINED_RACK, FAILED_RACK, ROLES, LoadedFleet, measure_interval,
-                                    select_names)
+from outage_benchmark.fleet import COPY_ROLES, DRAINED_RACK, FAILED_RACK, ROLES, LoadedFleet, select_names
+from outage_benchmark.repair_timeline import RepairTimeline
 
 SCAN_INTERVAL = 0.25
 DRAIN_FRACTION_AT_FAULT = 0.3  # Of the drain's roofline.
@@ -22,7 +22,7 @@ class FailingHost:
         self.fleet, self.cluster = fleet, fleet.cluster
         self.links = {name: self.cluster.get_link_name(node) for name, node in fleet.nodes.items()}
         link = self.links[fleet.list_rack_nodes(FAILED_RACK)[0]]
-        self.node_names = [name for name in fleet.nodes if self.links[name] == link]
+        self.node_names = [name for name in fleet.nodes if self.links[name] == link and fleet.options.missing_hosts]
         self.entries = self.cluster.scan_volumes()
         # A scan would wait for a frozen node, so the observer's inventory lists a port that refuses connections.
         self.closed_sockets = {name: socket.socket() for name in self.node_names}
@@ -63,39 +63,40 @@ class FailingHost:
         link_rate = self.fleet.options.link_rate
         return round(8 * max(link_bytes.values()) / link_rate, 2) if link_rate else None
 
-    def start_outage(self) -> float:
+    def start_outage(self) -> RepairTimeline:
         log_progress(f"Stopping {', '.join(self.node_names)}")
         for name in self.node_names:
             os.kill(self.fleet.nodes[name]["pid"], signal.SIGKILL if self.fleet.options.crash else signal.SIGSTOP)
-        return time.monotonic()
+        return RepairTimeline(self.fleet, self.node_names)
 
     def scan_volumes(self) -> list[Document]:
         return list(self.cluster.run_command("scan", "--cluster", self.observer_directory)["volumes"])
 
-    def count_exposed_volumes(self) -> int:
+    def count_exposed_volumes(self, timeline: RepairTimeline) -> int:
         """Counts those without complete copies in two racks outside this host."""
-        return sum(len({self.fleet.nodes[name]["rack"] for name in entry["complete_copies"]}) < 2
-                   for entry in self.scan_volumes())
+        timeline.record_scan(entries := self.scan_volumes())
+        return sum(len({self.fleet.nodes[name]["rack"] for name in entry["complete_copies"]}) < 2 for entry in entries)
 
-    def wait_for_repair(self, start_time: float) -> float:
-        if not wait_until(lambda: self.count_exposed_volumes() == 0, self.fleet.options.timeout, SCAN_INTERVAL):
-            self.fleet.violations.append(f"{self.count_exposed_volumes()} volumes lack copies in two racks")
-        return round(time.monotonic() - start_time, 1)
+    def wait_for_repair(self, timeline: RepairTimeline) -> float:
+        if not wait_until(lambda: self.count_exposed_volumes(timeline) == 0, self.fleet.options.timeout, SCAN_INTERVAL):
+            self.fleet.violations.append(f"{self.count_exposed_volumes(timeline)} volumes lack copies in two racks")
+        return round(time.monotonic() - timeline.start_time, 1)
 
     def compare_copies(self) -> None:
         """The final read-back reaches only the owners, and the rebuilt copies are mirrors."""
         self.fleet.stop_load()
         self.fleet.remove_link_limits()
-        self.cluster.run_command("verify", *sorted(select_names(self.entries, COPY_ROLES, self.node_names)))
+        if names := sorted(select_names(self.entries, COPY_ROLES, self.node_names)):
+            self.cluster.run_command("verify", *names)
 
 
 def run_host_loss(fleet: LoadedFleet) -> Document:
     host = FailingHost(fleet)
-    fleet.set_load(1)
-    before = measure_interval(fleet.options.window)
-    host.entries = fleet.cluster.scan_volumes()  # The orchestrator balances the fleet meanwhile.
-    repair_seconds = host.wait_for_repair(host.start_outage())
+    before, _ = fleet.measure_baseline()
+    host.entries = fleet.cluster.scan_volumes()
+    repair_seconds = host.wait_for_repair(timeline := host.start_outage())
     during = before[1], time.monotonic_ns()
+    phases = timeline.summarize_phases()
     fleet.cluster.erase_nodes(host.node_names)
     host.compare_copies()
     lost_bytes = host.count_copy_bytes(host.node_names)
@@ -106,30 +107,32 @@ def run_host_loss(fleet: LoadedFleet) -> Document:
             "sender_limit_seconds": host.compute_link_limit(is_sender=True),
             "receiver_limit_seconds": host.compute_link_limit(is_sender=False),
             "unrelated_latency_ms": {"before": fleet.summarize_latencies(unrelated_names, before),
-                                     "during": fleet.summarize_latencies(unrelated_names, during)}}
+                                     "during": fleet.summarize_latencies(unrelated_names, during)},
+            "balance": fleet.balance, **phases}
 
 
 def run_drain_host_loss(fleet: LoadedFleet) -> Document:
     cluster, host, drained_nodes = fleet.cluster, FailingHost(fleet), fleet.list_rack_nodes(DRAINED_RACK)
     rack_bytes, absent_nodes = host.count_copy_bytes(drained_nodes), drained_nodes + host.node_names
-    fleet.set_load(1)
-    _, start_time = measure_interval(fleet.options.window)
+    (_, start_time), link_use = fleet.measure_baseline()
     drain = cluster.spawn_command("drain", "drain", "--rack", DRAINED_RACK)
     drain_end = concurrent.futures.ThreadPoolExecutor(1).submit(record_exit_time, drain)
     time.sleep(DRAIN_FRACTION_AT_FAULT * (host.compute_roofline(rack_bytes, drained_nodes) or 0))
-    fault_time = host.start_outage()
-    repair_seconds = host.wait_for_repair(fault_time)
-    concurrent.futures.wait([drain_end], fleet.options.timeout)
+    repair_seconds = host.wait_for_repair(timeline := host.start_outage())
+    deadline = time.monotonic() + fleet.options.timeout
+    while concurrent.futures.wait([drain_end], SCAN_INTERVAL).not_done and time.monotonic() < deadline:
+        timeline.record_scan(host.scan_volumes())
     if drain.poll() != 0:
         fleet.violations.append(f"the drain has the status {drain.poll()}: {cluster.read_log_tail('drain')}")
-    elif exposed_count := host.count_exposed_volumes():
+    elif exposed_count := host.count_exposed_volumes(timeline):
         fleet.violations.append(f"the drain left {exposed_count} volumes without copies in two racks")
+    phases = timeline.summarize_phases()
     cluster.erase_nodes(absent_nodes if drain.poll() == 0 else host.node_names)
     host.compare_copies()
     return {"drain_seconds": round((drain_end.result() - start_time) / 1e9, 1) if drain_end.done() else None,
             "roofline_seconds": host.compute_roofline(rack_bytes, absent_nodes),
             "roofline_with_repair_seconds": host.compute_roofline(host.count_copy_bytes(absent_nodes), absent_nodes),
-            "repair_seconds": repair_seconds}
+            "link_use": link_use, "repair_seconds": repair_seconds, **phases}
 
 
 def run_reboot(fleet: LoadedFleet) -> Document:

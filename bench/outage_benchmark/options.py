@@ -8,7 +8,9 @@ from drain_benchmark.options import (KINDS, LoadOptions, add_path_arguments, che
                                      parse_duration, parse_kinds, parse_link_rate, parse_size)
 
 HOST_SCENARIOS = ("host-loss", "drain-host-loss", "reboot")
-SCENARIOS = (*HOST_SCENARIOS, "rack-loss", "restart", "overload", "idle", "slow-host", "slow-destination")
+DESTINATION_SCENARIOS = ("slow-destination", "slow-move")
+SCENARIOS = (*HOST_SCENARIOS, "rack-loss", "restart", "overload", "idle", "slow-host", *DESTINATION_SCENARIOS,
+             "starved-host")
 SLOW_FAULTS = ("link", "disk", "loss", "cpu", "tenant")
 MIN_RACK_COUNT = 5  # Three racks must remain besides the drained and the failed one.
 
@@ -55,11 +57,13 @@ def create_parser() -> argparse.ArgumentParser:
     add("--window", type=parse_duration, default="15s", help="how long to measure before and after the fault")
     add("--duration", type=parse_duration, default="30s", help="of the outage, the overload or the idle period")
     add("--rack-returns", action=argparse.BooleanOptionalAction, default=True, help="for rack-loss")
-    add("--missing-hosts", type=int, choices=(0, 1), default=1, help="for restart, the hosts that stay down")
+    add("--missing-hosts", type=int, choices=(0, 1), default=1,
+        help="the hosts that fail, for restart and drain-host-loss")
     add("--crash", action="store_true", help="the failed host refuses connections instead of being silent")
     add("--fault", choices=SLOW_FAULTS, default="link", help="for slow-host; 'tenant' saturates a healthy host")
     add("--severity", type=float, help="the divisor of the link's rate (25), the disk's delay in ms (50), the share of "
-        "lost packets in percent (2), the length of the CPU's pauses in ms (190), or the tenant's share of a link (2)")
+        "lost packets in percent (2), the length of the CPU's pauses in ms (190), the tenant's share of a link (2), "
+        "or the starved host's capacity over its normal packet rate (3)")
     add("--slows-fleet", action="store_true", help="for slow-host, give every host the fault")
     add("--drain", action="store_true", help="for slow-host, drain a rack meanwhile")
     add("--timeout", type=parse_duration, default="10m", help="for each phase")
@@ -74,8 +78,10 @@ def parse_options(arguments: list[str]) -> Options:
     check_cluster_options(parser, options, MIN_RACK_COUNT)
     if options.link_rate is not None and os.geteuid() != 0:
         parser.error("throttled links need root; pass --link-rate none to run without them")
-    if options.scenario.startswith("slow-") and options.link_rate is None:
+    if options.scenario.startswith(("slow-", "starved-")) and options.link_rate is None:
         parser.error(f"{options.scenario} needs a --link-rate")
+    if options.missing_hosts == 0 and options.scenario in ("host-loss", "reboot"):
+        parser.error(f"{options.scenario} needs --missing-hosts 1")
     if options.severity is not None and options.severity <= 0:
         parser.error(f"--severity {options.severity} is not positive")
     return options

@@ -14,16 +14,17 @@ from unittest import mock
 from drain_benchmark.population import DISK_SIZE, MEAN_REQUEST_BYTES, Volume
 from drain_benchmark.tenants import Tenants, build_load_generator
 from outage_benchmark.fleet import LoadedFleet
-from outage_benchmark.options import Options
+from outage_benchmark.options import DESTINATION_SCENARIOS, Options
 
 RUNNING_FRACTION = 1 / 20  # Of a starved process's pause.
+BUSY_VOLUME_NAME = "busy"
 BUSY_VOLUME_BYTES = 32 << 20
 
 
 @contextlib.contextmanager
 def prepare_slow_disks(options: Options) -> Iterator[None]:
     """Preloads slow_disk.c into the processes that start meanwhile, if the scenario needs that."""
-    if options.scenario != "slow-destination" and (options.scenario, options.fault) != ("slow-host", "disk"):
+    if options.scenario not in DESTINATION_SCENARIOS and (options.scenario, options.fault) != ("slow-host", "disk"):
         yield
         return
     with tempfile.TemporaryDirectory(prefix="fhv-slow-disk-") as directory:
@@ -91,17 +92,23 @@ def starve_processes(fleet: LoadedFleet, node_names: list[str], pause_millisecon
 
 
 @contextlib.contextmanager
-def add_busy_tenant(fleet: LoadedFleet, node_names: list[str], link_fraction: float) -> Iterator[None]:
-    """A further disk on the first node offers `link_fraction` times the rate of its link."""
-    fleet.cluster.create_volumes([{"name": "busy", "kind": "block", "size": DISK_SIZE, "owner": node_names[0]}])
-    iops = link_fraction * (fleet.options.link_rate or 0) / 8 / MEAN_REQUEST_BYTES
-    volume = Volume("busy", "block", False, seed=fleet.options.seed, mean_iops=iops, data_bytes=BUSY_VOLUME_BYTES)
+def run_busy_tenant(fleet: LoadedFleet, members: dict[str, str], iops: float, data_bytes: int) -> Iterator[None]:
+    """Loads a further disk, BUSY_VOLUME_NAME. Its samples are in `fleet` afterwards, until its own load is stopped."""
+    fleet.cluster.create_volumes([{"name": BUSY_VOLUME_NAME, "kind": "block", "size": DISK_SIZE, **members}])
+    volume = Volume(BUSY_VOLUME_NAME, "block", False, seed=fleet.options.seed, mean_iops=iops, data_bytes=data_bytes)
     tenants = Tenants(fleet.cluster, build_load_generator(fleet.options), [volume])
     tenants.fill_volumes()
     tenants.broadcast_command("start", lambda _: {"rate_factor": 1})
     yield
-    tenants.stop_load()
+    fleet.samples = tenants.stop_load()
     fleet.violations += tenants.verify_volumes()
+
+
+def add_busy_tenant(fleet: LoadedFleet, node_names: list[str],
+                    link_fraction: float) -> contextlib.AbstractContextManager[None]:
+    """A further disk on the first node offers `link_fraction` times the rate of its link."""
+    iops = link_fraction * (fleet.options.link_rate or 0) / 8 / MEAN_REQUEST_BYTES
+    return run_busy_tenant(fleet, {"owner": node_names[0]}, iops, BUSY_VOLUME_BYTES)
 
 
 # With the default of --severity.

@@ -4,14 +4,14 @@ import concurrent.futures
 import time
 
 from drain_benchmark.cluster import Document, log_progress, record_exit_time
-from drain_benchmark.link_meter import LinkMeter
 from drain_benchmark.report import Interval, compute_ratio
 from outage_benchmark.fleet import COPY_ROLES, DRAINED_RACK, FAILED_RACK, LoadedFleet, measure_interval, select_names
-from outage_benchmark.slow_faults import inject_fault
+from outage_benchmark.slow_faults import BUSY_VOLUME_NAME, inject_fault, run_busy_tenant
 
 REACTION_SECONDS = 10  # The target for naming and avoiding a slow host.
 POLL_SECONDS = 0.25
 DRAIN_LEAD_SECONDS = 1
+MOVED_VOLUME_BYTES, MOVED_VOLUME_IOPS = 512 << 20, 500
 
 
 class Drain:
@@ -80,15 +80,6 @@ def list_slow_nodes(fleet: LoadedFleet) -> list[str]:
     return [name for name, node in fleet.nodes.items() if fleet.cluster.get_link_name(node) == link_name]
 
 
-def measure_baseline(fleet: LoadedFleet) -> tuple[Interval, float]:
-    """Starts the load. Returns the measured interval, and the mean use of the links in it."""
-    fleet.set_load(1)
-    measure_interval(fleet.options.window / 3)  # The first requests open connections.
-    pids = {fleet.cluster.get_link_name(node): node["pid"] for node in fleet.nodes.values()}
-    link_meter = LinkMeter(list(pids.values()), fleet.options.link_rate or 0)
-    return measure_interval(fleet.options.window), link_meter.measure_mean_use()
-
-
 def compare_latencies(fleet: LoadedFleet, names: set[str], intervals: dict[str, Interval]) -> Document:
     """`p99_ratio` compares the last interval with the first."""
     summaries = [fleet.summarize_latencies(names, interval) for interval in intervals.values()]
@@ -99,7 +90,7 @@ def run_slow_host(fleet: LoadedFleet) -> Document:
     options = fleet.options
     node_names = list(fleet.nodes) if options.slows_fleet else list_slow_nodes(fleet)
     expected_names = [] if options.slows_fleet or options.fault == "tenant" else node_names
-    before, link_use = measure_baseline(fleet)
+    before, link_use = fleet.measure_baseline()
     affected_names = select_names(fleet.cluster.scan_volumes(), COPY_ROLES, node_names)
     if drain := Drain(fleet) if options.drain else None:
         time.sleep(DRAIN_LEAD_SECONDS)
@@ -108,6 +99,8 @@ def run_slow_host(fleet: LoadedFleet) -> Document:
         watch = MarkWatch(fleet)
         reaction, after = watch.poll_for(REACTION_SECONDS), watch.poll_for(options.window)
         drain_report = drain.summarize_time(link_use) if drain else {}
+        if options.fault == "cpu":
+            fleet.tenants.broadcast_command("request")  # An idle volume stays on such a host until its next request.
         remaining_count = watch.wait_until_empty(node_names, options.duration if expected_names else 0)
     fleet.stop_load()
     return {
@@ -125,20 +118,45 @@ def run_slow_destination(fleet: LoadedFleet) -> Document:
     cluster, node_names = fleet.cluster, list_slow_nodes(fleet)
     cluster.run_command("drain", *(word for name in node_names for word in ("--node", name)))
     moved_names = select_names(cluster.scan_volumes(), COPY_ROLES, fleet.list_rack_nodes(DRAINED_RACK))
-    before, link_use = measure_baseline(fleet)
+    before, link_use = fleet.measure_baseline()
     cluster.run_command("node", "uncordon", *node_names)
     with inject_fault(fleet, "disk", node_names):
         watch, drain = MarkWatch(fleet), Drain(fleet)
+        seeded_names: set[str] = set()
+        handed_names: set[str] = set()
         while not drain.end.done() and time.monotonic() < watch.start_time + fleet.options.timeout:
+            entries = cluster.scan_volumes()
+            seeded_names |= {name for name, entry in entries.items() if (entry["move"] or {}).get("to") in node_names}
+            handed_names |= select_names(entries, COPY_ROLES, node_names)
             watch.poll_for(POLL_SECONDS)
         drain_report = drain.summarize_time(link_use)
         remaining_count = watch.wait_until_empty(node_names, fleet.options.duration)
     fleet.stop_load()
+    intervals = {"before": before, "drain": (drain.start_time, drain.end.result())}
     return {
         **watch.summarize_marks(node_names),
         "link_use": link_use,
-        "copies_on_host": {"before": 0, "after": remaining_count},
-        "latency_ms": compare_latencies(fleet, moved_names,
-                                        {"before": before, "drain": (drain.start_time, drain.end.result())}),
+        "copies_on_host": {"seeded": len(seeded_names), "handed_off": len(handed_names), "after": remaining_count},
+        "latency_ms": compare_latencies(fleet, moved_names, intervals),
+        "slow_destination_latency_ms": compare_latencies(fleet, seeded_names | handed_names, intervals),
+        "other_destination_latency_ms": compare_latencies(fleet, moved_names - seeded_names - handed_names, intervals),
         **drain_report,
     }
+
+
+def run_slow_move(fleet: LoadedFleet) -> Document:
+    """An operator moves one busy disk to an empty host with slow disks. A mark of that host aborts the move."""
+    cluster, node_names = fleet.cluster, list_slow_nodes(fleet)
+    cluster.run_command("drain", *(word for name in node_names for word in ("--node", name)))
+    owner_name = fleet.list_rack_nodes(DRAINED_RACK)[0]
+    mirror_name = next(name for name, node in fleet.nodes.items() if node["rack"] not in (DRAINED_RACK, FAILED_RACK))
+    with run_busy_tenant(fleet, {"owner": owner_name, "mirror": mirror_name}, MOVED_VOLUME_IOPS, MOVED_VOLUME_BYTES):
+        cluster.run_command("node", "uncordon", *node_names)
+        measure_interval(fleet.options.window / 3)
+        before = measure_interval(fleet.options.window)
+        with inject_fault(fleet, "disk", node_names):
+            move = cluster.spawn_command("move", "move", BUSY_VOLUME_NAME, "--to", node_names[0])
+            exit_status = move.wait(fleet.options.timeout)
+            during = before[1], time.monotonic_ns()
+    return {"move_seconds": round((during[1] - during[0]) / 1e9, 1), "is_move_done": exit_status == 0,
+            "latency_ms": compare_latencies(fleet, {BUSY_VOLUME_NAME}, {"before": before, "move": during})}

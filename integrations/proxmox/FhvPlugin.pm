@@ -170,6 +170,7 @@ sub list_images ($class, $storeid, $scfg, $vmid = undef, $volume_ids = undef, $c
         my ($name, undef, $owner) = $volume->{name} =~ /\A\Q$scfg->{'fhv-prefix'}\E\.($IMAGE_NAME_PATTERN)\z/ or next;
         my $volume_id = "$storeid:$name";
         next if $volume->{kind} ne 'block';
+        next if !$volume->{generation} && $volume->{state} ne 'unknown';    # The claim of an unfinished creation.
         next if $volume_ids ? !any { $_ eq $volume_id } $volume_ids->@* : defined($vmid) && $owner ne $vmid;
         my ($size, $used) = map { untaint_number($volume->{$_}) } qw(size allocated_bytes);
         push @images, { volid => $volume_id, vmid => $owner, format => 'raw', size => $size, used => $used };

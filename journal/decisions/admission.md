@@ -59,3 +59,22 @@ connections. One recorder, chosen among the nodes that are connected already, is
 unrelated p99 at about 40 ms, and the returns at 20 to 25 ms.
 
 The queue admits a handoff only when its data has been copied. Backfills are paced as transfers, and are not queued here.
+
+## On an idle machine
+
+The same scenario at `8842bed3`, on a 32-vCPU VM whose host withheld about 2 vCPUs. Two idle fleets ran beside the first two rows. Each row is one run. None had an error, a wrong disk or an unrelated generation.
+
+| fleet | longest request | unrelated p99 before; outage; return, ms | the outage's worst and median 2 s, p99 in ms | busy cores: before; peak | drain |
+|---|---|---|---|---|---|
+| 120 nodes, 20 Mbit/s | 2.29 s | 9.4; 24.7; 27.8 | 33; 24 | 5; 12 | 79 s |
+| 120 nodes, 17 Mbit/s | 2.99 s | 12.5; 73.5; 37.4 | 212; 47 | 5; 12 | 79 s |
+| 600 nodes, 40,000 disks, no link limit | 2.43 s | 3.7; 56; 12.7 | 121; 7 | 12; 27 | 50 s |
+
+The floor of the longest request is 2.2 s. The p99 misses its target for two reasons.
+
+- **The links.** The drain alone had a p99 of 73 and 92 ms in its first 2 s, and of 24 and 28 ms in the next, before any fault. A host receives 8 Mbit/s from its tenants, so one moved disk of 64 KiB takes
+  the rest of a link of 17 Mbit/s for 58 ms. The target leaves 12 ms. The failovers then raise the mean host to 15 Mbit/s for a second, when the writes that have waited arrive with the ballots.
+- **The CPUs.** With 600 nodes, 4,600 failovers take up to 27 of 32 cores, and the p99 is over 45 ms for 8 s. It is 5 to 19 ms in the rest of the outage.
+
+A p99 over 30 s is decided by its worst 0.3 s, so the burst would have to stay below twice the usual latency throughout. Spreading it over the 0.7 s that remain of the 3 s was not tried: at 17 Mbit/s nothing remains.
+[failover-calls.md](failover-calls.md) has the calls that were removed from it.

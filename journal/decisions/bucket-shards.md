@@ -52,6 +52,9 @@ A blob of one chunk could be opened, written and sealed in one command, which wo
 Each growth adds a group to the root's configuration, so it adds an eighth of the shards: about 70 groups for 16,384 shards. A shard whose node is
 full makes the put ask for another. Unbounded, a full cluster would gain a shard per refused put, so the root stops asking at eight such shards.
 
+A whole bucket takes objects of up to 1 MiB in one command, and only starts its first growth. While that waited for a silent node, such puts filled a root to three times the shard size.
+A gateway now stages them while it grows the bucket, so they wait like larger ones.
+
 ## Wrong guesses
 
 - A test of the bandwidth limit took 2.4 s instead of 4. Each growth is a generation, and a generation starts with an empty debt. The test had a

@@ -15,8 +15,7 @@ Of the options below, only the chosen ones were built.
 | Sweep all layers, as a tree does (R30) | Needs a mark over every range and every snapshot, which a slice restarts |
 | Cut the data shards too | Chosen. The head frees blobs as before, and the store's layers keep and return the space. A blob is sealed before it is published, so a consistent cut has every blob that it refers to |
 
-It does not work for trees, which offload a snapshot's bytes after its cut. The price: a snapshot needs every data shard to be up, and what the layers hold
-does not count against the shard size. Counting it needs a report to the root after each layer's merge, or a shard would stay full for good.
+It does not work for trees, which offload a snapshot's bytes after its cut. The price: a snapshot needs every data shard to be up.
 
 ## Slices
 
@@ -28,6 +27,39 @@ does not count against the shard size. Counting it needs a report to the root af
 | Cut at any moment, and resolve the bounds when reading | Chosen. A consistent cut is a state that a crash of all shards could leave. The repair of bounds (R32) already resolves those, and its function is reused |
 
 A snapshot's records stay in the range that had them. So a split stores the moved small objects twice until the snapshot is deleted.
+
+## The shard size
+
+At first only the head counted against the shard size. Each round of overwrites after a snapshot then added a layer to the same shard, which reached five times its size, without a bound.
+No transfer can shrink such a shard, since layers do not move. It can only stop taking writes.
+
+| for a range | verdict |
+|---|---|
+| Count the layers as fixed bytes, which lower the size at which it splits | No, on paper. Each split leaves half of the keys, whose overwrites fill the shard further |
+| Move old layers to another shard, as a tree offloads them | No, on paper. A snapshot of a range would span volumes, in reads, restores and exports |
+| Give all keys away at 1.5 times the shard size, as a multiversion B-tree copies the live entries of a full node | Built. An evacuation is a merge into spare shards, so the protocol and its model are unchanged: the model's slices already include all keys of the root |
+| The same at the shard size | No, on paper. A recipient starts at up to 70%, so it would copy 2.3 bytes per byte overwritten, instead of 0.9 |
+
+The evacuated shard keeps only its layers. Until the latest snapshot is deleted, the objects that it shares with the head are stored twice.
+Eight writers overwrote 250 objects in random order, with a snapshot after each round, and the shards were sampled five times a second (one run each, on a loaded machine):
+
+| objects | shard size | rounds | largest shard | shards; ranges | stored over the snapshots' objects | longest put |
+|---|---|---|---|---|---|---|
+| Up to 32 KiB | 1 MiB | 24 | 1.58 times | 79; 8 | 1.01 | 0.13 s |
+| 500 bytes to 300 KB | 4 MiB | 12 | 1.55 times | 79; 7 | 1.00 | 0.19 s |
+
+Deleting all snapshots and objects left under 90 kB in all shards together.
+
+A slice frees nothing that a snapshot holds, so a fixed limit would stop the writers of a range for its whole evacuation, which takes minutes at 64 GiB. The limit of 1.75 therefore applies to the
+shard's bytes plus an eighth of those that have yet to leave: each slice admits further puts. A range that a restore or an import has overfilled paces nobody.
+
+| for a data shard | verdict |
+|---|---|
+| Its owner reports to the root after each merge of layers | No, on paper. A crash between the two leaves the shard full for good, unless every generation of every shard reports |
+| The shard refuses blobs, the root remembers that, and a gateway asks those shards again before it adds any | Built. It stores one flag per shard. Growth is geometric, so the queries cost a constant per filled shard |
+
+**A restore is outside the bound.** It rewrites within each shard what has changed, so it adds up to that shard's content in the snapshot, and later snapshots keep the rest. Avoiding that needs layers that share extents.
+An import can neither split nor add shards while it holds its lock. It first adds data shards for what the snapshots hold, but its own changes can overfill a shard, since a stream does not state their size.
 
 ## Restore
 

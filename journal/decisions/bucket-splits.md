@@ -56,7 +56,7 @@ for the lower limit of 64.
 
 ## Missed targets
 
-The figures are in [measurements-0.5.md](measurements-0.5.md#buckets-that-split). The causes below come from reading, not from a profile.
+The figures are in [measurements-0.5.md](measurements-0.5.md#buckets-that-split). Those are from a loaded machine, and the [next section](#on-an-idle-machine) has later ones.
 
 - **Median get and put.** An earlier run, of 8 million objects in 33 ranges at a load of 60 to 100, had gets of 152, 142 and 128 µs against a small bucket's 63, 59 and 66,
   and puts of 258, 231 and 253 against 78, 102 and 73. The documented run, at a load of about 25, is mostly within twice. One client keeps the two nodes of a small bucket polling, but visits each of twelve nodes too rarely for that, so each request
@@ -76,3 +76,43 @@ The figures are in [measurements-0.5.md](measurements-0.5.md#buckets-that-split)
   The figures after the semicolon are with gateways that connect to new shards in advance, which was kept because it saves a lookup and a handshake, but shows no gain here.
   These maxima are waits for a CPU, of which a split samples more because it lasts longer. What a split does cost is the median: a put waits behind a slice's step.
 - **Small buckets.** [request-cost.md](request-cost.md) has their cost against 0.4.0.
+
+## On an idle machine
+
+### The interruption
+
+The benchmark had triggered the split by a resize, which is a generation of its own, and had observed it seven times as long as the move. Now the client's puts cause the split, and all three cases are observed for 2.3 s.
+Each cell has the median, the 99th percentile and the longest put of one run, in ms. The rows ran on different hosts, and the second build also has the [recorded profile](profile-guided.md), so compare only within a row.
+
+| | split | move | neither |
+|---|---|---|---|
+| Before the hint | 0.30, 4.1, 12.5; 0.37, 3.8, 13.7; 0.27, 3.7, 18.3 | 0.22, 1.4, 12.3; 0.25, 2.3, 8.0; 0.25, 1.4, 8.0 | 0.21, 1.0, 6.5; 0.25, 1.5, 22.3; 0.24, 1.1, 6.1 |
+| With it | 0.17, 2.7, 8.2; 0.17, 3.2, 10.8; 0.19, 4.8, 13.9 | 0.15, 1.0, 5.3; 0.17, 2.3, 15.3; 0.16, 1.9, 11.0 | 0.15, 1.0, 6.4; 0.16, 0.9, 6.2; 0.17, 1.4, 6.7 |
+
+The floor is the last column: even this VM delays some put by 6 ms, for a cause that was not traced. The medians of the longest puts are now 10.8 and 11.0 ms, but the split's was longer in two of three pairs, and three runs cannot resolve that.
+Its 99th percentile is still about twice a move's. On the donor's event loop, the lookups that precede a mutation's application take 18% of the profile, the scans of a slice 14%, and the application 7%.
+
+The simulator has no such noise, and counts round trips and durable writes. It showed that a put to a key which had just moved took four round trips, and longer than a handoff.
+These are the longest puts over 12 or 24 random streams, in ms. A move's were 1.7 to 2.5, and 2.1 on average.
+
+| design | longest put of a split | verdict |
+|---|---|---|
+| The gateway asks the donor, and then the recipient | 2.1 to 2.7, mean 2.4 | Replaced |
+| The donor's refusal names the recipient, for keys that have arrived | 1.3 to 2.4, mean 1.9 | Kept |
+| Also for the slice in transit, which arrives about as soon as the resent put | 1.3 to 2.3, mean 1.6; below the move's in 22 of 24 | Kept. `SplitInterruption` tests the mean |
+| Poll the recipient three times before the donor again | Unchanged | Not kept: the first query always succeeded |
+| The recipient publishes its bounds once a second instead of after each slice, which saves two mutations per slice (`68741de9`) | 6.0 in one stream, with a hint that ended with the split; otherwise no gain | Removed |
+
+### Medians and the put rate
+
+One run had 3 million objects in 55 ranges, since 30 million did not fit the time on that machine. Its host made the vCPUs wait for 74 s of the run's 193.
+
+| | split | small | ratio of the medians |
+|---|---|---|---|
+| Get, µs | 284, 307, 269 | 145, 186, 159 | 1.8 |
+| Put, µs | 546, 539, 464 | 237, 238, 262 | 2.3: missed |
+| Listing page, ms | 2.4, 1.9, 2.5 | 2.2, 2.0, 2.0 | 1.2 |
+| Puts a second | 66,000, 75,000, 87,000 | 38,000, 19,000, 32,000 | 2.4: missed. Ranges of 100,000 objects split throughout |
+
+A tenth of the objects in as many ranges gives the same ratio of gets as 30 million, which points at the number of nodes that one client visits, and not at the index. That fits the wake-ups above, of which a put has more.
+The control for it is a client that pauses between requests, so that the small bucket's nodes sleep too. It was not run on that machine, and no design against the wake-ups was tried.

@@ -83,7 +83,7 @@ have no lock, which a preempted thread of low priority could hold while tenants 
 
 On a Zen 3, OpenSSL's cipher was the largest item of a drain's profile: 0.9 of the transfer threads' 3.5 s per GiB. That CPU has VAES and VPCLMULQDQ on 256 bits,
 which OpenSSL 3.0 and Multi-Buffer 1.3 use only together with AVX-512, and the kernel has no kernel TLS. Commit b73412a0 has an own implementation for such CPUs, which agreed with OpenSSL in its tests.
-**It was removed:** a cipher without independent review, on by default, is the wrong risk for a tenth of a drain's time. A newer OpenSSL or Multi-Buffer is the way to that gain.
+**It was removed:** a cipher without independent review, on by default, is the wrong risk for a tenth of a drain's time. Libgcrypt, below, has a part of that gain.
 
 | 32-vCPU Zen 3 VM | OpenSSL | own |
 |---|---|---|
@@ -94,3 +94,14 @@ which OpenSSL 3.0 and Multi-Buffer 1.3 use only together with AVX-512, and the k
 | The same with `--load none`: ratio; CPU s per GiB | 1.76; 4.9 | 1.79; 4.9 |
 
 The last row is one run each, and shows no gain; its threads took 2.9 and 2.7 s per GiB, and other work as much more.
+
+That comparison used one idle CPU. The VM's vCPUs share cores, so a later one also ran on all 32 at once. Seconds per GiB in records of 16 KiB, one run each:
+
+| Debian 12's library | one CPU | all CPUs | |
+|---|---|---|---|
+| OpenSSL 3.0, GCM | 0.27 | 0.51 | Kept for CPUs without VAES, and for kernels in FIPS mode, where Libgcrypt refuses the caller's nonce |
+| Multi-Buffer 1.3, GCM with AVX2 | 0.26 | 0.46 | |
+| Libgcrypt 1.10, GCM | 0.25 | 0.32 | **Chosen** for VAES without AVX-512. It uses VAES for the counter mode, and the records do not change |
+| OpenSSL; Libgcrypt, OCB | 0.14; 0.08 | 0.24; 0.10 | Rejected: TLS 1.3 has no such cipher suite, so the records would follow no standard. It would save 0.4 s per GiB more |
+
+By this table Libgcrypt saves 0.4 s per moved GiB. A drain shows less, and only together with other changes: one large volume fell from 3.6 to 3.4 s per GiB. The run that had the cipher as its only change was lost to steal time.

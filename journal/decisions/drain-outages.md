@@ -40,7 +40,7 @@ What remains is the chunks in flight at each generation change, which are sixtee
 ## Cost
 
 A host that is really dead delays its part of the drain by 10 s instead of 1.5 s. A destination in maintenance that holds part of a
-copy delays it for as long as the maintenance may last. An outage of more than 10 s still costs a second copy.
+copy delays it for as long as the maintenance may last. An outage of more than 10 s still costs a second copy. For a silent host, [that wait is now 5 s](host-loss-timeline.md).
 
 ## Crashed processes
 

@@ -93,3 +93,40 @@ Each value above 100 ms coincides with a burst. The faster drain is no gentler t
 
 be85e26 runs the benchmark with one node per link. With `--nodes 8 --nodes-per-link 1 --link-rate 10gbit --data-size 8G --no-aged`, in one run each, its ratio was 5.18 and this version's 1.94, with the faster cipher.
 The p99 of moved volumes was 32 and 42 ms, from 14 and 12 before the drain.
+
+## The idle class, with a way back
+
+Commit ae64ddc0 has the design that was named above, and the next one removes it. A guard thread reads the CPU time of a process's transfer threads every 50 ms. Above a tenth of a CPU it puts them
+under `SCHED_IDLE`. Below that they either starve or have too little work to delay anyone, and return to nice 5, with a delay that doubles up to 2 s. Leaving the class needs `CAP_SYS_NICE` or `LimitNICE`.
+
+The rows are single runs of seed 702 on the same kind of VM, without the wait for balancing and without the read-back, selected by temporary switches. Twelve runs with over 7 stolen seconds are omitted.
+*Large* means chunks of 4 MiB and fragments of twice the size. The first four rows are of b8a1312f, and the others have [the recorded profile](profile-guided.md) and
+[Libgcrypt's cipher](bulk-network-path.md#the-cipher-without-avx-512). A `*` marks a run in which a burst took over 100 ms, which also delays the burster's neighbours.
+
+| variant | ratio | steady tenants: median; p99, ms | the loops' wait for a CPU, s |
+|---|---|---|---|
+| Before, in two runs | 2.67, 2.94 | 3.0; 18\*, and 3.6; 27\* | 10.6, 11.4 |
+| `SCHED_IDLE` and slack | 2.95 | 2.1; 20\* | 3.4 |
+| The same, large, with five receiving threads | 3.02 | 2.3; 8.8 | 3.3 |
+| Nice 19, slack, large | 2.62 | 3.9; 20 | 9.6 |
+| The recorded profile, with OpenSSL's cipher | 2.59 | 2.7; 14 | 10.5 |
+| **Large, and waits for a CPU add no thread** | **2.35** | **2.4; 14** | 7.9 |
+| Large; the threads yield every 100 µs and have slices of 500 µs, and the loops of 100 µs | 2.32 | 2.9; 15 | 10.1 |
+| The same with slack | 2.35 | 7.0; 41 | 14.0 |
+| Large, yields and nice 19 | 2.59 | 2.7; 18 | 10.1 |
+| Large, slack, and all transfer threads on every second CPU | 2.23 | 4.0; 30\* | 9.7 |
+| Large, slack, the guard, and threads pinned to their CPU while they sleep | 2.81 | 1.7; 26\* | 3.3 |
+| The same with jobs at nice 5, and fewer threads; its roofline was 12% higher | 2.63 | 1.5; 11 | 2.6 |
+| Large, slack, the guard, jobs at nice 5, and senders and receivers on separate CPUs | 2.83 | **1.4; 10** | 2.5 |
+
+- **The idle class lost.** It lowers the median by two fifths and the p99 by a quarter, but the drain takes a fifth longer, and the p99 still misses a third of 0.4.0's. At 10 Gbit/s it gained almost nothing: 12.5 ms
+  against 14.0, for a ratio of 1.25 against 1.21.
+- **It stacks the threads.** The kernel takes a CPU that runs only such threads for a free one, also when it wakes another of them. Without pinning, a drain at 10 Gbit/s had a ratio of 1.63 and 1.98, and one volume
+  took 3.2 s instead of 2.2, on 15 busy CPUs. Pinning a sleeping thread cures most of that, but with tenants the threads still waited for 70 s, beside eight idle CPUs.
+- **Kept: a wait for a CPU counts as load only up to a quarter of the running time.** Before, scarce CPUs made every thread seem saturated, so nodes added threads. The measured variant ignored waits altogether, and
+  together with *large* the senders' and receivers' waits fell from 27 s to 17, and their switches by half. The quarter lets one large volume still get further threads. The cost is that a repair on a saturated host keeps one thread per node.
+- **Kept: fragments of twice the size beyond 10 Gbit/s.** Their gain by itself was not measured, since that run met 263 stolen seconds.
+- **Chunks stay at 2 MiB.** Twice that saves the loops at most 0.04 s per GiB, but halves the number of transfers that a source with a disk can serve within its memory limit.
+- **Yields** gave a p99 of 9 ms instead of 14 in one run at 10 Gbit/s, nothing at 25, and cost 5% of the CPU time. One run did not justify them.
+
+The guess was that the bursts of moves at a drain's start set the steady tenants' p99. They do only under `SCHED_IDLE`, where the slowest 3% take 9 to 17 ms in the first 0.4 s, and 4 to 6 afterwards.

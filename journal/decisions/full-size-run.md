@@ -91,3 +91,31 @@ The hypervisor took far more: 13% of the median host's CPUs against 2%, and over
 | Errors | One host collapsed again, and two more disks could not be opened in the read-back. 187 hosts read 99 GiB back without a wrong block |
 
 So the size works, but only as well as its worst host: of 200, some always lacked most of their CPUs.
+
+## The fourth run
+
+Its question was whether the limits on returns and connection attempts end the collapses, and whether [incremental plans](where-the-time-goes.md#the-other-changes) speed the drain up. It had the code of f848a635, and hosts
+of which the hypervisor took 17% on average and up to 71%. The rack was cut off 22 s after the command's start, which was 5 s before the first move, and its nodes were killed and started again 34 s later.
+
+| step | result |
+|---|---|
+| Creation by ten commands | 62 s |
+| Fill by 2,200 gateways | About 2 minutes. Eight volumes could not be opened, which ended the tenants of their eight hosts. Nodes on most hosts postponed connections to congested ones |
+| Scan under load | 18.5 and 12.8 s, with 21 and 20 nodes silent |
+| Drain | 38,074 volumes and 11 GiB in 264 s, against 277 s in the second run |
+| Longest request to the failed rack's volumes | 9.8 s in the outage, in which 223 of 40,372 exceeded 3 s; 3.3 s at the return. Before the outage, one took 11 s |
+| Unrelated p99: before; outage; return | 214; 360; 610 ms |
+| Unrelated volumes that changed generation | 13,481 of 179,054, mostly on eight hosts. Nodes of 16 hosts were marked as slow |
+| Errors in the drain and the read-back | None, and no wrong block in the 97 GiB of 182 hosts, after the rack's erasure |
+
+| where the drain's time went | |
+|---|---|
+| Limit | Under a second for the bytes. That of the control traffic is not known |
+| First move: 50%; 90%; the last host | 27; 28; 119 s |
+| Last role | 228; 230; 239 s, and 25 s more until the command ended |
+| A move: median; slowest 1% | 0.19; 6.8 s |
+| Until 90%, on the mean receiving host | Waiting for the planner 83%, transfers 9%, handoffs 3%. CPUs 24% busy, disks 17% |
+| The last host | The hypervisor took 57% of its CPUs, and it was marked as slow |
+
+No host stayed collapsed for its tenants. But the guess that planning limited the drain was wrong: the command's CPU fell from a whole core to 0.67, and it still moved about 200 volumes a second. Neither it nor the drained hosts
+were busy, so the limit is probably the [pacer](drain-start-rate.md), which takes the delays of starved hosts for its own load. Its intervals were not recorded.

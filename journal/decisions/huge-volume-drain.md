@@ -72,3 +72,22 @@ and extents 9%, and the comparison 5%. So nothing in the product was changed.
 
 Two things go wrong only on an overloaded machine. One run marked a node as slow because it waited for a CPU 37% of the time against its peers' 9%, and the benchmark's move to it
 was refused. In the starved run the busiest destination had 1.57 times the roofline, probably from redirects that followed the noise.
+
+## Where the time of the skewed drain goes
+
+`bench/drain --shape skewed --before 3s --data-size 5G --seed N` on an idle VM with 10 Gbit/s links, before the [recorded profile](profile-guided.md). The limit is the rack's 5.0 GiB over the other hosts' links, less the tenants' share.
+The times are those of the handoffs in the nodes' logs. No run had an error or a wrong block.
+
+| | `--copies 240`, seed 1 | seed 2 | seed 3 | 8 nodes with a link each, 100 copies |
+|---|---|---|---|---|
+| **Time; limit; ratio** | **2.39; 1.48; 1.61** | **2.01; 1.49; 1.35** | **1.85; 1.48; 1.25** | **1.41; 0.74; 1.91** |
+| 50%; 90%; all copies handed off, s | 1.67; 2.31; 2.35 | 1.40; 1.87; 1.97 | 1.35; 1.77; 1.82 | 1.21; 1.29; 1.36 |
+| The same of the tree's 19 shards | 2.25; 2.33; 2.33 | 1.83; 1.89; 1.89 | 1.76; 1.79; 1.79 | 1.22; 1.33; 1.35 |
+| The same of the bucket's 28 | 2.27; 2.33; 2.33 | 1.85; 1.93; 1.97 | 1.72; 1.79; 1.80 | 1.26; 1.29; 1.33 |
+| The links' typical use after the start | 0.78 | 0.93 | 0.94 | 0.65 |
+| Busy cores; cores that the host withheld | 18.8; 6.8 | 21.6; 1.8 | 22.7; 1.6 | 24.4; 0.1 |
+| The busiest destination over the limit | 0.98 | 0.97 | 1.01 | 1.01 |
+
+There is no long tail: 0.04 to 0.10 s pass from 90% to the end. The large shards are last because they have the most bytes and all transfers share the links, and some small volumes end with them. The links take 0.2 to 0.5 s to reach their rate.
+The first run missed because the machine was slower: its host withheld 16 vCPU seconds, against 3.5 and 2.9, and the links stayed below 0.85. The earlier 1.81 was from a loaded machine.
+With a link per node, CPU time stands in the way: the 34 s that all processes used are 1.08 s on 32 vCPUs, or a ratio of 1.46.

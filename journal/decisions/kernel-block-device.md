@@ -36,3 +36,6 @@ unanswered requests forever, so the server at once gives it a socket that is alr
 are requeued, wait `NBD_ATTR_DEAD_CONN_TIMEOUT` for a live socket, and then fail.
 
 A disk that has grown is reopened in the same way, because a `DiskClient` keeps the shards and the attachment of its opening.
+At first the server closed the socket at once. The fault campaign then saw the kernel's resend of a write replace another client's later write, and
+the checker briefly excused that as it does after a crash. Now the server starts no further request, answers those in progress, and waits until the
+kernel has read the replies. So the kernel resends only requests that never ran (`test_growth_lets_no_write_run_twice`).

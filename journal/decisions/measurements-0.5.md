@@ -554,3 +554,52 @@ The audit does not cover:
 - Linux's NFS client, mounts with `--cache-timeout`, shared or partial locks, quotas, permissions and shared attachments.
 - A client that stays connected during a restore, reads of a tree during its restore, exports during faults, and accepted losses.
 - Archived records and expired tombstones.
+
+## Snapshots of disks
+
+These are figures of 0.3.0, in tmpfs.
+
+| command | result | target |
+|---|---|---|
+| `bench/snapshots stall`: a writer's longest gap during each of 100 snapshots of a disk | At most 7.5 ms, or 8.2 with `--shards 80` | 10 and 50 ms: met |
+| `bench/snapshots restore --data-size 480M` (loaded) | 364 to 436 MiB/s; 1,475 to 2,076 with 80 shards | |
+| `bench/backup streams --data-size 4G --nodes 4` (loaded): a disk over 10 Gbit/s | A full export takes 4.6 s and its import 3.9 s. After 1% has changed, 2% of that | 5%: met |
+
+## Costs of a node
+
+These are figures of 0.3.0.
+
+| command | result |
+|---|---|
+| `build/store_benchmark NEW_DIRECTORY age_100m` (loaded) | With 100 million extents, the index takes 14.1 bytes for each, and the process 508 MiB. It starts in 0.15 s after a checkpoint, and replays 30,000 random writes in 5.0 s |
+| `build/rpc_benchmark --tls` (loaded) | One connection over loopback carries 378,000 to 473,000 calls of 4 KiB a second. An idle one takes 31 kB at both ends together |
+| `bench/overwrites --directory /dev/shm --duration 15s` | A node with 85% live data takes 7,000 random overwrites a second. Another volume's p99 rises from 0.7 to 1.2 ms |
+| Creating and deleting 10,000 volumes on three nodes (loaded) | Once archived, their records add 4 MiB of memory and 2.7 MiB of disk to each node, and nothing to a scan |
+
+## Tenant I/O before the profile-guided build
+
+Medians and ranges of three alternating runs of `bench/io --repeats 1 --duration 1s --data-size 512M` on an idle VM, before the lookup grants and the
+[profile](profile-guided.md). Bold figures are below all three of 0.4.0.
+
+| job | 0.5.0 | 0.4.0 | peer |
+|---|---|---|---|
+| NBD 4 KiB write, depth 1 | 2,214 (2,087–2,251) | 2,240 (2,005–2,394) | Ceph: 490 |
+| The same, depth 32 | **30,012** (26,995–32,726) | 32,013 (30,077–35,789) | Ceph: 6,326 |
+| The same, 4 prefilled volumes | 62,206 (51,559–63,948) | 57,915 (53,115–64,530) | Ceph: 11,824 |
+| NBD 4 KiB read, depth 1 | 5,031 (5,026–5,405) | 5,034 (4,315–5,721) | Ceph: 1,643 |
+| The same, depth 32 | 45,376 (42,597–52,304) | 42,823 (40,601–47,042) | Ceph: 24,084 |
+| NBD 1 MiB write, depth 8 | **709** (693–756) | 729 (727–897) | Ceph: 530 |
+| NBD 1 MiB read, depth 8 | 1,475 (1,276–1,592) | 1,422 (1,286–1,502) | |
+| S3 4 KiB put | **39,912** (38,844–41,403) | 42,492 (41,375–47,750) | |
+| S3 4 KiB get, cached | 166,429 (147,192–168,971) | 181,496 (160,030–196,759) | |
+| S3 1 MiB put | **1,877** (1,843–1,908) | 2,205 (2,085–2,225) | |
+| S3 1 MiB get | 3,117 (2,314–3,368) | 2,626 (2,529–2,811) | |
+| S3 listing of 1,000 keys | 605 (542–762) | 460 (433–682) | |
+| Mount: `stat` | **5,907** (5,899–6,749) | 7,130 (6,403–7,835) | Gluster: 5,011, 1,454 |
+| The same, 16 processes | 24,927 (24,072–26,445) | 24,681 (24,525–25,266) | Gluster: 2.8, 2.4 million |
+| Mount: create, write 4 KiB and `fsync`, 16 processes | **2,986** (2,706–3,065) | 3,538 (3,218–3,559) | Gluster: 988, 928 |
+| Mount: 1 MiB writes to 8 files | 842 (651–847) | 825 (693–888) | |
+| Mount: 1 MiB reads of 8 files | 1,000 (992–1,224) | 1,098 (833–1,471) | |
+| NFS: `stat`, 16 processes | 12,324 (10,846–15,959) | 13,686 (11,839–14,255) | |
+| NFS: create, write 4 KiB and `fsync`, 16 processes | 3,052 (2,834–3,144) | 2,814 (2,753–3,279) | |
+| NFS: 1 MiB writes to 8 files | 781 (724–973) | 781 (758–953) | |

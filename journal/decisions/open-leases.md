@@ -57,3 +57,23 @@ that pause, and the client had to search. The pause is 10 ms; under load, the ro
 | 0.5.0 | 0.070; 0.002; 0.034 | 1,315 |
 
 So the packets reach a tenth, and the CPU time 18%, or 13% without the orchestrator. The nodes' share was not profiled. With the default window, while the opens' connections still exist, the ratios were 17% and 23%.
+
+## The profile of an idle fleet
+
+`perf` on that command, with a load average near 100, gave these shares of 0.065 cores on the nodes and 0.035 on the orchestrator.
+
+| cost | share | change |
+|---|---|---|
+| The orchestrator plans for every volume twice a second | 29% of it | It skips a pass if the last plan was empty, all nodes answer and it has not scanned since |
+| A node visits every volume for each status request | 10% of the nodes | It keeps the totals while its store is unchanged |
+| The slow-host detector examines hosts, which the machine's load made suspects | About 30% of both | None |
+| Waking up for the status request of each second, and answering it | Most of the rest | None. The interval bounds how soon an idle volume's failure is noticed |
+
+Afterwards, both versions ran at the same time on a VM with about 8 of 32 cores busy, with `--window 265s`. 0.5.0 was also built with a recorded profile by then. The gain of each change was not measured by itself.
+
+| version | cores: nodes; gateways; orchestrator | packets per second |
+|---|---|---|
+| 0.4.0 | 0.447; 0.275; 0.016 | 12,945 |
+| `8842bed3` | 0.029; 0.015; 0.007 | 803 |
+
+That is 7% of the CPU time, in one run.

@@ -97,3 +97,18 @@ scan take under 15 s with a rack silent, and does one orchestrator keep up with 
 The run with 2,000 nodes left false verdicts during the fill, and a wait of 13.8 s at the rack's return. Neither was traced. How do delay and loss develop on a host
 that saturates, and what do the slow requests wait for? Both need a network stack that saturates per host, which one machine lacks. A host's load depends on its own nodes
 and volumes and hardly on the fleet's size, so 40 hosts of the full-size shape suffice: 800 nodes, 50,000 volumes, and two hosts per rack.
+
+## Two runs with 712 GiB
+
+They used the fleets of [the second table](where-the-time-goes.md#the-second-table), whose hypervisors withheld a sixth of the CPU time. The rack was cut off 6 s into the drain, and its nodes were killed and started again 34 s later.
+Their disks kept what was not synced. The drains moved seven times as much data as the earlier ones, so they loaded the links during the outage.
+
+| measure | 5562cdd8, links of 1 Gbit/s | ffc57b5b, no cap |
+|---|---|---|
+| Errors; wrong blocks | 0; 0 on the 75 hosts whose results were kept | 0; 0 in 704 GiB, after the rack's erasure |
+| Longest request: outage; return | 16.8; 1.5 s, of all volumes | 6.8; 1.1 s. 40 of the failed rack's 24,397 requests exceeded 3 s |
+| Unrelated p99: before; drain; outage; return | Not known, since the scans were lost | 50; 113; 198; 106 ms |
+| Unrelated volumes that changed generation | | 15 of 30,992, eight of them on one host. The causes were not read |
+| Drain | Stopped after 9 minutes with one volume left, behind [returns to two starved hosts](where-the-time-goes.md#the-other-changes) | 89 s. 85% of the volumes had moved before the rack returned |
+
+So the targets of 3 s, no failover and twice the p99 are all missed. The drain alone doubles the p99.

@@ -62,4 +62,4 @@ adds only a comparison per commit to a small tree.
 |---|---|
 | The owner decodes a command once, instead of two to five times | 1 to 3% of the owner. The classification, the recalls and the footprint would all take a decoded command |
 | Bloom filters of 14 bits per key instead of 10 | 2% of a put, for 40% more filter memory |
-| Profile-guided or link-time optimization | Probably the largest gain, on this profile. It needs a stored profile or a much longer link |
+| Profile-guided or link-time optimization | Probably the largest gain, on this profile. It needs a stored profile or a much longer link. The first was [built later](profile-guided.md) |

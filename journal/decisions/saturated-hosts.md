@@ -56,6 +56,45 @@ A limit that only a saturated host raises was not built: the other ends, which a
 This did not end the collapse. In the third run, one host lost three quarters of its CPUs for good. It retransmitted 7,000 to 21,000 segments and attempted 200 to 900 connections a second, and its round trip
 still reached 58 s. Whether one vCPU could have carried its normal load is not known.
 
+## The loop, on one machine
+
+`bench/outage starved-host --nodes 42 --racks 7 --volumes 3000 --kinds block --generators 24 --tenant-iops 40 --data-size 10M --link-rate 1gbit --window 30s` gives one host a queue that passes a fixed number
+of packets a second and holds 130,000. It passes half of the normal traffic for 30 s, and then a multiple of it. That reproduced the collapse, with the same growth of the round trip.
+
+The limits above had missed the larger half of the loop, which is the peers'. One keepalive that is 3 s late closes an idle connection. Its lease then reconnects every 6 s or so, with four SYNs, and a reset for each late SYN-ACK.
+No attempt can succeed while the round trip exceeds 2.5 s, so a connection that cost one packet in 24 s costs over one a second for good.
+
+| option | judgement |
+|---|---|
+| One lookup client per process | Not built. It saves 48 connections of a gateway, which close when idle. The 15,000 belong to leases and copies, and with 4,000 nodes hardly two of a gateway's go to one node |
+| More tolerant keepalives | Not built. A client must notice a reboot within 30 s, and it would only delay the loop |
+| A longer backoff after any timeout | Not built. It delays every return from a partition or a power loss, whose attempts cost nobody anything |
+| No attempts to a host whose echo reply is over 2 s late, until one is prompt | Built and replaced ([below](#stalled-disks-on-100-hosts)). A late reply is evidence of a queue, and costs two packets |
+| The same only after replies over 4 s late for 10 s, and no completed handshake | Chosen: `CongestionGate` |
+
+Each row is one run on a loaded machine. The normal rate, 370 to 530 packets a second, differs with the placement.
+
+| build | capacity: over the normal rate; packets a second | arrivals at the end, over the normal rate | the queue |
+|---|---|---|---|
+| Without the gate | 3; 1,120 | 3.3 | 102 s after 2 minutes, and growing |
+| | 3; 1,250 | 3.3 | Full, with 106 s, after 3 minutes |
+| | 3.5; 1,520 | 2.8 | 67 s after 4 minutes, down from 79 |
+| The first gate | 3; 1,540 | 2.5, as the leases reconnect | Empty after 2 minutes |
+| | 3; 1,590 | 0.4 | Empty after 100 s, and for the next 80 |
+| | 2.2; 870 | 0.6 | 16 s after 4 minutes, down from 110 |
+| The final gate | 3; 1,510 | 0.4 | Empty after 3 minutes, down from 65 |
+
+Six nodes share each gate here. With 4,000 nodes most connections have their own, and a closed gate then sends a request every 15 s, against a keepalive every 24 s.
+
+The gate closes one round trip and 10 s after the first repeated attempt, so the queue still grows for that long. The gateways of such a host fail their requests if it lasts longer than their retry timeout.
+
+## Stalled disks on 100 hosts
+
+With the first gate, a fill of 700 GiB at full speed saturated many hosts at once. Twelve of them logged 251 false verdicts, and four disks stalled for over 60 s and lost their NBD connections. The same fill had had no error on
+an earlier build, on other machines. Three of the four had a second failover, one of them before its backfill had ended, and the mirror of the fourth left a stream unanswered for 30 s.
+
+The cause was not found. That gate did not log, and one stall of 2 s closed it, so it may have delayed those connections. The final one closes only on attempts that cannot succeed, and logs that.
+
 ## The question of the paced announcements
 
 The [third run with 4,000 nodes](full-size-run.md#the-third-run) still had 15,807 false verdicts in its fill, most after 1.75 s. A node paused for 2 ms between two announcements, and on a starved host each pause
@@ -90,4 +129,4 @@ One run, on quiet hosts: the hypervisor took 2% of the median host's CPUs and at
 | Drain of 7,600 volumes | Unfinished after 5 min, behind returns to host A | 143 s |
 | Errors; wrong blocks | 0; 0 | 0; 0 in 20 GiB |
 
-The p99 was 91 ms in the drain's first 5 s. A drain still waits for a return that has begun, however slow its host is.
+The p99 was 91 ms in the drain's first 5 s. [role-returns.md](role-returns.md) has the later changes to the returns.

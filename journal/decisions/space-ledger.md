@@ -62,6 +62,13 @@ It costs a round trip without a disk write per batch, while the witness is full,
 The random simulator's stores are too large for credits. So it also ran 800 seeds in a build with an allowance of zero, in which every commit awaited a confirmation. None failed, and
 mirrors discarded a tail 29 times.
 
+Later, R45 got a model and a simulated fleet of its own. Writing the model showed that the ledger is not exact: a grant leaves the volume's own tail to its owner, whose figure of the
+free bytes can be old. So a node can exceed them by one volume's writes in flight, at most 16 MiB, however many volumes it has. The margin absorbs that. Keeping spent credit in the ledger until
+the write is applied would be exact, but counts it twice for the other volumes, and so refuses writes that fit. The model checks the bound in 5.5 million states, and six switches break it.
+
+The first simulated fleet passed 150 seeds, and 25 more with a ledger that ignored tails: its nodes filled only once, within the tolerated bytes. With alternating passes of writes and trims,
+both mutations fail at the first seed, and 400 new seeds pass without them. Seven of those first failed through the fleet's own fault: a message delay whose maximum was below its minimum never ended.
+
 ## Mistakes
 
 The first version passed the simulated tests, and the 30 disks still overfilled a real node. It assumed that a store counts a logged write as live, and the simulated

@@ -31,7 +31,7 @@ does not contain. The comparison stays strict, and the manual says to mount the 
 stamp is old, and scans any other. A later run at a load average of 115 took 2.7 s of 6.1 s, and showed the cause. A compaction had merged the changes into all ten files of the
 index's last level, so the owner read 350 MB through RocksDB's iterator, while the exporter used 0.1 s of CPU time. The profile is flat, with `memcmp` at 10%.
 The floor is about 30 ms, 1% of the full export.
-With 100,000 files of 8 KiB, whose data dominates, it is 2%. No remedy was built:
+With 100,000 files of 8 KiB, whose data dominates, it is 2%. These remedies were considered, and [a later one](change-index.md) was built:
 
 | remedy | estimate |
 |---|---|
@@ -49,7 +49,7 @@ deleted (R42). A later one, left by a failed attempt, is sent first, so a volume
 An unchanged volume costs four reads and no write: two catalogs, and for each shard one list of changes since the base on each side.
 A pass over 10,000 took 28, 30 and 32 s at a load average of 143. Before it listed the standby's changes, it took 3.3 to 3.8 s on a much less busy machine; the two were not alternated.
 
-**Transfers do not yield to tenants.** They are limited to four, and have a tenant's priority. `bench/standby tenant --nodes 3 --files 2000 --file-size 1048576` puts 4 KiB on four connections
+**Transfers did not yield to tenants** ([now they do](background-reads.md)). They are limited to four, and had a tenant's priority. `bench/standby tenant --nodes 3 --files 2000 --file-size 1048576` puts 4 KiB on four connections
 beside the full backup of a bucket with the same owner. At a load average of 136, with both clusters on that machine, the tenant went from 3,800 to 4,800 puts a second to 1,600 to 2,300, and its
 p99 from 6.5 to 6.9 ms to 9.8 to 15 ms. That does not separate the owner's queue from the shared cores. A smaller window than 32 MiB would slow a distant standby, and a
 background class for reads would have to reach the owner's loop, its disk and its link. Neither was built.

@@ -52,6 +52,14 @@ Cutting the data shards with each snapshot does not work, since a snapshot's byt
 head of each data shard. Offloads continue meanwhile, so two pulls can differ. Only one copy therefore pulls from the source, and the others from it.
 If the root refers to a shard that was added meanwhile, the clone starts again.
 
+Those shards also hold what the source wrote after the snapshot, and a clone can belong to another tenant. Its credentials could read those bytes by address until the first sweep.
+
+| option | verdict |
+|---|---|
+| The creator waits for the sweep | Not enough: the clone's tenant can open it once it is activated |
+| Pull only the referenced ranges | No, on paper. Each pull would need the root's references, which only the clone's nodes have |
+| A shard stores its own id with its first blob, and refuses reads while it has another's. The sweep replaces it | Built, with the creator's wait. The first sweep of a clone starts at once, and a read costs one more cached key |
+
 ## Clients of 0.4
 
 Requiring every gateway to be upgraded would let one old hypervisor keep all trees whole. So the root's owner reads for such a client, and only the nodes must be upgraded.

@@ -29,11 +29,29 @@ reproduced the lost request.
 | The exchange | The other placeholder holds both heads meanwhile, since an id has 16 spare bits | A spare entry: in a full queue the guest may not have read it yet |
 | The final entry before its publication | The event index, stored first, shows that the entry has been taken. The ring has that field with or without the feature | The flags beside the used index, which a device may not set with event indexes. Publishing the index first, which shows the guest a wrong length |
 
-The placeholders then suffice, so the record and its two messages were deleted. A crash between a store and its mark in the dirty log,
-during a migration, remains a gap of the protocol: the mark must follow the store.
+The placeholders then suffice, so the record and its two messages were deleted.
 
 The device's limit of 512 requests went to whichever queue waited first, and that queue always waited first again. Each queue now gets
 its equal share beyond the limit. A limit per queue alone was rejected: 256 queues could hold 4 GiB of descriptors.
+
+## A crash between a store and its mark in the dirty log
+
+The mark must follow the store, so a gateway can crash with one store unlogged. This was first taken for a gap of the protocol. The
+single-stepping test now makes a migration pass after every instruction, and compares the two memories.
+
+| the unlogged store is | what repairs it |
+|---|---|
+| A reply's data or status | The request is not complete, so the next gateway, on either host, executes it again |
+| In the used ring, and a gateway reconnects on the source | It marks the whole ring before its first request. Without that, the destination kept an old used index, and the test failed |
+| In the used ring, and the migration ends first | QEMU, which unmaps the ring as written when it stops a queue, and so marks it (`vhost_virtqueue_stop` in 7.2, `vhost_vrings_unmap` in 11.2). The specification does not promise that |
+
+So QEMU could not lose that store. Marking before the store as well was rejected: a pass can clear the mark in between, and it doubles the
+atomic operations.
+
+Reading `vhost_dev_start` showed a loss that QEMU could have. It frees the log when it stops the device, as for a pause or a reset of the guest
+during a migration, and sends a new log only after it has started the queues. The gateway served their requests at once, and marked the
+freed log: `test_migration_learns_every_changed_page` found no page of a completed read in the new one. The gateway now drops the log when
+its last queue stops, and so waits for the next. Copying the old log's bits into the new one was rejected, since a crash in between loses them.
 
 ## Measurements
 

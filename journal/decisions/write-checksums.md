@@ -35,3 +35,18 @@ With fresh data on a tmpfs, the comparison's jobs fell from 0.67 to 0.42 CPU s p
 The gain on real disks was not measured. The index grows by 4 bytes per extent with a checksum, at most 0.05% of the data. Writes below 8 KiB are not hashed. The cost for larger ones is one
 pass of XXH3 on the event loop, and may be visible: in three alternating runs of 3 s on a tmpfs, `nbd_write_1m_depth_8` gave 1,216, 1,293 and 1,217 MiB/s before,
 and 1,211, 1,212 and 1,131 after. The median latency of `nbd_write_4k_depth_32` was 522 to 561 µs before, and 545 to 586 µs after. Nothing restores a removed checksum, so a disk that is overwritten in blocks of 4 KiB is still read twice.
+
+## Hashing while the bytes are cached
+
+Puts of 1 MiB were 15% slower than in 0.4.0, and this hash was the one difference between the two profiles. It ran at the apply, after the log's sync, when the bytes had left the caches.
+The table has the samples in XXH3 over those in the gateway's MD5, which did not change, from one run each on a loaded machine. The frames' checksums are in every row.
+
+| the write is hashed | samples |
+|---|---|
+| Never (0.4.0) | 0.11 |
+| At the apply | 0.30 |
+| After the log has copied the whole mutation | 0.23 |
+| After the log has copied each 256 KiB (kept, since it also holds for larger mutations) | 0.22 |
+
+The expected result was about 0.14, but the rest is computation. With busy sibling threads, XXH3 runs at 29 GB/s in a loop of its own, and neither `-O3` nor the removal of its prefetches changed that.
+Forced unrolling gave 25 to 37 GB/s, within the noise, and was not kept.

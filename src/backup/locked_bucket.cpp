@@ -9,6 +9,24 @@ namespace fhv::backup {
 
 using namespace bucket;
 
+namespace {
+
+constexpr Duration kRefreshTimeout = 10s;
+
+// Yields what the data shards must hold once the bucket has `large_object_bytes`, with their snapshots.
+Task<Result<std::uint64_t>> estimate_shard_bytes(VolumeClient& root, std::uint64_t large_object_bytes) {
+  std::uint64_t used_bytes = 0, snapshot_bytes = 0;
+  for (const std::uint32_t index : list_shard_indexes(root.get_configuration().properties, ShardType::data)) {
+    FHV_TRY_VALUE(co_return, shard, co_await open_bucket_shard(root, index));
+    FHV_TRY_VALUE(co_return, info, co_await run_operation(*shard, GetBucket{}));
+    used_bytes += info.used_bytes;
+    snapshot_bytes += info.snapshot_bytes;
+  }
+  co_return std::max(used_bytes, large_object_bytes) + snapshot_bytes;
+}
+
+}  // namespace
+
 Task<Status> prepare_bucket(Transport& transport, std::shared_ptr<VolumeClient> root, std::uint64_t large_object_bytes,
                             std::string initiator) {
   // A standby may have no gateway that frees what the previous import has replaced.
@@ -18,10 +36,12 @@ Task<Status> prepare_bucket(Transport& transport, std::shared_ptr<VolumeClient> 
     co_return co_await free_all_releases({root, &range});
   };
   FHV_TRY(co_return, co_await visit_ranges(*root, free_space));
+  std::ignore = co_await refresh_retaining_shards(*root, kRefreshTimeout);
+  FHV_TRY_VALUE(co_return, shard_bytes, co_await estimate_shard_bytes(*root, large_object_bytes));
   const Configuration configuration = root->get_configuration();
   const VolumeProperties& properties = configuration.properties;
-  const std::uint32_t shard_count = std::min(
-      1 + count_range_shards(properties) + count_needed_data_shards(properties, large_object_bytes), kMaxShardCount);
+  const std::uint32_t shard_count =
+      std::min(1 + count_range_shards(properties) + count_needed_data_shards(properties, shard_bytes), kMaxShardCount);
   if (shard_count <= count_shards(properties)) co_return Status();
   const PropertyChange growth{.min_shard_count = shard_count, .expected_id = configuration.volume};
   FHV_TRY(co_return, co_await update_volume(transport, properties.name, growth, std::move(initiator)));

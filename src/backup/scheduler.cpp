@@ -88,7 +88,7 @@ Task<Status> BackupScheduler::check_volume(VolumeState& state) {
     ++summary_.unchanged_count;
     co_return Status();
   }
-  co_await wait_for_displaced_bucket(name);
+  if (state.recovery_unix_ms == 0) co_await wait_for_displaced_bucket(name);
   state.transfer = std::move(backup);
   transfer_queue_.push_back(&state);
   if (transfer_worker_count_ < kMaxTransferCount) {
@@ -98,13 +98,13 @@ Task<Status> BackupScheduler::check_volume(VolumeState& state) {
   co_return Status();
 }
 
-// A bucket can get its name on the standby only before the volume that has displaced it at the source.
+// A volume's first import renames the standby's bucket of that name. So the bucket must exist by then, and no import
+// may be about to open it by its old name.
 Task<> BackupScheduler::wait_for_displaced_bucket(std::string name) {
   const auto found = volumes_.find(make_displaced_name(name));
   if (found == volumes_.end()) co_return;
   const VolumeState& bucket = found->second;
-  while (bucket.recovery_unix_ms == 0 && (bucket.is_check_pending || bucket.transfer))
-    co_await sleep_for(kPollInterval);
+  while (bucket.is_check_pending || bucket.transfer) co_await sleep_for(kPollInterval);
 }
 
 Task<> BackupScheduler::run_transfers() {

@@ -25,7 +25,7 @@ Status run_export(const std::filesystem::path& directory, const snapshot::Snapsh
                   const std::string& base_name, UniqueDescriptor descriptor) {
   EventLoop loop;
   FHV_TRY_VALUE(return, transport, open_transport(directory));
-  const std::unique_ptr<Client> client = create_client(*transport, {kRetryTimeout});
+  const std::unique_ptr<Client> client = create_client(*transport, {kRetryTimeout, nullptr, /*is_background=*/true});
   return loop.run(export_snapshot(*client, path, base_name, descriptor.get(), ignore_progress));
 }
 

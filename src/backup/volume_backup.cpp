@@ -97,7 +97,7 @@ Task<Status> VolumeBackup::send_changes() {
   }
   const SnapshotPath path{get_name(), format_snapshot_name(policy_.snapshot_prefix, get_unix_milliseconds()),
                           volume_.volume};
-  FHV_TRY_VALUE(co_return, snapshot, co_await create_snapshot(source_.transport, path));
+  FHV_TRY_VALUE(co_return, snapshot, co_await create_snapshot(source_.transport, path, {}, /*is_backup_base=*/true));
   co_return co_await send_snapshot(std::move(snapshot));
 }
 

@@ -29,8 +29,8 @@ struct GatewayPlan {
 // reports that conflict, and chooses the port if 0 was requested.
 Status reserve_address(HttpServerOptions& http) {
   if (!http.is_shared) return {};
-  FHV_TRY_VALUE(return, listener, open_listener(http.address));
-  http.address = listener->get_address();
+  FHV_TRY_VALUE(return, address, check_listen_address(http.address));
+  http.address = std::move(address);
   return {};
 }
 

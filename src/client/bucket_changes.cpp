@@ -81,11 +81,19 @@ void VersionComparison::open_next_cursors() {
     if (has_moved) cursors_.push_back({earlier.shard, make_listing(0, earlier_.cut, table, bounds), true});
     cursors_.push_back({later.shard, make_listing(has_moved ? 0 : earlier_.cut, later_.cut, table, bounds)});
   }
+  for (Cursor& cursor : cursors_) request_page(cursor);
+}
+
+void VersionComparison::request_page(Cursor& cursor) {
+  if (cursor.command.start < cursor.command.end)
+    cursor.next_page = start_task(scope_, list_rows(root_, cursor.range, cursor.command));
 }
 
 Task<Status> VersionComparison::fill_cursor(Cursor& cursor) {
-  FHV_TRY_VALUE(co_return, changes, co_await list_rows(root_, cursor.range, cursor.command));
+  FHV_TRY_VALUE(co_return, changes, co_await cursor.next_page);
   cursor.command.start = std::move(changes.next);
+  request_page(cursor);
+  co_await sleep_for(0s);  // Sends the request.
   std::deque<Entry>& entries = cursor.entries;
   for (const snapshot::ObjectChanges::Row& row : changes.rows) {
     for (const Bytes* value : {&row.earlier, &row.later}) {

@@ -5,6 +5,7 @@
 #include <deque>
 
 #include "client/bucket_client.h"
+#include "io/future.h"
 #include "volume/bucket/import_commands.h"
 #include "volume/snapshot/commands.h"
 
@@ -52,9 +53,12 @@ class VersionComparison {
     snapshot::ListObjectChanges command;
     bool reads_earlier_cut = false;  // As the command's later one.
     std::deque<Entry> entries;
+    // The reply to `command`, unless that is at its end. The range lists it while the previous page is compared.
+    Future<Result<snapshot::ObjectChanges>> next_page;
   };
 
   void open_next_cursors();
+  void request_page(Cursor& cursor);
   Task<Status> fill_cursor(Cursor& cursor);
   // Returns nullopt if no cursor has an entry.
   std::optional<VersionDifference> take_lowest_entries();
@@ -64,6 +68,7 @@ class VersionComparison {
   const CutLayout later_;
   std::string next_key_;  // The cursors cover keys below it.
   std::vector<Cursor> cursors_;
+  TaskScope scope_;
 };
 
 // Yields false only if the bucket still has the objects and the settings that it had at `snapshot`.

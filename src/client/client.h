@@ -22,6 +22,7 @@ struct ClientOptions {
   Duration retry_timeout{};
   // Lets each thread's client reveal the loss of what another has seen. It must outlive the client.
   SharedPositions* shared_positions = nullptr;
+  bool is_background = false;  // As in IoRequest.
 };
 
 struct IoCall {

@@ -34,7 +34,7 @@ Lease OpenLease::describe_lease() const {
           lease_scope_,
           open_hold_count_ > 0 ? LeaseState::open : LeaseState::closing,
           configuration.generation,
-          lease_scope_.cut != 0 || reader_hold_count_ > 0};
+          is_reader_ || reader_hold_count_ > 0};
 }
 
 void OpenLease::handle_outcome(const std::string& node_name, bool is_accepted) {

@@ -8,8 +8,9 @@ namespace fhv {
 // Holds one client's open lease at the members of a volume while any hold exists, and follows them as they change.
 class OpenLease final : private LeaseSessions::Holder {
  public:
-  OpenLease(LeaseSessions& sessions, OwnerTracker& tracker, LeaseScope scope = {})
-      : sessions_(sessions), tracker_(tracker), lease_scope_(scope) {}
+  // With `is_reader`, every hold counts as HoldMode::reading.
+  OpenLease(LeaseSessions& sessions, OwnerTracker& tracker, LeaseScope scope = {}, bool is_reader = false)
+      : sessions_(sessions), tracker_(tracker), lease_scope_(scope), is_reader_(is_reader) {}
   ~OpenLease() override;
 
   // The result must not outlive this object.
@@ -30,6 +31,7 @@ class OpenLease final : private LeaseSessions::Holder {
   LeaseSessions& sessions_;
   OwnerTracker& tracker_;
   const LeaseScope lease_scope_;
+  const bool is_reader_;
   const ClientId id_ = draw_id<ClientId>();
   std::size_t hold_count_ = 0;
   std::size_t open_hold_count_ = 0;

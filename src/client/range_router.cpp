@@ -44,6 +44,13 @@ Task<Status> RangeRouter::locate_key(std::string key, std::uint32_t index, Insta
                        root_->get_configuration().properties.name);
 }
 
+void RangeRouter::follow_hint(std::string_view key, std::uint32_t index, const SliceHint& hint) {
+  const auto next = ranges_.upper_bound(key);
+  const auto [start, guessed_index] = *std::prev(next);
+  if (guessed_index != index) return;
+  assign_bounds({start, next == ranges_.end() ? hint.start : std::min(hint.start, next->first)}, hint.recipient);
+}
+
 void RangeRouter::connect_new_ranges() {
   const VolumeProperties& properties = root_->get_configuration().properties;
   const std::uint32_t first_index = std::exchange(connected_shard_count_, count_shards(properties));

@@ -16,6 +16,8 @@ class RangeRouter {
   // Call it after range `index` has refused `key`. Yields once find_range names a range that has served the key since.
   // Fails with `busy` if the key is still between two ranges at `deadline`.
   Task<Status> locate_key(std::string key, std::uint32_t index, Instant deadline);
+  // The same without a query, for a refusal with a hint. The new guess can be wrong.
+  void follow_hint(std::string_view key, std::uint32_t index, const SliceHint& hint);
   // Starts to locate the newest range shards and to connect to their owners, so that no request waits for that when
   // they receive their first keys.
   void connect_new_ranges();

@@ -67,7 +67,8 @@ Task<Result<IoReply>> RoutedVolume::execute(IoCall call) {
   IoRequest request{.client = client_id_,
                     .command = std::move(call.command),
                     .data = std::move(call.data),
-                    .snapshot_command = std::move(call.snapshot_command)};
+                    .snapshot_command = std::move(call.snapshot_command),
+                    .is_background = options_.is_background};
   std::optional<MutationGuard> guard;
   if (call.is_mutation) {
     request.request_id = call.request_id;
@@ -137,8 +138,10 @@ Task<Result<IoReply>> RoutedVolume::execute(IoCall call) {
 
 std::shared_ptr<void> RoutedVolume::hold_snapshot_open(std::uint64_t cut, HoldMode mode) {
   std::erase_if(snapshot_leases_, [](const auto& entry) { return entry.second.is_idle(); });
-  OpenLease& lease = snapshot_leases_.try_emplace(cut, context_.leases, tracker_, LeaseScope{.cut = cut}).first->second;
-  return lease.acquire_hold(mode);
+  // A reader's record can outlive its process, and a backup would then keep that snapshot for ever.
+  const bool is_reader = !options_.is_background;
+  const auto entry = snapshot_leases_.try_emplace(cut, context_.leases, tracker_, LeaseScope{.cut = cut}, is_reader);
+  return entry.first->second.acquire_hold(mode);
 }
 
 Task<Result<std::shared_ptr<VolumeClient>>> RoutedVolume::open_shard(VolumeId shard) {

@@ -1,6 +1,7 @@
 #include "client/shard_reclaimer.h"
 
 #include "base/try.h"
+#include "io/task_pool.h"
 
 namespace fhv::bucket {
 namespace {
@@ -16,20 +17,56 @@ Task<Status> free_batches(const BucketRange& range, std::uint32_t shard_index, c
     observer.report_step("released");
     FHV_TRY(co_return, co_await free_shard_blobs(*shard, releases.ids, last_restore));
     observer.report_step("freed");
-    FHV_TRY(co_return, co_await report_shard_usage(*range.root, *shard));
+    FHV_TRY(co_return, co_await report_freed_blobs(*range.root, *shard));
     FHV_TRY(co_return, co_await run_operation(*range.volume, ConfirmReleases{releases}));
   }
 }
 
+Task<Status> refresh_shard(VolumeClient& root, std::uint32_t index, bool& has_found_room) {
+  FHV_TRY_VALUE(co_return, shard, co_await open_bucket_shard(root, index));
+  FHV_TRY_VALUE(co_return, has_room, co_await report_shard_usage(root, *shard));
+  has_found_room |= has_room;
+  co_return Status();
+}
+
+Task<Status> refresh_shards(VolumeClient& root, bool& has_found_room) {
+  std::vector<Task<Status>> refreshes;
+  ListRetainingShards command;
+  do {
+    FHV_TRY_VALUE(co_return, page, co_await run_operation(root, command));
+    for (const std::uint32_t index : page.shards) refreshes.push_back(refresh_shard(root, index, has_found_room));
+    command.first_shard = page.next_shard;
+  } while (command.first_shard != 0);
+  co_return co_await await_first_failure(std::move(refreshes), kMaxConcurrentShardCount);
+}
+
+Task<Result<bool>> send_usage(VolumeClient& root, VolumeClient& shard, const BucketInfo& info) {
+  const ReportShardUsage report{get_shard_index(shard.get_configuration().properties), info.used_bytes,
+                                info.snapshot_bytes};
+  FHV_TRY_VALUE(co_return, reply, co_await run_operation(root, report));
+  co_return reply.has_room;
+}
+
 }  // namespace
 
-Task<Status> report_shard_usage(VolumeClient& root, VolumeClient& shard) {
-  if (!has_range_shards(root.get_configuration().properties) || !is_data_shard(shard.get_configuration().properties))
-    co_return Status();
+Task<Result<bool>> report_shard_usage(VolumeClient& root, VolumeClient& shard) {
   FHV_TRY_VALUE(co_return, info, co_await run_operation(shard, GetBucket{}));
-  const ReportShardUsage report{get_shard_index(shard.get_configuration().properties), info.used_bytes};
-  FHV_TRY(co_return, co_await run_operation(root, report));
+  co_return co_await send_usage(root, shard, info);
+}
+
+Task<Status> report_freed_blobs(VolumeClient& root, VolumeClient& shard) {
+  if (!is_data_shard(shard.get_configuration().properties)) co_return Status();
+  FHV_TRY_VALUE(co_return, info, co_await run_operation(shard, GetBucket{}));
+  // Otherwise the root's own count is right, and its owner can be of release 0.4.
+  if (has_range_shards(root.get_configuration().properties) || info.snapshot_bytes != 0)
+    FHV_TRY(co_return, co_await send_usage(root, shard, info));
   co_return Status();
+}
+
+Task<bool> refresh_retaining_shards(VolumeClient& root, Duration timeout) {
+  bool has_found_room = false;
+  std::ignore = co_await await_with_timeout(refresh_shards(root, has_found_room), timeout);
+  co_return has_found_room;
 }
 
 Task<Result<std::uint64_t>> fetch_last_restore(VolumeClient& shard) {

@@ -15,8 +15,13 @@ struct BucketRange {
   VolumeId get_id() const { return volume->get_configuration().volume; }
 };
 
-// Tells the root of a split bucket what `shard` holds. It has no effect for other buckets, or for a range.
-Task<Status> report_shard_usage(VolumeClient& root, VolumeClient& shard);
+// Tells the root what the data shard holds, and yields true if it gets further blobs.
+Task<Result<bool>> report_shard_usage(VolumeClient& root, VolumeClient& shard);
+// The same after free_shard_blobs, if the root needs that. It has no effect for a range.
+Task<Status> report_freed_blobs(VolumeClient& root, VolumeClient& shard);
+// The same for the data shards that snapshots have filled, since nothing tells the root when their space returns.
+// Yields true if one has room.
+Task<bool> refresh_retaining_shards(VolumeClient& root, Duration timeout);
 
 // Yields the argument of free_shard_blobs. Call it before the ranges are asked which blobs are unused.
 Task<Result<std::uint64_t>> fetch_last_restore(VolumeClient& shard);

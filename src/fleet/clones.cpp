@@ -4,6 +4,7 @@
 
 #include "fleet/clones.h"
 
+#include "client/data_shard_client.h"
 #include "client/snapshot_client.h"
 #include "fleet/initial_content.h"
 #include "io/task_pool.h"
@@ -17,6 +18,7 @@ namespace {
 constexpr Duration kSourceRetryTimeout = 30s;
 constexpr Duration kFailureTimeout = 30s;
 constexpr Duration kResumeDelay = 200ms;
+constexpr Duration kSweepPollInterval = 20ms;
 constexpr CallOptions kPullCall{.timeout = 20s};
 constexpr std::size_t kSourcesPerPull = 2;
 
@@ -151,6 +153,20 @@ class SnapshotContent final : public InitialContent {
     }
     co_await hold.release();
     co_return results;
+  }
+
+  // The data shards of a file tree's clone serve no read before its first sweep.
+  Task<Status> wait_for_sweep(std::string clone_name) {
+    if (!file::has_data_shards(properties_)) co_return Status();
+    FHV_TRY_VALUE(co_return, root, co_await client_->open_volume(clone_name));
+    for (std::uint32_t index = 1; index < shards_.size(); ++index) {
+      FHV_TRY_VALUE(co_return, shard, co_await file::open_data_shard(*root, index));
+      for (;; co_await sleep_for(kSweepPollInterval)) {
+        FHV_TRY_VALUE(co_return, status, co_await snapshot::execute_command(*shard, file::DescribeDataShard{}));
+        if (!status.has_inherited_blobs) break;
+      }
+    }
+    co_return Status();
   }
 
  private:
@@ -293,6 +309,13 @@ Task<std::vector<Status>> create_clones(Transport& transport, snapshot::Snapshot
   for (Status& result : results) {
     if (result) result = *next++;
   }
+  std::vector<Task<Status>> sweeps;
+  for (std::size_t index = 0; index < specs.size(); ++index) {
+    if (results[index]) sweeps.push_back(content.wait_for_sweep(specs[index].volume.properties.name));
+  }
+  // The clones exist in any case, and their readers wait too.
+  std::ignore =
+      co_await await_with_timeout(await_first_failure(std::move(sweeps), kMaxConcurrentShardCount), kFailureTimeout);
   // A file tree has offloaded a part of the snapshot to a new shard meanwhile. That ends once all of it is offloaded.
   const auto lacks_shard = [](const Status& result) { return !result && result.error().code == ErrorCode::conflict; };
   std::vector<CloneSpec> repeated_specs;

@@ -1,6 +1,7 @@
 #include "fleet/shards.h"
 
 #include <algorithm>
+#include <array>
 #include <span>
 
 #include "fleet/volumes.h"
@@ -12,6 +13,40 @@ namespace {
 // Longer than any growth takes. A wrong clock only makes the creator start again.
 constexpr std::uint64_t kAbandonedShardAgeMs = 120'000;
 
+// A member that answers in its listed boot without the record has yet to receive it.
+bool is_degraded_root_claim(const NodeTable& nodes, const VolumeView& volume) {
+  const Configuration& claim = volume.configuration;
+  const auto is_missing = [&](const Member* member) {
+    const NodeStatus* status = nodes.find_status(*member);
+    return find_record(volume, member->id) == nullptr && (status == nullptr || status->node != *member);
+  };
+  return claim.generation == 0 && !has_parent(claim.properties) &&
+         std::ranges::any_of(std::array{&claim.owner, &claim.mirror, &claim.witness}, is_missing);
+}
+
+std::vector<ShardSet> collect_shard_sets(const FleetView& view, bool includes_degraded_claims) {
+  std::vector<ShardSet> sets;
+  std::map<VolumeId, std::vector<const VolumeView*>> shards_by_unreported_root;
+  for (const auto& [id, volume] : view.volumes) {
+    if (!is_live(volume) && !(includes_degraded_claims && is_degraded_root_claim(view.nodes, volume))) continue;
+    if (!has_parent(volume.configuration.properties)) {
+      sets.emplace_back(view, volume);
+    } else if (const VolumeId root_id = get_root_id(volume.configuration); !view.volumes.contains(root_id)) {
+      shards_by_unreported_root[root_id].push_back(&volume);
+    }
+  }
+  for (auto& [root_id, shards] : shards_by_unreported_root) {
+    std::ranges::sort(shards, {},
+                      [](const VolumeView* shard) { return get_shard_index(shard->configuration.properties); });
+    sets.emplace_back(view, shards);
+  }
+  std::ranges::sort(sets, {}, [](const ShardSet& set) {
+    const Configuration& root = set.get_root().configuration;
+    return std::tie(root.properties.name, root.volume);
+  });
+  return sets;
+}
+
 }  // namespace
 
 ShardSet::ShardSet(const FleetView& view, const VolumeView& root) : shards_{&root} {
@@ -19,7 +54,8 @@ ShardSet::ShardSet(const FleetView& view, const VolumeView& root) : shards_{&roo
   const VolumeProperties& properties = root.configuration.properties;
   for (std::uint32_t index = 1; index < count_shards(properties); ++index) {
     const VolumeId id = get_shard_id(root_id, properties, index);
-    if (const auto found = view.volumes.find(id); found != view.volumes.end() && is_live(found->second)) {
+    const auto found = view.volumes.find(id);
+    if (found != view.volumes.end() && (is_live(found->second) || root.configuration.generation == 0)) {
       shards_.push_back(&found->second);
     } else {
       add_unreported_shard(view, {.volume = id, .properties = make_shard_properties(root_id, properties, index)});
@@ -65,26 +101,11 @@ VolumeView ShardSet::merge_shards() const {
 }
 
 std::vector<ShardSet> list_shard_sets(const FleetView& view) {
-  std::vector<ShardSet> sets;
-  std::map<VolumeId, std::vector<const VolumeView*>> shards_by_unreported_root;
-  for (const auto& [id, volume] : view.volumes) {
-    if (!is_live(volume)) continue;
-    if (!has_parent(volume.configuration.properties)) {
-      sets.emplace_back(view, volume);
-    } else if (const VolumeId root_id = get_root_id(volume.configuration); !view.volumes.contains(root_id)) {
-      shards_by_unreported_root[root_id].push_back(&volume);
-    }
-  }
-  for (auto& [root_id, shards] : shards_by_unreported_root) {
-    std::ranges::sort(shards, {},
-                      [](const VolumeView* shard) { return get_shard_index(shard->configuration.properties); });
-    sets.emplace_back(view, shards);
-  }
-  std::ranges::sort(sets, {}, [](const ShardSet& set) {
-    const Configuration& root = set.get_root().configuration;
-    return std::tie(root.properties.name, root.volume);
-  });
-  return sets;
+  return collect_shard_sets(view, /*includes_degraded_claims=*/false);
+}
+
+std::vector<ShardSet> list_shard_sets_and_degraded_claims(const FleetView& view) {
+  return collect_shard_sets(view, /*includes_degraded_claims=*/true);
 }
 
 Adoption find_adoption(const FleetView& view, const Configuration& shard) {

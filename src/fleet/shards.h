@@ -38,6 +38,8 @@ inline bool is_reported(const VolumeView& shard) { return !shard.configuration.o
 
 // Returns the live volumes, sorted by name. Shards that their root has not adopted belong to none.
 std::vector<ShardSet> list_shard_sets(const FleetView& view);
+// Also returns the claims that lack a member. One more lost disk would block their names, so operators must see them.
+std::vector<ShardSet> list_shard_sets_and_degraded_claims(const FleetView& view);
 
 // The adoption is pending while `view` lacks the root, since an unresponsive root proves nothing.
 Adoption find_adoption(const FleetView& view, const Configuration& shard);

@@ -14,7 +14,8 @@ Task<Result<Catalog>> list_snapshots(Transport& transport, std::string volume_na
 
 // Yields once the snapshot is complete. Without `id`, it draws one. Fails with `unsupported` until every node is
 // upgraded.
-Task<Result<SnapshotInfo>> create_snapshot(Transport& transport, SnapshotPath path, SnapshotId id = {});
+Task<Result<SnapshotInfo>> create_snapshot(Transport& transport, SnapshotPath path, SnapshotId id = {},
+                                           bool is_backup_base = false);
 
 // The copies free the space in the background. Unless `is_forced`, it fails with `busy` if a client has the snapshot
 // open.

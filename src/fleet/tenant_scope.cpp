@@ -47,9 +47,9 @@ Status validate_tenant_name(const std::string& tenant) {
 }
 
 std::vector<ShardSet> list_tenant_volumes(const FleetView& view, const std::string& tenant) {
+  if (tenant.empty()) return list_shard_sets_and_degraded_claims(view);
   std::vector<ShardSet> sets = list_shard_sets(view);
-  if (!tenant.empty())
-    std::erase_if(sets, [&](const ShardSet& set) { return set.get_root().configuration.properties.tenant != tenant; });
+  std::erase_if(sets, [&](const ShardSet& set) { return set.get_root().configuration.properties.tenant != tenant; });
   return sets;
 }
 

@@ -11,7 +11,7 @@ namespace fhv {
 // A tenant that has keys, a quota or a token is named like a volume.
 Status validate_tenant_name(const std::string& tenant);
 
-// Like list_shard_sets, for the volumes of `tenant`, or for all if that is empty.
+// Like list_shard_sets, for the volumes of `tenant`, or the operator's list of all if that is empty.
 std::vector<ShardSet> list_tenant_volumes(const FleetView& view, const std::string& tenant);
 
 // Like find_volume. A volume of another tenant fails exactly like an absent one.

@@ -82,7 +82,7 @@ Task<Result<LocatedVolume>> inspect_volume(Transport& transport, std::string nam
 Task<Result<Configuration>> fetch_history(Transport& transport, const VolumeView& volume);
 
 enum class DeletionMode : std::uint8_t {
-  plain,           // Fails with `busy` if the volume has a snapshot or a client.
+  plain,           // Fails with `busy` if the volume has a client, or a snapshot other than a backup's unused base.
   with_snapshots,  // Fails with `busy` if it has a client.
   forced,
 };

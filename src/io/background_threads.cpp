@@ -23,11 +23,11 @@ struct ThreadState {
   std::size_t index = 0;
   std::uint64_t interval_number = 1;
   Instant start_time;
-  Duration start_runnable_time{};
   std::uint64_t step_count = 0;
   double step_load = 0;
 };
 thread_local ThreadState thread_state;
+thread_local ThreadLoadMeter load_meter;
 
 class BackgroundThreads {
  public:
@@ -103,14 +103,11 @@ BackgroundThreads& get_threads() {
 }
 
 void start_interval(Instant now) {
-  using Seconds = std::chrono::duration<double>;
   ThreadState& state = thread_state;
-  const Duration runnable_time = get_thread_runnable_time();
-  const double load = Seconds(runnable_time - state.start_runnable_time) / Seconds(now - state.start_time);
+  const double load = load_meter.measure_load(now);
   get_threads().get_loads().record_load(state.index, load, now);
-  state = {state.index, state.interval_number + 1,
-           now,         runnable_time,
-           0,           load / static_cast<double>(std::max<std::uint64_t>(state.step_count, 1))};
+  state = {state.index, state.interval_number + 1, now, 0,
+           load / static_cast<double>(std::max<std::uint64_t>(state.step_count, 1))};
 }
 
 }  // namespace

@@ -12,6 +12,7 @@
 #include <filesystem>
 
 #include "base/log.h"
+#include "base/try.h"
 #include "io/event_loop.h"
 #include "io/future.h"
 #include "io/peer_watch.h"
@@ -276,9 +277,7 @@ Task<ConnectResult> connect_any_socket(std::vector<SocketAddress> addresses) {
   co_return co_await result;
 }
 
-}  // namespace
-
-Result<std::unique_ptr<Listener>> open_listener(const std::string& address, bool is_shared) {
+Result<UniqueDescriptor> bind_socket(const std::string& address, bool is_shared) {
   const auto resolved = resolve_address(address, true);
   if (!resolved) return std::unexpected(resolved.error());
   const SocketAddress& local = resolved->front();
@@ -286,12 +285,27 @@ Result<std::unique_ptr<Listener>> open_listener(const std::string& address, bool
   UniqueDescriptor socket = create_socket(local);
   if (socket) reserve_descriptor_table(socket.get());
   if (socket && is_shared && !local.is_unix()) enable_option(socket.get(), SOL_SOCKET, SO_REUSEPORT);
-  if (!socket || ::bind(socket.get(), local.get_pointer(), local.length) != 0 ||
-      ::listen(socket.get(), SOMAXCONN) != 0) {
+  if (!socket || ::bind(socket.get(), local.get_pointer(), local.length) != 0) {
+    const int error = errno;
+    return make_system_error(error, "listen on " + address);
+  }
+  return socket;
+}
+
+}  // namespace
+
+Result<std::unique_ptr<Listener>> open_listener(const std::string& address, bool is_shared) {
+  FHV_TRY_VALUE(return, socket, bind_socket(address, is_shared));
+  if (::listen(socket.get(), SOMAXCONN) != 0) {
     const int error = errno;
     return make_system_error(error, "listen on " + address);
   }
   return std::make_unique<SocketListener>(std::move(socket));
+}
+
+Result<std::string> check_listen_address(const std::string& address) {
+  FHV_TRY_VALUE(return, socket, bind_socket(address, /*is_shared=*/false));
+  return SocketListener(std::move(socket)).get_address();
 }
 
 Task<Result<std::unique_ptr<Stream>>> connect_stream(std::string address) {

@@ -61,6 +61,9 @@ class Listener {
 
 // `address` is HOST:PORT, [IPV6]:PORT or unix:PATH. With `is_shared`, several threads can each listen on one TCP port.
 Result<std::unique_ptr<Listener>> open_listener(const std::string& address, bool is_shared = false);
+// Fails if a socket listens on `address`, shared or not, and otherwise returns it with a free port in place of 0.
+// It accepts no connection, since its end would reset that.
+Result<std::string> check_listen_address(const std::string& address);
 // Fails with `unreachable`. The caller applies the timeout.
 Task<Result<std::unique_ptr<Stream>>> connect_stream(std::string address);
 // Wraps a connected non-blocking socket, such as a duplicate of one that another thread accepted.

@@ -4,6 +4,7 @@
 #include <cinttypes>
 #include <cstdio>
 #include <ctime>
+#include <utility>
 
 #include "io/file.h"
 
@@ -15,6 +16,7 @@ constexpr double kHighLoad = 0.85;
 constexpr double kLowLoad = 0.6;
 // A move must lower the higher of the two loads by this much.
 constexpr double kMinimumGain = 0.1;
+constexpr double kMaxWaitPerRunTime = 0.25;
 
 }  // namespace
 
@@ -47,10 +49,16 @@ Duration get_thread_cpu_time() {
   return 1s * run_time.tv_sec + 1ns * run_time.tv_nsec;
 }
 
-Duration get_thread_runnable_time() {
+double compute_thread_load(Duration run_time, Duration wait_time, Duration elapsed) {
+  return (run_time + std::min(wait_time * 1.0, run_time * kMaxWaitPerRunTime)) / elapsed;
+}
+
+double ThreadLoadMeter::measure_load(Instant now) {
   std::int64_t wait_ns = 0;  // Stays 0 on a kernel without scheduler statistics.
   std::sscanf(read_small_file("/proc/thread-self/schedstat", kKiB).value_or("").c_str(), "%*s %" SCNd64, &wait_ns);
-  return get_thread_cpu_time() + 1ns * wait_ns;
+  const Duration run_time = get_thread_cpu_time(), wait_time = 1ns * wait_ns;
+  return compute_thread_load(run_time - std::exchange(run_time_, run_time),
+                             wait_time - std::exchange(wait_time_, wait_time), now - std::exchange(time_, now));
 }
 
 }  // namespace fhv

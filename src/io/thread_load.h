@@ -33,7 +33,21 @@ class ThreadLoads {
 };
 
 Duration get_thread_cpu_time();
-// How long the calling thread has run or has waited for a CPU.
-Duration get_thread_runnable_time();
+
+// The load of a thread that has run and has waited for a CPU for these times. Long waits count only in part: CPUs are
+// then scarce, and a further thread would add switches and delay tenants, but carry nothing more.
+double compute_thread_load(Duration run_time, Duration wait_time, Duration elapsed);
+
+// Measures the load of one thread, which makes all calls.
+class ThreadLoadMeter {
+ public:
+  // Returns the load since the previous call. The first result is near 0.
+  double measure_load(Instant now);
+
+ private:
+  Instant time_;
+  Duration run_time_{};
+  Duration wait_time_{};
+};
 
 }  // namespace fhv

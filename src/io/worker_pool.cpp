@@ -1,5 +1,7 @@
 #include "io/worker_pool.h"
 
+#include <pthread.h>
+
 #include <utility>
 
 #include "io/background.h"
@@ -44,7 +46,10 @@ void WorkerPool::start_next_job() {
 }
 
 void WorkerPool::run_worker(Worker& worker) {
-  if (has_low_priority_) lower_thread_priority();
+  if (has_low_priority_) {
+    ::pthread_setname_np(::pthread_self(), "fhv-job");
+    lower_thread_priority();
+  }
   while (true) {
     if (::sem_wait(&worker.wakeup) != 0) continue;  // Interrupted by a signal.
     if (!worker.has_job.exchange(false)) return;

@@ -39,6 +39,8 @@ struct NodeContext {
   // For the catch-ups after a restart. It gets no latencies, so it keeps its window
   // (journal/decisions/restart-order.md).
   Admission catch_up_admission{/*max_window=*/8};
+  // For the returns of roles, and the calls that measure the round trips before them. It keeps its window too.
+  Admission return_admission{/*max_window=*/4};
   std::uint64_t failover_count = 0;
   std::size_t mirror_count = 0;  // Of the instances of MirrorCredit.
   NeighbourTracker neighbours;

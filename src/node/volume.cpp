@@ -57,6 +57,7 @@ void Volume::install(const Configuration& next) {
   copy_watch_.reset();
   proposer_.reset();
   destination_->stop();
+  destination_->log_completed_move(next);
   backfill_.get_lost_range().reset();
 
   // The tail is cut first: a record of `next` must never be durable beside mutations that `next` excludes.

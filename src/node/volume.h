@@ -107,6 +107,12 @@ class Volume {
   VolumeStatus get_status(bool includes_history = false) const;
   // Notified when the generation or the state changes.
   Signal& get_change_signal() { return changed_; }
+  // For a tenant's request that this copy takes part in. On a slow node, it notifies the change signal.
+  void record_request() {
+    ++request_count_;
+    if (is_slow(node_.intent)) changed_.notify_all();
+  }
+  std::uint64_t get_request_count() const { return request_count_; }
 
   // Returns an error that carries the current status (R5).
   template <typename... Arguments>
@@ -133,6 +139,7 @@ class Volume {
   // every later mutation that was committed (R7).
   std::optional<Sequence> copy_start_sequence_;
   int failed_start_count_ = 0;
+  std::uint64_t request_count_ = 0;
   InterruptionLog interruption_log_;
   LimitDebt limit_debt_;
   VolumeClock clock_;

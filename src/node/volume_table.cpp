@@ -135,7 +135,6 @@ NodeStatus VolumeTable::get_node_status() const {
                     .may_lack_records = node_.may_lack_records,
                     .version = node_.options.version,
                     .feature_level = kFeatureLevel};
-  status.provisioned_bytes = 0;
   status.reserved_bytes = usage.promised_bytes;
   status.write_limit = usage.get_write_limit();
   status.name_index = node_.registrar.get_status();
@@ -147,20 +146,38 @@ NodeStatus VolumeTable::get_node_status() const {
   status.foreground_bytes_received = traffic.received_bytes;
   status.recent_foreground_rate = measure_foreground_rate(traffic.received_bytes);
   status.bulk_bytes_received = traffic.bulk_received_bytes;
+  const Totals& totals = update_totals(usage.free_bytes);
+  status.allocated_bytes = totals.allocated_bytes;
+  status.provisioned_bytes = totals.provisioned_bytes;
+  status.owner_count = totals.owner_count;
+  status.mirror_count = totals.mirror_count;
+  status.witness_count = totals.witness_count;
+  status.incoming_move_count = totals.incoming_move_count;
+  const std::uint64_t reserved_bytes = std::min(status.free_bytes, totals.reserved_bytes);
+  status.free_bytes -= reserved_bytes;
+  status.reserved_bytes += reserved_bytes;
+  return status;
+}
+
+// An orchestrator asks every second, and on an idle node the visit would be most of the work. The store frees bytes
+// without a modification, which shows in `free_bytes` unless that is 0, and the size of a move changes without one.
+const VolumeTable::Totals& VolumeTable::update_totals(std::uint64_t free_bytes) const {
+  const std::pair version(node_.store.get_modification_count(), free_bytes);
+  if (std::exchange(totals_version_, version) == version && free_bytes > 0 && totals_.incoming_move_count == 0)
+    return totals_;
+  totals_ = {};
   for (const auto& [id, volume] : volumes_) {
-    status.allocated_bytes += volume->get_copy().allocated_bytes;
-    const std::uint64_t reserved_bytes = std::min(status.free_bytes, volume->get_destination().get_reserved_bytes());
-    status.free_bytes -= reserved_bytes;
-    status.reserved_bytes += reserved_bytes;
+    totals_.allocated_bytes += volume->get_copy().allocated_bytes;
+    totals_.reserved_bytes += volume->get_destination().get_reserved_bytes();
     const Role role = volume->get_role();
     if (is_copy(role) || volume->get_record().incoming_move)
-      *status.provisioned_bytes += get_provisioned_bytes(*volume);
-    status.owner_count += role == Role::owner ? 1 : 0;
-    status.mirror_count += role == Role::mirror ? 1 : 0;
-    status.witness_count += role == Role::witness ? 1 : 0;
-    status.incoming_move_count += volume->get_record().incoming_move ? 1 : 0;
+      totals_.provisioned_bytes += get_provisioned_bytes(*volume);
+    totals_.owner_count += role == Role::owner ? 1 : 0;
+    totals_.mirror_count += role == Role::mirror ? 1 : 0;
+    totals_.witness_count += role == Role::witness ? 1 : 0;
+    totals_.incoming_move_count += volume->get_record().incoming_move ? 1 : 0;
   }
-  return status;
+  return totals_;
 }
 
 Task<NodeStatus> VolumeTable::fetch_node_status() {

@@ -37,7 +37,7 @@ class VolumeTable {
   const std::map<VolumeId, std::unique_ptr<Volume>>& get_volumes() const { return volumes_; }
   std::vector<VolumeId> list_archived_ids() const;
 
-  // Visits every volume.
+  // Visits every volume, unless the store is unchanged since the last call.
   NodeStatus get_node_status() const;
   // The same at an instant after this call. All calls in one pass of the event loop share one visit.
   Task<NodeStatus> fetch_node_status();
@@ -55,6 +55,17 @@ class VolumeTable {
     std::uint64_t received_bytes = 0;
   };
 
+  struct Totals {
+    std::uint64_t allocated_bytes = 0;
+    std::uint64_t provisioned_bytes = 0;
+    std::uint64_t reserved_bytes = 0;
+    std::uint32_t owner_count = 0;
+    std::uint32_t mirror_count = 0;
+    std::uint32_t witness_count = 0;
+    std::uint32_t incoming_move_count = 0;
+  };
+
+  const Totals& update_totals(std::uint64_t free_bytes) const;
   std::uint64_t measure_foreground_rate(std::uint64_t received_bytes) const;
   Volume& add_volume(Record record);
   Task<> run_archiving();
@@ -68,6 +79,8 @@ class VolumeTable {
   // Each status request takes a sample, so an idle node needs no timer.
   mutable TrafficSample older_sample_{get_time()};
   mutable TrafficSample newer_sample_{get_time()};
+  mutable Totals totals_;
+  mutable std::pair<std::uint64_t, std::uint64_t> totals_version_;  // The store's modification count and free bytes.
   Future<NodeStatus> deferred_status_ = Future<NodeStatus>::make_ready({});
   TaskScope scope_;
 };

@@ -1,6 +1,7 @@
 #include "orchestrator/drain_control.h"
 
 #include "base/try.h"
+#include "fleet/completeness.h"
 #include "fleet/erasure.h"
 #include "fleet/intent.h"
 #include "fleet/scan.h"
@@ -9,6 +10,9 @@
 
 namespace fhv {
 namespace {
+
+constexpr Duration kRebuildTimeout = 5s;
+constexpr Duration kRebuildPollInterval = 100ms;
 
 // True also if a cancellation was interrupted before it had aborted every move.
 bool may_be_draining(const FleetView& view, const std::string& node_name) {
@@ -47,6 +51,25 @@ std::size_t add_pending_volumes(DrainStatus& status, const FleetView& view, cons
   }
   status.pending_count += is_permanent_by_root.size();
   return std::ranges::count_if(is_permanent_by_root, [](const auto& entry) { return entry.second; });
+}
+
+// True if a rebuild of the name index is running, or has ended since `nodes` answered.
+Task<bool> has_index_rebuild(Transport& transport, const NodeTable& nodes) {
+  std::vector<NodeEntry> answering_nodes;
+  for (const NodeView& node : nodes) {
+    if (node.status) answering_nodes.push_back(node.entry);
+  }
+  const NameIndexStatus status = (co_await query_nodes(transport, std::move(answering_nodes))).get_name_index_status();
+  co_return status.is_rebuilding || status.chosen_epoch > nodes.get_name_index_status().chosen_epoch;
+}
+
+// A rebuild makes the name index unreadable for a moment, which must not show a finished drain as blocked.
+Task<DryRun> preview_drain_after_rebuild(Transport& transport, const std::vector<NodeEntry>& nodes) {
+  for (const Instant deadline = get_time() + kRebuildTimeout;; co_await sleep_for(kRebuildPollInterval)) {
+    DryRun dry_run = co_await preview_drain(transport, nodes, false);
+    if (!lacks_name_index(dry_run.view) || get_time() >= deadline) co_return dry_run;
+    if (!co_await has_index_rebuild(transport, dry_run.view.nodes)) co_return dry_run;
+  }
 }
 
 }  // namespace
@@ -99,7 +122,7 @@ DrainStatus describe_drain(const FleetView& view, const Plan& plan, const std::s
 
 Task<Result<DrainStatus>> inspect_drain(Transport& transport, std::vector<NodeEntry> nodes,
                                         std::set<std::string> last_seen_draining_names, bool is_running) {
-  const DryRun dry_run = co_await preview_drain(transport, nodes, false);
+  const DryRun dry_run = co_await preview_drain_after_rebuild(transport, nodes);
   const FleetView& view = dry_run.view;
   FHV_TRY(co_return, view.nodes.require_any_answer());
   const ErasureRequest request{get_node_names(nodes), std::move(last_seen_draining_names)};

@@ -34,15 +34,6 @@ std::string describe_pause(const Planner& planner, const Configuration& configur
   return {};
 }
 
-// An incomplete mirror takes as much of its host's link as a move does.
-void count_backfill(Planner& planner, const VolumeView& volume) {
-  const Member& mirror = volume.configuration.mirror;
-  const RecordSummary* record = find_record(volume, mirror.id);
-  Candidate* receiver = planner.get_placement().find_candidate(mirror.name);
-  if (record == nullptr || receiver == nullptr || std::ranges::count(volume.complete_copies, mirror.name) > 0) return;
-  Placement::add_incoming_bytes(*receiver, get_backfill_bytes(volume));
-}
-
 // The other volumes are pending too, so that their views and the cleared node's status are refreshed.
 void plan_clearance(Planner& planner, const VolumeView& volume, const Clearance& clearance) {
   for (const auto& [evicted, relocation] : clearance.evictions) {
@@ -214,7 +205,14 @@ void plan_drain(Planner& planner, std::set<VolumeId>& tracked) {
   if (planner.get_input().draining_nodes.empty()) return;
   std::vector<const VolumeView*> volumes;
   const FleetView& view = planner.get_input().view;
-  for (const auto& [id, volume] : view.volumes) {
+  std::vector<const VolumeView*> visited = planner.get_active_volumes().get_volumes();
+  for (const VolumeId id : previous) {
+    if (!planner.get_active_volumes().contains(id) && view.volumes.contains(id))
+      visited.push_back(&view.volumes.at(id));
+  }
+  for (const VolumeView* visited_volume : visited) {
+    const VolumeView& volume = *visited_volume;
+    const VolumeId id = volume.configuration.volume;
     const bool is_unconfirmed = previous.contains(id) && !volume.configuration.is_deleted && !is_redundant(volume) &&
                                 !is_stranded_orphan(view, volume);
     if (!is_unconfirmed && !depends_on_nodes(view, volume, planner.get_input().draining_nodes)) {
@@ -224,7 +222,6 @@ void plan_drain(Planner& planner, std::set<VolumeId>& tracked) {
     tracked.insert(id);
     if (volume.configuration.generation > 0) {
       volumes.push_back(&volume);
-      count_backfill(planner, volume);
     } else if (volume.state == VolumeState::unknown) {
       planner.add_pending(volume, describe_unknown_state(volume));
     } else {

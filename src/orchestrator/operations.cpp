@@ -404,6 +404,10 @@ Task<> run_orchestrator(Reconciler& reconciler) {
       reconciler.request_scan();
       continue;
     }
+    if (reconciler.is_idle() && shared_rack_times.empty() && !is_balancing) {
+      co_await reconciler.wait_for_pass();
+      continue;
+    }
     reconciler.update_plan([&](Planner& planner) {
       plan_drain(planner, drained_volumes);
       plan_redirects(planner, redirect_budget);

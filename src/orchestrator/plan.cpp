@@ -17,6 +17,9 @@ constexpr std::uint64_t kCopiedBytesPerTimeoutSecond = 256 * kMiB;
 // A crashed node gets this multiple of the time that the fleet needs to copy its data again. The factor is above 1
 // because a second copy costs bytes as well as time (journal/decisions/drain-outages.md).
 constexpr double kRecopyTimeFactor = 3;
+// It follows the timeout of a probe, and so ends about when the new mirrors begin their backfills during a drain. The
+// whole wait and the repeated moves are to fit into kBriefOutageDuration.
+constexpr Duration kSilenceTimeout = 5s;
 constexpr std::size_t kMassOutageHostCount = 2;
 constexpr Duration kRebootTimeout = 15min;
 constexpr std::uint64_t kReadyTimeoutMs = 10'000;
@@ -35,17 +38,21 @@ VerbRequest make_abort(const VolumeView& volume) {
 }  // namespace
 
 Planner::Planner(const PlanInput& input)
-    : input_(input), placement_(input.view.nodes, input.draining_nodes), maintenance_nodes_(input.maintenance_nodes) {
+    : input_(input),
+      active_volumes_(input.active_volumes ? input.active_volumes
+                                           : std::make_shared<ActiveVolumes>(input.view, input.draining_nodes)),
+      placement_(input.view.nodes, input.draining_nodes),
+      maintenance_nodes_(input.maintenance_nodes) {
   for (const NodeView& node : input.view.nodes) {
     if (!node.status) continue;
     const NodeIntent& intent = node.status->intent;
     retired_nodes_.insert(intent.retired_nodes.begin(), intent.retired_nodes.end());
     retired_nodes_.insert(intent.excluded_nodes.begin(), intent.excluded_nodes.end());
   }
-  for (const auto& [id, volume] : input.view.volumes) {
-    const Configuration& configuration = volume.configuration;
+  for (const VolumeView* volume : active_volumes_->get_volumes()) {
+    const Configuration& configuration = volume->configuration;
     // A stopped node cannot report its intent, but the volumes that it was rotated out of do.
-    if (is_live(volume) && is_witness_displaced(configuration) && configuration.displacement->is_planned &&
+    if (is_live(*volume) && is_witness_displaced(configuration) && configuration.displacement->is_planned &&
         is_unresponsive(configuration.witness)) {
       maintenance_nodes_.insert(configuration.witness.name);
     }
@@ -59,13 +66,18 @@ Planner::Planner(const PlanInput& input)
 // A node's status can predate the moves that earlier passes started, and omits what its backfills still lack.
 void Planner::count_copies() {
   const std::span<Candidate> candidates = placement_.get_candidates();
-  std::vector<CopyLoad> loads(candidates.size());
+  std::vector<CopyLoad> loads;
+  loads.reserve(candidates.size());
+  for (const Candidate& candidate : candidates)
+    loads.push_back(active_volumes_->get_settled_load(candidate.get_name()));
+  active_volumes_->add_settled_shares(placement_);
   const auto count_copy = [&](const std::string& node_name, const VolumeView& volume) {
     Candidate* candidate = placement_.find_candidate(node_name);
     if (candidate != nullptr) loads[candidate - candidates.data()].add_load(get_copy_load(volume));
     return candidate;
   };
-  for (const auto& [id, volume] : input_.view.volumes) {
+  for (const VolumeView* active : active_volumes_->get_volumes()) {
+    const VolumeView& volume = *active;
     if (!is_live(volume)) continue;
     const Configuration& configuration = volume.configuration;
     count_copy(configuration.owner.name, volume);
@@ -74,12 +86,14 @@ void Planner::count_copies() {
     placement_.add_rack_shares(first_name, second_name, get_copy_load(volume));
     for (const std::string_view name : {first_name, second_name})
       placement_.count_shard_copy(find_shard_root(configuration), name);
-    if (!volume.move) {
-      if (const std::uint64_t byte_count = get_backfill_bytes(volume); byte_count > 0)
-        backfill_bytes_[configuration.mirror.name] += byte_count;
-    } else if (Candidate* destination = count_copy(volume.move->plan.destination_name, volume)) {
-      Placement::add_incoming_bytes(*destination, get_uncopied_bytes(volume));
+    if (const std::uint64_t byte_count = get_backfill_bytes(volume); byte_count > 0) {
+      if (!volume.move) backfill_bytes_[configuration.mirror.name] += byte_count;
+      // A backfill takes its host's link before any move does.
+      if (Candidate* mirror = placement_.find_candidate(configuration.mirror.name))
+        Placement::add_incoming_bytes(*mirror, byte_count);
     }
+    if (Candidate* destination = volume.move ? count_copy(volume.move->plan.destination_name, volume) : nullptr)
+      Placement::add_incoming_bytes(*destination, get_uncopied_bytes(volume));
   }
   for (std::size_t index = 0; index < candidates.size(); ++index)
     placement_.raise_load(candidates[index], loads[index]);
@@ -113,13 +127,14 @@ std::size_t Planner::count_silent_hosts() const {
   return host_names.size();
 }
 
-// A freeze or a partition usually ends within kBriefOutageDuration. A crashed process is known to have stopped, and
+// A freeze or a partition usually ends within kSilenceTimeout. A crashed process is known to have stopped, and
 // nothing tells when it restarts, so the timeout follows the cost of copying its data again. One wait covers all
 // crashed nodes, such as those of one host, so that cost is their total.
 Duration Planner::get_outage_timeout(const std::string& node_name) const {
   if (has_mass_outage_ && !is_draining(node_name)) return input_.grace;
   const Duration limit = std::min(kBriefOutageDuration, input_.grace);
-  if (!has_crashed(node_name) || peak_fleet_rate_ == 0) return limit;
+  if (!has_crashed(node_name)) return std::min(kSilenceTimeout, limit);
+  if (peak_fleet_rate_ == 0) return limit;
   const std::chrono::duration<double> timeout(kRecopyTimeFactor * static_cast<double>(recopied_bytes_) /
                                               peak_fleet_rate_);
   return timeout < limit ? std::chrono::duration_cast<Duration>(timeout) : limit;
@@ -379,6 +394,23 @@ bool Planner::has_draining_member(const VolumeView& volume) const {
          is_draining(configuration.witness.name);
 }
 
+// A failover can put the copy that stays into the destination's rack. Separating them after the handoff would copy
+// the whole volume again, and later. The displaced node's return would undo that, so it has its time first.
+bool Planner::needs_other_rack(const VolumeView& volume) {
+  const Configuration& configuration = volume.configuration;
+  const Role role = find_role(configuration, volume.move->plan.source);
+  if (!configuration.displacement || !is_copy(role) || !is_planned_move(volume.move->plan)) return false;
+  const auto shares_rack = [&](std::string_view name) {
+    return get_topology().get_proximity(name, get_other_copy(configuration, role).name) != Proximity::different_racks;
+  };
+  if (!shares_rack(volume.move->plan.destination_name)) return false;
+  const Member& witness = configuration.witness;
+  if (is_witness_displaced(configuration) && (is_in_maintenance(witness) || !has_outlasted_brief_outage(witness)))
+    return false;
+  const std::optional<Relocation> relocation = choose_relocation(volume, role, get_drain_limits(volume));
+  return relocation && !shares_rack(relocation->destination->get_name());
+}
+
 Duration Planner::get_destination_timeout(const VolumeView& volume) const {
   const MoveStatus& move = *volume.move;
   const MovePlan& plan = move.plan;
@@ -405,6 +437,10 @@ std::string Planner::supervise_move(const VolumeView& volume) {
     add_abort(volume, "which would delay a drain");
     return {};
   }
+  if (needs_other_rack(volume)) {
+    add_abort(volume, "which now shares a rack with the other copy");
+    return {};
+  }
   const NodeView* destination = input_.view.nodes.find_node(plan.destination_name);
   if (destination == nullptr || !destination->status) {
     if (get_unresponsive_duration({.name = plan.destination_name}) >= get_destination_timeout(volume))
@@ -412,6 +448,13 @@ std::string Planner::supervise_move(const VolumeView& volume) {
     return "the destination of " + move_name + " is unreachable";
   }
 
+  // With two complete copies, a return saves no bytes, and it lasts as long as its host is overloaded.
+  if (plan.is_repair && is_displaced(volume.configuration, destination->status->node.id) &&
+      volume.complete_copies.size() >= 2 && has_draining_member(volume)) {
+    add_verb(volume, {.verb = Verb::end_displacement, .initiator = std::string(kDrainInitiator)},
+             fmt::format("end {}, which would delay a drain", move_name));
+    return {};
+  }
   if (input_.cut_off_moves.contains(plan.id)) {
     // A user has chosen that destination, and a returning node would only start its move again.
     if (is_planned_move(plan) && !has_mass_outage_) add_abort(volume, "which the owner cannot reach");

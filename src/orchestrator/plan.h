@@ -3,11 +3,13 @@
 // Planning turns a view of the fleet into requests. It is pure: no I/O, no clock and no randomness, so that two
 // orchestrators with one view send the same requests, and the nodes refuse the second of each.
 
+#include <memory>
 #include <optional>
 #include <set>
 #include <variant>
 
 #include "fleet/view.h"
+#include "orchestrator/active_volumes.h"
 #include "orchestrator/link_rate.h"
 #include "protocol/admin_messages.h"
 #include "protocol/client_messages.h"
@@ -69,6 +71,8 @@ struct PlanInput {
   std::set<std::string> crashed_nodes;  // The unreachable nodes that refuse connections.
   // By the name of a draining node, how many of its roles one plan relocates at most.
   std::map<std::string, std::size_t> relocation_limits;
+  // Of `view` and `draining_nodes`. If null, each planner derives them.
+  std::shared_ptr<const ActiveVolumes> active_volumes;
 };
 
 // A new node for one member of a volume.
@@ -87,6 +91,7 @@ class Planner {
   Plan finish() && { return std::move(plan_); }
 
   const PlanInput& get_input() const { return input_; }
+  const ActiveVolumes& get_active_volumes() const { return *active_volumes_; }
   Placement& get_placement() { return placement_; }
   // The bytes per second that a typical host's link receives, if that has been measured.
   std::optional<double> get_typical_rate() const { return typical_rate_; }
@@ -154,6 +159,8 @@ class Planner {
   void add_failover(const VolumeView& volume, Role role);
   // Sends `request` to the owner.
   void add_verb(const VolumeView& volume, VerbRequest request, std::string description);
+  // `reason` is a relative clause about the destination.
+  void add_abort(const VolumeView& volume, std::string_view reason);
   bool add_informs(const VolumeView& volume);
   // Aborts the move of `volume` if its destination is dead, draining, cut off or full, and commits a planner's move
   // that stays ready. It never aborts a move for being slow (R4). Returns why the move makes no progress, or an empty
@@ -171,13 +178,13 @@ class Planner {
   void count_recopied_bytes();
   std::size_t count_silent_hosts() const;
   Duration get_destination_timeout(const VolumeView& volume) const;
+  bool needs_other_rack(const VolumeView& volume);
   bool has_draining_member(const VolumeView& volume) const;
   PlacementRequest make_request(const VolumeView& volume, Purpose purpose) const;
   void add_move(const VolumeView& volume, const Relocation& relocation, std::string_view initiator);
-  // `reason` is a relative clause about the destination.
-  void add_abort(const VolumeView& volume, std::string_view reason);
 
   const PlanInput& input_;
+  std::shared_ptr<const ActiveVolumes> active_volumes_;
   Placement placement_;
   std::set<std::string> maintenance_nodes_;
   std::set<NodeId> retired_nodes_;

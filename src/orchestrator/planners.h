@@ -17,7 +17,8 @@ struct RedirectBudget {
 };
 // Follows plan_drain. Replaces moves to hosts that would finish later than the others, if a new start elsewhere
 // finishes sooner. It touches only PlanInput::own_moves, so planners do not compete and an adopted move is never copied
-// twice. `budget` limits the discarded bytes to a twentieth of those moves' bytes, so that a drain always progresses.
+// twice. `budget` limits the discarded bytes to a twentieth of those moves' bytes, or to a fifth for
+// hosts that have finished, so that a drain always progresses.
 void plan_redirects(Planner& planner, RedirectBudget& budget);
 
 // Restores redundancy and the separation of hosts and racks for the volumes that are not in `skipped`, and then runs
@@ -31,9 +32,10 @@ void plan_evictions(Planner& planner, const std::set<VolumeId>& skipped);
 // True if a node has grown so much since the status `scanned` that plan_evictions needs a new view.
 bool may_need_eviction(const NodeStatus& scanned, const NodeStatus& current);
 
-// Bounds the bytes that each host shares with each rack, which it has to send when that rack is drained or lost
-// (journal/decisions/sender-bound.md). Plans at most one move for each host, and none for a host that has a transfer or
-// for a volume in `skipped`. Returns true if one of its moves is new or in progress.
+// Bounds the bytes that each host shares with each rack, which it has to send when that rack is drained or lost,
+// and with each other host (journal/decisions/sender-bound.md). Plans at most one move for each host, and none for a
+// host that has a transfer or for a volume in `skipped`. Aborts its moves that compete with the repair of a failed
+// node. Returns true if one of its moves is new or in progress.
 bool plan_sender_balance(Planner& planner, const std::set<VolumeId>& skipped);
 // True if a node has grown so much since the status `scanned` that plan_sender_balance needs a new view.
 bool may_need_sender_balance(const NodeStatus& scanned, const NodeStatus& current);

@@ -38,7 +38,7 @@ constexpr Duration kMaxRoleChangeDelay = 1s;
 constexpr int kImmediateRoleChangeCount = 6;
 // A move is large above this part of the new moves to its destination.
 constexpr std::uint64_t kLargeMoveDivisor = 16;
-constexpr std::size_t kRankedNodesPerPlan = 500'000;  // About 30 ms.
+constexpr std::size_t kRankedNodesPerPlan = 10'000'000;  // About 50 ms.
 constexpr std::size_t kMinRelocationLimit = 4;
 // For this long after an owner has failed to reach a node, its volumes go elsewhere.
 constexpr Duration kPeerFailureLifetime = 60s;
@@ -110,11 +110,11 @@ std::vector<const PlannedAction*> order_actions(const FleetView& view, const std
 
 // Removes the seeds that their destinations would refuse as `busy`, since thousands of refusals stall a node. Later
 // passes plan them again.
-void defer_excess_seeds(const FleetView& view, std::vector<PlannedAction>& actions) {
+void defer_excess_seeds(const ActiveVolumes& active_volumes, std::vector<PlannedAction>& actions) {
   if (actions.empty()) return;
   std::map<std::string, std::uint32_t> move_counts;
-  for (const auto& [id, volume] : view.volumes) {
-    if (volume.move) ++move_counts[volume.move->plan.destination_name];
+  for (const VolumeView* volume : active_volumes.get_volumes()) {
+    if (volume->move) ++move_counts[volume->move->plan.destination_name];
   }
   std::erase_if(actions, [&](const PlannedAction& action) {
     return std::holds_alternative<SeedRequest>(action.request) &&
@@ -302,6 +302,7 @@ Task<> Reconciler::run_scan(std::set<std::string> returned_names) {
   const Instant start_time = get_time();
   is_scanning_ = true;
   view_ = co_await scan_fleet(transport_, scan_options);
+  active_volumes_.reset();
   is_scanning_ = false;
   for (const auto& [name, health] : monitor_.get_nodes()) {
     NodeView* node = view_.nodes.find_node(name);
@@ -322,6 +323,7 @@ Task<> Reconciler::run_scan(std::set<std::string> returned_names) {
                                    "orchestrator", abandoned_ids));
   }
   plan_ = {};
+  has_idle_plan_ = false;
   scan_time_ = get_time();
   scan_duration_ = *scan_time_ - start_time;
   scanned_statuses_.clear();
@@ -390,8 +392,19 @@ std::map<std::string, std::size_t> Reconciler::choose_relocation_limits(const st
   return limits;
 }
 
+// Besides the volumes of a plan, those of earlier actions are refreshed or changed.
+void Reconciler::update_active_volumes(const std::set<std::string>& draining_names) {
+  if (active_volumes_ && active_volumes_->get_draining_nodes() == draining_names) return;
+  active_volumes_ = std::make_shared<ActiveVolumes>(view_, draining_names);
+  for (const VolumeId id : std::views::keys(attempts_)) active_volumes_->activate_volume(id);
+  for (const VolumeId id : std::views::keys(observed_moves_)) active_volumes_->activate_volume(id);
+  for (const VolumeId id : outdated_volumes_) active_volumes_->activate_volume(id);
+}
+
 PlanInput Reconciler::make_input() {
   PlanInput input{.view = view_, .draining_nodes = list_draining_names(), .grace = options_.grace};
+  update_active_volumes(input.draining_nodes);
+  input.active_volumes = active_volumes_;
   for (const auto& [name, health] : monitor_.get_nodes()) {
     const NodeStatus* status = find_last_status(name);
     if (status && status->intent.is_in_maintenance) input.maintenance_nodes.insert(name);
@@ -431,8 +444,10 @@ PlanInput Reconciler::make_input() {
 // Repeated rollbacks end a move to a slow disk. That node retains the data, so placement would prefer it again.
 void Reconciler::record_rolled_back_moves() {
   std::erase_if(observed_moves_, [&](const auto& entry) { return !view_.volumes.contains(entry.first); });
-  for (const auto& [id, volume] : view_.volumes) {
+  for (const VolumeView* active : active_volumes_->get_volumes()) {
+    const VolumeView& volume = *active;
     const Configuration& configuration = volume.configuration;
+    const VolumeId id = configuration.volume;
     if (const auto observed = observed_moves_.find(id); observed != observed_moves_.end()) {
       const auto& [plan, generation] = observed->second;
       if (volume.move && volume.move->plan.id == plan.id) continue;
@@ -452,7 +467,8 @@ void Reconciler::update_unreachable_peers(PlanInput& input) {
     const bool is_running = health != monitor_.get_nodes().end() && !health->second.unresponsive_since;
     return is_running ? health->second.return_time : get_time();
   };
-  for (auto& [id, volume] : view_.volumes) {
+  for (const VolumeView* active : active_volumes_->get_volumes()) {
+    const VolumeView& volume = *active;
     if (!volume.move) continue;
     const std::string& owner_name = volume.configuration.owner.name;
     if (volume.move->disconnected_ms < kMoveDisconnectionLimitMs) {
@@ -490,13 +506,24 @@ void Reconciler::mark_cut_off_volumes() {
   }
 }
 
+bool Reconciler::is_idle() const {
+  return has_idle_plan_ && std::ranges::all_of(std::views::values(monitor_.get_nodes()), [](const NodeHealth& health) {
+           return !health.unresponsive_since && health.last_status && !health.last_status->intent.is_draining;
+         });
+}
+
 const Plan& Reconciler::update_plan(const PlanFunction& plan_function) {
   const PlanInput input = make_input();
   Planner planner(input);
   plan_function(planner);
   plan_ = std::move(planner).finish();
-  defer_excess_seeds(view_, plan_.actions);
+  defer_excess_seeds(*active_volumes_, plan_.actions);
+  for (const PendingVolume& pending : plan_.pending) active_volumes_->activate_volume(pending.volume);
+  for (const PlannedAction& action : plan_.actions) active_volumes_->activate_volume(action.volume);
   mark_cut_off_volumes();
+  has_idle_plan_ = plan_.actions.empty() && plan_.pending.empty() && attempts_.empty() && peer_failure_times_.empty() &&
+                   input.unresponsive_durations.empty() && input.draining_nodes.empty() &&
+                   input.maintenance_nodes.empty();
   return plan_;
 }
 

@@ -40,6 +40,9 @@ class Reconciler {
   // Yields true if it ran a full scan. Unless ReconcilerOptions::is_background, only a requested scan counts, which
   // alone has ScanOptions::proves_absence.
   Task<bool> update_view();
+  // True if the last plan has nothing to do or to wait for, and nothing has happened since that could change that. A
+  // plan visits every volume.
+  bool is_idle() const;
   const Plan& update_plan(const PlanFunction& plan_function);
   // Starts the actions of the plan, and does not wait for their replies. Those of a drain or a repair that take a role
   // from a node are paced, and the next plan replaces the ones that have not started.
@@ -80,6 +83,7 @@ class Reconciler {
   Task<> run_scan(std::set<std::string> returned_names = {});
   Task<> maintain_name_index();
   Task<> refresh_pending();
+  void update_active_volumes(const std::set<std::string>& draining_names);
   PlanInput make_input();
   std::map<std::string, std::size_t> choose_relocation_limits(const std::set<std::string>& draining_names);
   void update_unreachable_peers(PlanInput& input);
@@ -96,6 +100,7 @@ class Reconciler {
   MtuCheck mtu_check_{transport_};
   ScanCaches scan_caches_;
   FleetView view_;
+  std::shared_ptr<ActiveVolumes> active_volumes_;  // Of view_. Null until its first plan.
   Plan plan_;
   std::map<VolumeId, Attempts> attempts_;
   std::map<VolumeId, MoveId> own_moves_;  // The last seed that this reconciler sent for each volume.
@@ -114,6 +119,7 @@ class Reconciler {
   bool is_scan_requested_ = true;
   bool is_scanning_ = false;
   std::optional<Instant> scan_time_;
+  bool has_idle_plan_ = false;  // Of the current view, while all nodes answered.
   Duration scan_duration_{};
   Instant blocked_refresh_time_;
   PendingShards pending_shards_;

@@ -10,6 +10,8 @@ namespace fhv {
 namespace {
 
 constexpr double kMaxDiscardedShare = 0.05;  // Of the bytes of the planner's own moves.
+// The limit is this many times as high for a move to a host that has finished, whose link has nothing else to receive.
+constexpr double kIdleHostBudgetFactor = 4;
 // An abort counts as discarding at least this share of its volume, so that the number of aborts is bounded too.
 constexpr double kMinAbortCostShare = 0.1;
 constexpr double kTolerance = 0.08;
@@ -64,7 +66,8 @@ class RedirectPlanner {
   bool collect_moves() {
     const PlanInput& input = planner_.get_input();
     double own_bytes = 0;
-    for (const auto& [id, volume] : input.view.volumes) {
+    for (const VolumeView* active : planner_.get_active_volumes().get_volumes()) {
+      const VolumeView& volume = *active;
       if (!volume.move) continue;
       const MovePlan& plan = volume.move->plan;
       const Candidate* destination = planner_.get_placement().find_candidate(plan.destination_name);
@@ -119,14 +122,11 @@ class RedirectPlanner {
     std::pair<double, std::uint64_t> best_rank{host.get_receive_seconds(), 0};
     for (const VolumeView* volume : volumes) {
       const std::uint64_t byte_count = get_planned_bytes(*volume);
-      // A move that is mostly copied costs the fleet more than it relieves this host.
-      if (volume->move->copied_bytes > byte_count * 2 / 3) continue;
       const std::optional<Relocation> relocation =
           planner_.choose_relocation(*volume, get_source_role(*volume), planner_.get_drain_limits(*volume));
-      if (!relocation || relocation->destination->host == &host ||
-          budget_.discarded_bytes + get_abort_cost(*volume) > budget_.limit_bytes)
-        continue;
+      if (!relocation || relocation->destination->host == &host) continue;
       const Host& other_host = *relocation->destination->host;
+      if (!may_abort(*volume, other_host)) continue;
       const double destination_seconds =
           displaces_moves
               ? get_seconds_after_displacement(other_host, own_moves_[&other_host], byte_count, limit_seconds)
@@ -148,6 +148,13 @@ class RedirectPlanner {
     host.remove_move(get_uncopied_bytes(*best));
     std::erase(volumes, best);
     return true;
+  }
+
+  // A move that is mostly copied costs the fleet more than it relieves its host, unless the other link would be idle.
+  bool may_abort(const VolumeView& volume, const Host& other_host) const {
+    const double discarded_bytes = budget_.discarded_bytes + get_abort_cost(volume);
+    if (other_host.incoming_bytes == 0) return discarded_bytes <= kIdleHostBudgetFactor * budget_.limit_bytes;
+    return discarded_bytes <= budget_.limit_bytes && volume.move->copied_bytes <= get_planned_bytes(volume) * 2 / 3;
   }
 
   static double get_abort_cost(const VolumeView& volume) {

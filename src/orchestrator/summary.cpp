@@ -226,7 +226,7 @@ FleetSummary summarize_fleet(const FleetView& view) {
     add_node(summary, node);
     topology.add_node(node.entry);
   }
-  summary.volumes = list_shard_sets(view);
+  summary.volumes = list_shard_sets_and_degraded_claims(view);
   for (const ShardSet& set : summary.volumes) add_volume(summary, set, view.nodes, topology);
   std::ranges::sort(summary.volumes_at_risk, {}, get_severity);
   if (view.nodes.can_hide_all_members()) {

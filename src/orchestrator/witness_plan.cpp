@@ -2,23 +2,17 @@
 
 #include <algorithm>
 
+#include "orchestrator/repair_bound.h"
+
 namespace fhv {
 namespace {
 
-constexpr double kBoundFactor = 1.25;  // Of the bytes that each other host would receive in an even repair.
-// Added to each bound. A smaller excess costs a repair less time than the detection of the failure does.
-constexpr double kToleratedBytes = 32 * kMiB;
-constexpr std::uint64_t kMinVolumeBytes = 256 * kKiB;
-constexpr std::size_t kMinHostCopyCount = 32;  // The repair of fewer copies is not worth preparing.
 constexpr double kMinGainShare = 0.25;         // Of a volume's bytes. Each change lowers the excess, so balancing ends.
 constexpr std::size_t kMaxChangeCount = 32;    // Per plan. Each interrupts a volume for a few round trips.
 constexpr std::size_t kMaxAttemptCount = 256;  // Per plan. Each costs a pass over all nodes.
 
 // The repair that follows the failure of one host.
-struct Repair {
-  double byte_count = 0;
-  double largest_copy_bytes = 0;
-  std::size_t copy_count = 0;
+struct Repair : RepairLoad {
   std::map<const Host*, double> received_bytes;  // By the host of the witness.
 };
 
@@ -26,13 +20,11 @@ class WitnessBalancer {
  public:
   explicit WitnessBalancer(Planner& planner) : planner_(planner), placement_(planner.get_placement()) {
     for (const auto& [id, volume] : planner.get_input().view.volumes) {
-      if (!is_live(volume) || volume.allocated_bytes < kMinVolumeBytes) continue;
+      if (!is_live(volume) || volume.allocated_bytes < RepairLoad::kMinCopyBytes) continue;
       volumes_.push_back(&volume);
       const auto byte_count = static_cast<double>(volume.allocated_bytes);
       for (Repair* repair : list_repairs(volume)) {
-        repair->byte_count += byte_count;
-        repair->largest_copy_bytes = std::max(repair->largest_copy_bytes, byte_count);
-        ++repair->copy_count;
+        repair->add_copy(byte_count);
         repair->received_bytes[get_witness_host(volume)] += byte_count;
       }
     }
@@ -64,27 +56,17 @@ class WitnessBalancer {
     return {&repairs_[placement_.find_host(first_name)], &repairs_[placement_.find_host(second_name)]};
   }
 
-  // The hosts that can be witnesses of one host's copies. With three racks or more, those are in the other racks.
-  double count_receivers() const {
-    const std::size_t host_count = placement_.get_host_count(), rack_count = placement_.get_rack_count();
-    const double excluded_count =
-        rack_count >= 3 ? static_cast<double>(host_count) / static_cast<double>(rack_count) : 1;
-    return std::max(1.0, static_cast<double>(host_count) - excluded_count);
-  }
-
   bool is_settled(const VolumeView& volume) const {
     return !volume.move && volume.state == VolumeState::attached && is_redundant(volume) &&
            !volume.configuration.displacement && !planner_.get_attempts(volume).is_waiting;
   }
 
-  // By how much `extra_bytes` on `receiver` would change the excess over the bounds of the volume's two repairs. One
-  // link receives the largest copy in any case.
+  // By how much `extra_bytes` on `receiver` would change the excess over the bounds of the volume's two repairs.
   double compute_excess_change(const VolumeView& volume, const Host* receiver, double extra_bytes) {
     double change = 0;
     for (const Repair* repair : list_repairs(volume)) {
-      if (repair->copy_count < kMinHostCopyCount) continue;
-      const double bound =
-          std::max(kBoundFactor * repair->byte_count / count_receivers(), repair->largest_copy_bytes) + kToleratedBytes;
+      if (repair->copy_count < RepairLoad::kMinCopyCount) continue;
+      const double bound = repair->compute_link_bound(placement_);
       const auto received = repair->received_bytes.find(receiver);
       const double byte_count = received == repair->received_bytes.end() ? 0 : received->second;
       change += std::max(0.0, byte_count + extra_bytes - bound) - std::max(0.0, byte_count - bound);

@@ -4,6 +4,7 @@
 #include <bit>
 #include <cmath>
 #include <tuple>
+#include <utility>
 
 namespace fhv {
 namespace {
@@ -58,6 +59,10 @@ void Host::remove_move(std::uint64_t byte_count) {
 
 double Host::get_receive_seconds(std::uint64_t extra_bytes) const {
   return static_cast<double>(incoming_bytes + extra_bytes) / receive_rate;
+}
+
+double Host::rank_move(std::uint64_t byte_count) const {
+  return get_receive_seconds(byte_count) + static_cast<double>(std::min(byte_count, get_largest_move())) / receive_rate;
 }
 
 void Host::add_rack_share(std::size_t rack_index, const CopyLoad& load) {
@@ -119,14 +124,17 @@ void Placement::summarize_candidates() {
   std::set<std::size_t> rack_indexes, host_indexes;
   std::vector<double> fills;
   CopyLoad total;
+  double mean_capacity_bytes = 0;
   for (const Candidate& candidate : candidates_) {
     rack_indexes.insert(candidate.location.rack_index);
     host_indexes.insert(candidate.location.host_index);
     fills.push_back(candidate.get_fill());
     total.add_load(candidate.load);
     total_usable_bytes_ += static_cast<double>(candidate.usable_bytes);
-    mean_capacity_bytes_ += get_capacity_bytes(candidate) / static_cast<double>(candidates_.size());
+    mean_capacity_bytes += get_capacity_bytes(candidate) / static_cast<double>(candidates_.size());
   }
+  for (Candidate& candidate : candidates_)
+    candidate.witness_weight = mean_capacity_bytes / get_capacity_bytes(candidate);
   rack_count_ = rack_indexes.size();
   host_count_ = host_indexes.size();
   std::ranges::sort(fills);
@@ -169,6 +177,19 @@ Candidate* Placement::choose_node(const PlacementRequest& request) {
 
   Candidate* best = nullptr;
   std::tuple<bool, int, bool, Score> best_rank;
+  // Once no candidate can beat the best one before the score's second element, a lower bound of that excludes most
+  // candidates in a few cycles.
+  double cutoff = std::numeric_limits<double>::infinity();
+  const std::uint64_t planned_bytes = round_planned_bytes(request.copy.allocated_bytes);
+  const Host* ranked_host = nullptr;
+  double host_rank = 0;
+  const auto exceeds_cutoff = [&](const Candidate& candidate) {
+    if (is_witness) return candidate.witness_count * candidate.witness_weight > cutoff;
+    if (request.purpose != Purpose::moved_copy || &candidate == retaining) return false;
+    if (std::exchange(ranked_host, candidate.host) != candidate.host)
+      host_rank = candidate.host->rank_move(planned_bytes);
+    return host_rank > cutoff;
+  };
   const auto consider_candidate = [&](Candidate& candidate) {
     const std::optional<int> sharing_cost = find_sharing_cost(candidate);
     if (!sharing_cost || &candidate == excluded) return;
@@ -178,8 +199,12 @@ Candidate* Placement::choose_node(const PlacementRequest& request) {
     if (best != nullptr && rank >= best_rank) return;
     best = &candidate;
     best_rank = rank;
+    if (rank < std::tuple(false, 0, false, Score{0, std::numeric_limits<double>::infinity()}))
+      cutoff = std::get<Score>(rank)[1];
   };
-  if (request.limits.scope.empty()) std::ranges::for_each(candidates_, consider_candidate);
+  for (Candidate& candidate : request.limits.scope.empty() ? get_candidates() : std::span<Candidate>()) {
+    if (!exceeds_cutoff(candidate)) consider_candidate(candidate);
+  }
   for (Candidate* candidate : request.limits.scope) consider_candidate(*candidate);
   if (best == nullptr || request.limits.scope.empty() || !has_other_shard(*best)) return best;
   const bool has_free_host = std::ranges::any_of(candidates_, [&](const Candidate& candidate) {
@@ -195,7 +220,7 @@ Placement::Score Placement::compute_score(const PlacementRequest& request, const
   const double fill = candidate.get_fill(missing_bytes);
   if (request.purpose == Purpose::witness) {
     return {fill > kMaxPlacedFill || is_slow(candidate.node->status->intent) ? 1.0 : 0.0,
-            (candidate.witness_count + hash) * mean_capacity_bytes_ / get_capacity_bytes(candidate)};
+            (candidate.witness_count + hash) * candidate.witness_weight};
   }
   const Host& host = *candidate.host;
   CopyLoad own_share, other_share;
@@ -219,10 +244,9 @@ Placement::Score Placement::compute_score(const PlacementRequest& request, const
   const std::uint64_t byte_count = round_planned_bytes(missing_bytes);
   const double fill_on_typical_node = typical_fill_ + static_cast<double>(request.copy.allocated_bytes) *
                                                           static_cast<double>(candidates_.size()) / total_usable_bytes_;
-  const double overlap_seconds = static_cast<double>(std::min(byte_count, host.get_largest_move())) / host.receive_rate;
   const std::uint64_t shared_move_count = std::max(own_share.allocated_bytes, other_share.allocated_bytes) / byte_count;
   return {std::floor(std::max(0.0, fill - fill_on_typical_node) / kFillTolerance),
-          host.get_receive_seconds(byte_count) + overlap_seconds,
+          host.rank_move(byte_count),
           host.foreground_rate > busy_foreground_rate_ ? 1.0 : 0.0,
           static_cast<double>(shared_move_count),
           static_cast<double>(candidate.incoming_bytes),

@@ -64,6 +64,8 @@ struct Host {
   std::uint64_t get_largest_move() const { return move_sizes.empty() ? 0 : *move_sizes.rbegin(); }
   // The time for all incoming moves, and a further one of `extra_bytes`.
   double get_receive_seconds(std::uint64_t extra_bytes = 0) const;
+  // The same with a further move, which counts twice as far as another one is as large.
+  double rank_move(std::uint64_t byte_count) const;
 };
 
 // A node that accepts new roles, including its incoming moves and what has been assigned to it so far.
@@ -76,6 +78,7 @@ struct Candidate {
   std::uint64_t incoming_bytes = 0;  // Still to be received for moves.
   std::uint32_t owner_count = 0;
   std::uint32_t witness_count = 0;
+  double witness_weight = 1;  // The candidates' mean capacity over its own.
 
   const std::string& get_name() const { return node->entry.name; }
   double get_fill(std::uint64_t extra_bytes = 0) const {
@@ -157,6 +160,7 @@ class Placement {
   const Topology& get_topology() const { return topology_; }
   Candidate* find_candidate(std::string_view name);
   std::span<Candidate> get_candidates() { return candidates_; }
+  std::span<Host> get_hosts() { return hosts_; }  // By Location::host_index.
   // The numbers of racks and of hosts that have a candidate.
   std::size_t get_rack_count() const { return rack_count_; }
   std::size_t get_host_count() const { return host_count_; }
@@ -180,7 +184,6 @@ class Placement {
   std::size_t rack_count_ = 0;
   std::size_t host_count_ = 0;
   double total_usable_bytes_ = 0;
-  double mean_capacity_bytes_ = 0;
   double typical_fill_ = 0;  // The higher of the candidates' mean and median, plus what has been assigned since.
   std::uint64_t busy_foreground_rate_ = 0;
   std::uint64_t copy_overhead_ = kMiB;  // What a copy counts for beyond its bytes, since one without a size grows too.

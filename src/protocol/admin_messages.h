@@ -128,7 +128,7 @@ enum class Verb : std::uint8_t {
   update,            // Replaces the size and the limits with those of `properties`. A disk cannot shrink.
   erase,             // If both copies are retired, sent to another node that has the latest record.
   accept_loss,       // Resumes without the mutations that VolumeStatus::lost_mutation_count reports.
-  end_displacement,  // The displaced node will not take its role back, so the backfill starts. Refused during a move.
+  end_displacement,  // The displaced node will not take its role back, so the backfill starts. Refused in other moves.
   skip_member,       // Sent to a restarted member, which ends its catch-up without the member `node_name` (R33).
 };
 

@@ -77,6 +77,7 @@ struct IoRequest {
   // A snapshot::Command. `command` is then empty, so an owner of an earlier version refuses the request.
   Bytes snapshot_command;
   PositionMac observed_mac;
+  bool is_background = false;  // It waits while tenants use the owner's node. A tenant's credential cannot set it.
 };
 
 // Looks up `volume`, or else the record with `name`, preferring one that is not deleted. Fails with `not_found`.

@@ -12,6 +12,8 @@
 
 namespace fhv {
 
+inline constexpr Duration kRecentRequestDuration = 100ms;
+
 // Tells whether another volume than a given one was recorded in the last 100 ms.
 class RecentVolumes {
  public:
@@ -20,11 +22,11 @@ class RecentVolumes {
     last_volume_time_ = get_recent_time();
   }
   bool has_other_volume(VolumeId volume) const {
-    return (volume == last_volume_ ? other_volume_time_ : last_volume_time_) > get_recent_time() - kRecentDuration;
+    const Instant time = volume == last_volume_ ? other_volume_time_ : last_volume_time_;
+    return time > get_recent_time() - kRecentRequestDuration;
   }
 
  private:
-  static constexpr Duration kRecentDuration = 100ms;
   VolumeId last_volume_;
   Instant last_volume_time_ = Instant::min();
   Instant other_volume_time_ = Instant::min();  // Of the last record of any other volume.
@@ -41,8 +43,12 @@ class NeighbourTracker {
     if (deep_volumes_.has_other_volume(volume)) Scheduler::get_current().record_deep_queue();
   }
   bool has_active_neighbour(VolumeId volume) const { return active_volumes_.has_other_volume(volume); }
+  // For a request that a tenant waits for, unlike a renewal or the read of a backup.
+  void record_foreground_request() { foreground_time_ = get_recent_time(); }
+  bool has_foreground_traffic() const { return foreground_time_ > get_recent_time() - kRecentRequestDuration; }
 
  private:
+  Instant foreground_time_ = Instant::min();
   RecentVolumes active_volumes_;
   RecentVolumes deep_volumes_;
 };

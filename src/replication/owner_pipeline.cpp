@@ -257,10 +257,11 @@ Task<> OwnerPipeline::track_replication(Future<Result<Bytes>> reply, Sequence th
   if (credit_.get_balance() > awaited_credit_bytes_) schedule_flush();
   progress_.notify_all();
   has_mirror_neighbour_ = mirror->has_active_neighbour;
+  const Duration latency = get_time() - send_time;
+  if (needs_sync && (commit_latency_ == 0s || latency < commit_latency_)) commit_latency_ = latency;
   if (through > committed_) {
-    commit_latency_ = get_time() - send_time;
-    shared_window_.record_commit_time(commit_latency_);
-    if (is_active_ && events_.on_latency) events_.on_latency(commit_latency_);
+    shared_window_.record_commit_time(latency);
+    if (is_active_ && events_.on_latency) events_.on_latency(latency);
   }
   commit(through);
   if (committed_ < configuration_.start_sequence || std::exchange(is_active_, true)) co_return;

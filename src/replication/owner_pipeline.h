@@ -93,7 +93,7 @@ class OwnerPipeline {
   // Replaces the seed stream with one that starts at the committed sequence.
   void start_seed_stream(const Member& destination, MoveId move, bool extends_stall_limit);
   void stop_seed_stream();
-  // Of the last write in this generation, or zero.
+  // The shortest wait for both disks in this generation, or zero. A drain's load would raise a recent one.
   Duration get_commit_latency() const { return commit_latency_; }
   SeedStream* get_seed_stream() { return seed_stream_.get(); }
   // Throttles writers until the seed stream's backlog is short. Yields false if that stream or this pipeline ends.

@@ -42,6 +42,7 @@ Task<Result<IoReply>> OwnerPipeline::execute(IoRequest request) {
   const WriteQueue::Write write{configuration_.volume,
                                 request.command.size() + request.snapshot_command.size() + request.data.size()};
   FHV_TRY_VALUE(co_return, priority, observe_request(request));
+  if (priority == Priority::tenant && !request.is_background) neighbours_.record_foreground_request();
   CachedReads index_reads(store_);
   const Instant arrival_time = get_time();
   for (bool needs_space = is_mutation;;) {

@@ -73,6 +73,17 @@ std::optional<Bytes> OwnerTransaction::get_value(std::string_view key) {
       if (const auto entry = entries->find(key); entry != entries->end()) return entry->second.value;
     }
   }
+  return read_stored_value(view, key);
+}
+
+std::optional<Bytes> OwnerTransaction::get_replaced_value(std::string_view key) {
+  ContentView view = get_key_view(key);
+  if (view.snapshot == kHead) return get_value(key);
+  view.is_key_replaced = true;
+  return read_stored_value(view, key);
+}
+
+std::optional<Bytes> OwnerTransaction::read_stored_value(ContentView view, std::string_view key) {
   return unwrap_result(store_.get_value(view, key),
                        [&] { return describe_scan(std::string(key), std::string(key) + '\0', 1); });
 }

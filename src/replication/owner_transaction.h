@@ -65,6 +65,7 @@ class OwnerTransaction final : public Transaction {
     return copy.allocated_bytes - copy.snapshot_bytes;
   }
   std::uint64_t get_remote_bytes() const override { return store_.get_copy(get_volume_id()).remote_head_bytes; }
+  std::uint64_t get_snapshot_bytes() const override { return store_.get_copy(get_volume_id()).snapshot_bytes; }
   std::uint64_t get_free_bytes() const override { return free_bytes_; }
   bool is_punching() const override { return store_.get_copy(get_volume_id()).is_punching; }
 
@@ -77,6 +78,7 @@ class OwnerTransaction final : public Transaction {
   ChangeBatch list_changes(Sequence after, Address start, std::size_t max_bytes) override;
 
   std::optional<Bytes> get_value(std::string_view key) override;
+  std::optional<Bytes> get_replaced_value(std::string_view key) override;
   bool has_tombstone(const std::string& key) override;
   std::vector<KeyValue> scan_keys(std::string_view start, std::string_view end, std::size_t max_count) override;
   std::vector<ExtentRange> list_extents(ExtentRange range, std::size_t max_count) override;
@@ -114,6 +116,7 @@ class OwnerTransaction final : public Transaction {
   ContentView get_key_view(std::string_view key) const {
     return {get_volume_id(), is_reserved_key(key) ? kHead : snapshot_};
   }
+  std::optional<Bytes> read_stored_value(ContentView view, std::string_view key);
   DamagedRead describe_scan(std::string start, std::string end, std::size_t max_count) const;
   void reject(std::unexpected<Error> error);
   bool check_range(const ExtentRange& range);

@@ -14,30 +14,21 @@ Duration offer_write(Store& store, const WriteQueue::Write& write) {
 
 }  // namespace
 
-// A position in a volume's queue, for its lifetime.
-class WriteQueue::Entry {
+// Creates a volume's queue if needed, and removes it if it is empty at the end.
+class WriteQueue::QueueHold {
  public:
-  Entry(WriteQueue& queue, VolumeId volume)
-      : queue_(queue), volume_(volume), list_(queue.waiters_[volume]), signal_(list_.emplace(list_.end())) {}
-  Entry(const Entry&) = delete;
-  Entry& operator=(const Entry&) = delete;
-  ~Entry() {
-    list_.erase(signal_);
-    if (list_.empty()) {
-      queue_.waiters_.erase(volume_);
-    } else {
-      list_.front().notify_all();
-    }
+  QueueHold(WriteQueue& owner, VolumeId volume) : queue(owner.waiters_[volume]), owner_(owner), volume_(volume) {}
+  QueueHold(const QueueHold&) = delete;
+  QueueHold& operator=(const QueueHold&) = delete;
+  ~QueueHold() {
+    if (queue.empty()) owner_.waiters_.erase(volume_);
   }
 
-  bool is_first() const { return signal_ == list_.begin(); }
-  Signal& get_signal() { return *signal_; }
+  QueuePosition::Queue& queue;
 
  private:
-  WriteQueue& queue_;
+  WriteQueue& owner_;
   VolumeId volume_;
-  std::list<Signal>& list_;
-  std::list<Signal>::iterator signal_;
 };
 
 bool WriteQueue::try_admit(Store& store, const Write& write) const {
@@ -45,8 +36,9 @@ bool WriteQueue::try_admit(Store& store, const Write& write) const {
 }
 
 Task<> WriteQueue::wait_for_admission(Store& store, Write write, std::function<bool()> is_obsolete) {
-  Entry entry(*this, write.volume);
-  while (!entry.is_first()) co_await entry.get_signal().wait();
+  const QueueHold hold(*this, write.volume);
+  QueuePosition position(hold.queue);
+  while (!position.is_first()) co_await position.wait_for_advance();
   while (!is_obsolete()) {
     const Duration delay = offer_write(store, write);
     if (delay == Duration()) break;

@@ -1,9 +1,9 @@
 #pragma once
 
 #include <functional>
-#include <list>
 #include <map>
 
+#include "io/queue_position.h"
 #include "store/store.h"
 
 namespace fhv {
@@ -29,8 +29,8 @@ class WriteQueue {
   Task<> wait_for_admission(Store& store, Write write, std::function<bool()> is_obsolete);
 
  private:
-  class Entry;
-  std::map<VolumeId, std::list<Signal>> waiters_;  // No list is empty.
+  class QueueHold;
+  std::map<VolumeId, QueuePosition::Queue> waiters_;  // No queue is empty.
 };
 
 }  // namespace fhv

@@ -6,6 +6,7 @@
 #include "base/log.h"
 
 #ifdef __x86_64__
+#include <gcrypt.h>
 #include <intel-ipsec-mb.h>
 
 // The library's header declares these functions only for older CPUs. Its dispatcher would link every algorithm for
@@ -100,17 +101,66 @@ class VectorAesGcm final : public AesGcm {
  private:
   alignas(64) gcm_key_data keys_{};
 };
+
+// Libgcrypt uses VAES without AVX-512 too, unlike the other two libraries.
+class GcryptAesGcm final : public AesGcm {
+ public:
+  static bool is_fastest() { return __builtin_cpu_supports("vaes") && __builtin_cpu_supports("avx2"); }
+  // Under a kernel in FIPS mode, the library refuses to encrypt with the caller's nonce.
+  static bool is_supported() {
+    static const bool kIsSupported = gcry_check_version(GCRYPT_VERSION) != nullptr && !gcry_fips_mode_active() &&
+                                     gcry_control(GCRYCTL_INITIALIZATION_FINISHED, 0) == 0;
+    return kIsSupported;
+  }
+
+  explicit GcryptAesGcm(const Key& key) {
+    FHV_CHECK(gcry_cipher_open(&handle_, GCRY_CIPHER_AES128, GCRY_CIPHER_MODE_GCM, 0) == 0);
+    FHV_CHECK(gcry_cipher_setkey(handle_, key.data(), key.size()) == 0);
+  }
+  ~GcryptAesGcm() override { gcry_cipher_close(handle_); }
+
+  void encrypt(const Nonce& nonce, std::string_view associated_data, std::string_view input, char* output,
+               char* tag) override {
+    start_message(nonce, associated_data);
+    FHV_CHECK(gcry_cipher_encrypt(handle_, output, input.size(), input.data(), input.size()) == 0);
+    FHV_CHECK(gcry_cipher_gettag(handle_, tag, kTagSize) == 0);
+  }
+
+  bool decrypt(const Nonce& nonce, std::string_view associated_data, std::string_view input, char* output,
+               const char* tag) override {
+    start_message(nonce, associated_data);
+    FHV_CHECK(gcry_cipher_decrypt(handle_, output, input.size(), input.data(), input.size()) == 0);
+    return gcry_cipher_checktag(handle_, tag, kTagSize) == 0;
+  }
+
+ private:
+  void start_message(const Nonce& nonce, std::string_view associated_data) {
+    FHV_CHECK(gcry_cipher_setiv(handle_, nonce.data(), nonce.size()) == 0);
+    FHV_CHECK(gcry_cipher_authenticate(handle_, associated_data.data(), associated_data.size()) == 0);
+  }
+
+  gcry_cipher_hd_t handle_ = nullptr;
+};
 #endif
 
 }  // namespace
 
-std::unique_ptr<AesGcm> create_portable_aes_gcm(const AesGcm::Key& key) { return std::make_unique<OpenSslAesGcm>(key); }
+std::vector<std::unique_ptr<AesGcm>> create_all_aes_gcms(const AesGcm::Key& key) {
+  std::vector<std::unique_ptr<AesGcm>> ciphers;
+  ciphers.push_back(std::make_unique<OpenSslAesGcm>(key));
+#ifdef __x86_64__
+  if (GcryptAesGcm::is_supported()) ciphers.push_back(std::make_unique<GcryptAesGcm>(key));
+  if (VectorAesGcm::is_supported()) ciphers.push_back(std::make_unique<VectorAesGcm>(key));
+#endif
+  return ciphers;
+}
 
 std::unique_ptr<AesGcm> create_aes_gcm(const AesGcm::Key& key) {
 #ifdef __x86_64__
   if (VectorAesGcm::is_supported()) return std::make_unique<VectorAesGcm>(key);
+  if (GcryptAesGcm::is_fastest() && GcryptAesGcm::is_supported()) return std::make_unique<GcryptAesGcm>(key);
 #endif
-  return create_portable_aes_gcm(key);
+  return std::make_unique<OpenSslAesGcm>(key);
 }
 
 }  // namespace fhv

@@ -5,6 +5,7 @@
 #include <memory>
 #include <span>
 #include <string_view>
+#include <vector>
 
 namespace fhv {
 
@@ -25,9 +26,9 @@ class AesGcm {
                                      char* output, const char* tag) = 0;
 };
 
-// OpenSSL's implementation, for any CPU.
-std::unique_ptr<AesGcm> create_portable_aes_gcm(const AesGcm::Key& key);
-// The fastest implementation for this CPU. With AVX-512 and VAES it takes a quarter of the time of OpenSSL 3.0.
+// Every implementation that this CPU can run, starting with OpenSSL's.
+std::vector<std::unique_ptr<AesGcm>> create_all_aes_gcms(const AesGcm::Key& key);
+// The fastest one. With VAES it takes two thirds of the time of OpenSSL 3.0, and with AVX-512 too, a quarter.
 std::unique_ptr<AesGcm> create_aes_gcm(const AesGcm::Key& key);
 
 }  // namespace fhv

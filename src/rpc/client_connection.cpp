@@ -15,6 +15,7 @@ namespace {
 
 // Short, so that a new attempt replaces the kernel's growing pauses between SYNs after a partition ends.
 constexpr Duration kConnectTimeout = 4s;
+static_assert(kConnectTimeout <= CongestionGate::kClosingRoundTrip);
 constexpr Duration kHandshakeTimeout = 10s;
 constexpr Duration kMinIdleTimeout = 5s;
 constexpr Duration kMaxIdleTimeout = 2min;
@@ -95,11 +96,12 @@ void ClientConnection::PendingCall::set_error(Error error) const {
 }
 
 ClientConnection::ClientConnection(std::string node_name, Channel channel, NodeDirectory::Lookup lookup,
-                                   const ClusterFiles& files, const ClientConnection* predecessor)
+                                   const ClusterFiles& files, CongestionGate& gate, const ClientConnection* predecessor)
     : node_{.name = std::move(node_name)},
       channel_(channel),
       lookup_(std::move(lookup)),
       files_(files),
+      gate_(gate),
       first_use_time_(get_time()) {
   if (predecessor != nullptr && first_use_time_ < predecessor->last_use_time_ + kMaxIdleTimeout) {
     first_use_time_ = predecessor->first_use_time_;
@@ -169,6 +171,10 @@ Task<Error> ClientConnection::exchange_frames() {
   node_ = *lookup_.get_value();
   if (get_time() < attempt_time) co_await sleep_until(attempt_time);
   attempt_time_ = get_time();
+  co_await gate_.wait_for_path(node_.address);
+  setup_deadline_ = get_time() + kConnectTimeout;
+  TaskScope attempt_watch;
+  if (backoff_.follows_timeout()) attempt_watch.spawn(gate_.watch_attempt(node_.address));
   Result<std::unique_ptr<Stream>> socket = co_await connect_with_retries(node_.address, backoff_.follows_timeout());
   if (!socket) co_return socket.error();
   set_tcp_timeouts(**socket, CallSide::client);
@@ -178,6 +184,8 @@ Task<Error> ClientConnection::exchange_frames() {
   Result<Session> session = co_await start_client_session(
       **socket, *credential, files_.requires_encryption(is_peer_local(**socket)), channel_);
   if (!session) co_return session.error();
+  attempt_watch.cancel();
+  gate_.record_success(node_.address);
   setup_deadline_ = Instant::max();
   attempt_time_.reset();
   backoff_.record_success();

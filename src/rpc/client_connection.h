@@ -3,6 +3,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include "rpc/call_metrics.h"
+#include "rpc/congestion_gate.h"
 #include "rpc/frame_link.h"
 #include "rpc/node_directory.h"
 #include "rpc/reconnect_backoff.h"
@@ -12,10 +13,10 @@ namespace fhv {
 // One connection to a node, from the connect to its end. Once closed it stays closed, and holds no socket.
 class ClientConnection {
  public:
-  // `files` must outlive the connection. It connects at its first use. `predecessor` is the closed connection that it
-  // replaces, or nullptr. `lookup` yields the node's address.
+  // `files` and `gate` must outlive the connection. It connects at its first use. `predecessor` is the closed
+  // connection that it replaces, or nullptr. `lookup` yields the node's address.
   ClientConnection(std::string node_name, Channel channel, NodeDirectory::Lookup lookup, const ClusterFiles& files,
-                   const ClientConnection* predecessor);
+                   CongestionGate& gate, const ClientConnection* predecessor);
   ~ClientConnection();
 
   // Connects unless that has begun, and restarts the idle timeout. The result is ready once the set-up has ended.
@@ -60,6 +61,7 @@ class ClientConnection {
   Channel channel_;
   NodeDirectory::Lookup lookup_;
   const ClusterFiles& files_;
+  CongestionGate& gate_;
   bool is_started_ = false;
   bool is_closed_ = false;
   bool has_timed_out_call_ = false;  // Since the last response.

@@ -13,6 +13,8 @@ namespace {
 
 // A later reply says too little about the present.
 constexpr Duration kRequestLifetime = 5s;
+// For this long, a reply still shows the length of a queue.
+constexpr Duration kRequestRetention = 2min;
 constexpr Duration kHeartbeatInterval = 100ms;  // While datagrams arrive.
 constexpr int kMaxReceivesWithoutSuspension = 64;
 
@@ -49,9 +51,12 @@ EchoSocket::EchoSocket(UniqueDescriptor socket, CredentialSource get_credential,
 
 std::optional<Block256> EchoSocket::compute_proof(EchoDatagram datagram) const {
   datagram.proof = {};
-  return get_credential_()->derive_key(datagram.reference).transform([&](const Block256& key) {
-    return compute_mac(key, "fhv echo proof", datagram.get_encoding());
-  });
+  const std::shared_ptr<const Credential> credential = get_credential_();
+  // An issued credential has only its own key.
+  const std::optional<Block256> key =
+      datagram.reference == credential->reference ? credential->key : credential->derive_key(datagram.reference);
+  if (!key) return std::nullopt;
+  return compute_mac(*key, "fhv echo proof", datagram.get_encoding());
 }
 
 void EchoSocket::send_datagram(EchoDatagram datagram, const SocketAddress& receiver) const {
@@ -152,10 +157,10 @@ void EchoClient::send_saturation_notice(std::string address, NodeId sender) {
 }
 
 void EchoClient::send_request(std::string address, Answer answer) {
-  while (!pending_.empty() && pending_.front().departure_time + kRequestLifetime <= get_time()) pending_.pop_front();
+  while (!pending_.empty() && pending_.front().departure_time + kRequestRetention <= get_time()) pending_.pop_front();
   EchoDatagram request{.nonce = draw_random(), .reference = files_.get_credential()->reference};
   if (std::holds_alternative<Future<TransitTimes>>(answer)) request.version = EchoDatagram::Version::timed;
-  pending_.push_back({request.nonce, get_time(), std::move(answer)});
+  pending_.push_back({request.nonce, get_time(), address, std::move(answer)});
   scope_.spawn(run_request(std::move(address), request));
 }
 
@@ -182,11 +187,15 @@ void EchoClient::handle_reply(const EchoDatagram& reply, Instant arrival_time) {
   // A tenant's key proves nothing about a node.
   if (reply.kind != EchoDatagram::Kind::reply || reply.reference != files_.get_credential()->reference) return;
   const auto request = std::ranges::find(pending_.rbegin(), pending_.rend(), reply.nonce, &PendingRequest::nonce);
-  if (request == pending_.rend() || get_time() >= request->departure_time + kRequestLifetime) return;
-  if (const auto* times = std::get_if<Future<TransitTimes>>(&request->answer)) {
-    times->set_value({reply.request_arrival_time - request->departure_time, arrival_time - reply.departure_time});
+  if (request == pending_.rend()) return;
+  const Duration age = get_time() - request->departure_time;
+  if (const auto* answer = std::get_if<Future<TransitTimes>>(&request->answer)) {
+    const TransitTimes times{reply.request_arrival_time - request->departure_time, arrival_time - reply.departure_time};
+    observe_round_trip_(request->address, times.outbound + times.inbound);
+    if (age < kRequestLifetime) answer->set_value(times);
   } else {
-    std::get<Future<Done>>(request->answer).set_value({});
+    if (age <= max_untimed_round_trip_) observe_round_trip_(request->address, age);
+    if (age < kRequestLifetime) std::get<Future<Done>>(request->answer).set_value({});
   }
   pending_.erase(std::next(request).base());
 }

@@ -82,10 +82,16 @@ class EchoServer {
   std::jthread thread_;
 };
 
-// Needs the administrator credential. `files` must outlive it.
+// `files` must outlive it.
 class EchoClient {
  public:
-  explicit EchoClient(const ClusterFiles& files) : files_(files) {}
+  // Gets the time that a request and its reply spent in the network, also if the reply is too late for its answer. For
+  // an untimed request that is an upper bound, which is reported only up to `max_untimed_round_trip`.
+  using RoundTripObserver = std::function<void(const std::string& address, Duration round_trip)>;
+  EchoClient(const ClusterFiles& files, RoundTripObserver observe_round_trip, Duration max_untimed_round_trip)
+      : files_(files),
+        observe_round_trip_(std::move(observe_round_trip)),
+        max_untimed_round_trip_(max_untimed_round_trip) {}
   using Answer = std::variant<Future<Done>, Future<TransitTimes>>;
   // Completes `answer` if the reply arrives.
   void send_request(std::string address, Answer answer);
@@ -95,6 +101,7 @@ class EchoClient {
   struct PendingRequest {
     std::uint64_t nonce = 0;
     Instant departure_time;
+    std::string address;
     Answer answer;
   };
 
@@ -102,6 +109,8 @@ class EchoClient {
   void handle_reply(const EchoDatagram& reply, Instant arrival_time);
 
   const ClusterFiles& files_;
+  RoundTripObserver observe_round_trip_;
+  Duration max_untimed_round_trip_;
   std::deque<PendingRequest> pending_;  // Oldest first.
   std::map<sa_family_t, EchoSocket> sockets_;
   TaskScope scope_;

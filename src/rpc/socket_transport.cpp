@@ -153,7 +153,8 @@ class SocketTransport final : public Transport {
     if (files_.refresh_files()) handle_changed_files();
     NodeDirectory::Lookup lookup = look_up_node(node_name);
     auto& connection = connections_[node_name].at(std::to_underlying(channel));
-    connection = std::make_unique<ClientConnection>(node_name, channel, std::move(lookup), files_, connection.get());
+    connection = std::make_unique<ClientConnection>(node_name, channel, std::move(lookup), files_, congestion_gate_,
+                                                    connection.get());
     return *connection;
   }
 
@@ -193,7 +194,10 @@ class SocketTransport final : public Transport {
   ClusterFiles files_;
   Instant last_wakeup_time_;
   std::list<TransportThread*> threads_;
-  EchoClient echo_client_{files_};
+  CongestionGate congestion_gate_{
+      [this](const std::string& address) { echo_client_.send_request(address, Future<TransitTimes>()); }};
+  EchoClient echo_client_{files_, std::bind_front(&CongestionGate::record_round_trip, &congestion_gate_),
+                          CongestionGate::kMaxRoundTrip};
   std::unordered_map<std::string, std::array<std::unique_ptr<ClientConnection>, kChannelCount>> connections_;
   QueryLimiter query_limiter_{std::bind_front(&SocketTransport::send_call, this)};
   NodeDirectory directory_{*this, [this] { return list_informants(); }};

@@ -19,7 +19,7 @@ class CallingThread final : public TransportThread {
   explicit CallingThread(Transport& transport) : transport_(transport) {}
   void post(Function function) override { function(transport_); }
   void post_reply(std::move_only_function<void()> function) override { function(); }
-  Duration get_runnable_time() override { return {}; }
+  double measure_load(Instant) override { return 0; }
 
  private:
   Transport& transport_;
@@ -49,7 +49,7 @@ class SeparateThread final : public TransportThread {
   void post(Function function) override { mailbox_.push(std::move(function)); }
   void post_reply(std::move_only_function<void()> function) override { parent_loop_.post(std::move(function)); }
 
-  Duration get_runnable_time() override { return get_thread_runnable_time(); }
+  double measure_load(Instant now) override { return load_meter_.measure_load(now); }
 
  private:
   Task<> run_functions(std::unique_ptr<Transport> transport) {
@@ -63,6 +63,7 @@ class SeparateThread final : public TransportThread {
 
   EventLoop& parent_loop_ = EventLoop::get_current();
   Mailbox<Function> mailbox_;  // An empty function ends the thread.
+  ThreadLoadMeter load_meter_;
   std::move_only_function<void()> on_stop_;
   std::jthread thread_;
 };

@@ -14,8 +14,8 @@ class TransportThread {
   virtual void post(std::move_only_function<void(Transport&)> function) = 0;
   // For the thread. Calls `function` on the event loop that started it, which may have destroyed this object by then.
   virtual void post_reply(std::move_only_function<void()> function) = 0;
-  // For the thread. How long it has run or has waited for a CPU.
-  virtual Duration get_runnable_time() = 0;
+  // For the thread. As ThreadLoadMeter::measure_load.
+  virtual double measure_load(Instant now) = 0;
 };
 
 // `open_transport` is called on the thread, and `on_stop` by the result's destructor. Returns nullptr if the process

@@ -35,7 +35,7 @@ Bytes encode_copy(const Copy& copy) {
   stored.layers.assign(copy.layers.get_all().begin(), copy.layers.get_all().end());
   ByteChain data;
   for (std::size_t index = 0; index < copy.state.tail.size(); ++index) {
-    stored.tail.push_back({copy.state.tail[index], copy.tail_data[index].get_range().position});
+    stored.tail.push_back({copy.state.tail[index], copy.tail_data[index].pin.get_range().position});
     for (Operation& operation : stored.tail.back().mutation.operations) detach_extent_data(operation, data);
   }
   return encode(stored);
@@ -163,10 +163,10 @@ Copy& Catalog::modify_copy(VolumeId volume) {
   return copy;
 }
 
-void Catalog::push_mutation(Copy& copy, Mutation mutation, Position data_position) {
+void Catalog::push_mutation(Copy& copy, Mutation mutation, Position data_position, WriteChecksums checksums) {
   const StreamRange data{data_position, get_extent_size(mutation)};
   if (data.length > 0) log_data_end_ = std::max(log_data_end_, data.position + data.length);
-  copy.tail_data.emplace_back(index_.get_segment_usage(), data);
+  copy.tail_data.push_back({{index_.get_segment_usage(), data}, std::move(checksums)});
   copy.state.tail.push_back(std::move(mutation));
 }
 
@@ -179,11 +179,28 @@ void Catalog::update_snapshots(Copy& copy, const Operation& operation, Sequence 
   if (!is_snapshot_set_operation(operation) || stamp < copy.state.snapshots.stamp) return;
   copy.state.snapshots = {stamp, decode_snapshot_sequences(operation.data).value()};
   copy.layers.change_snapshots(copy.state.snapshots.sequences, [this] { return allocate_copy_id(); });
+  add_change_intervals(copy.content.change_intervals, copy.state.snapshots.sequences, copy.content.highest_stamp,
+                       [this] { return checkpoint_.next_copy_id++; });
+}
+
+void Catalog::drop_entries(CopyId id) {
+  dropped_copies_.emplace(id, checkpoint_.number + 1);
+  table_.put_value(IndexKey(KeyKind::dropped_copy, {id}), {});
+}
+
+void Catalog::drop_change_intervals(Copy& copy, std::size_t count) {
+  ChangeIntervals& intervals = copy.content.change_intervals;
+  for (const ChangeInterval& interval : std::span(intervals).first(count)) {
+    if (interval.was_written) drop_entries(interval.id);
+  }
+  intervals.erase(intervals.begin(), intervals.begin() + static_cast<std::ptrdiff_t>(count));
 }
 
 void Catalog::update_state(VolumeId volume, Copy& copy) {
   const std::uint64_t old_snapshot_bytes = copy.state.snapshot_bytes;
   copy.update_byte_counts();
+  // A loaded copy stays as it is stored.
+  if (copy.is_dirty) drop_change_intervals(copy, count_obsolete_intervals(copy.content.change_intervals, copy.state));
   copy.state.is_overwriting = copy.punches.has_writes();
   copy.state.is_merging_layers = copy.layers.has_deleted_layer();
   if (copy.state.snapshot_bytes != old_snapshot_bytes) layer_checkpoint_number_ = get_next_checkpoint_number();
@@ -197,11 +214,11 @@ void Catalog::update_state(VolumeId volume, Copy& copy) {
   }
 }
 
-Status Catalog::execute_record(LogRecord&& record, Position data_position) {
+Status Catalog::execute_record(LogRecord&& record, Position data_position, WriteChecksums checksums) {
   const bool is_valid = std::visit(
       [&]<typename Record>(Record& alternative) {
         if constexpr (std::is_same_v<Record, AppendRecord>) {
-          return execute(alternative, data_position);
+          return execute(alternative, data_position, std::move(checksums));
         } else {
           return execute(alternative);
         }
@@ -212,13 +229,13 @@ Status Catalog::execute_record(LogRecord&& record, Position data_position) {
                     record.index(), data_position);
 }
 
-bool Catalog::execute(AppendRecord& record, Position data_position) {
+bool Catalog::execute(AppendRecord& record, Position data_position, WriteChecksums checksums) {
   Copy& copy = modify_copy(record.volume);
   if (record.mutation.sequence != copy.state.get_last_sequence() + 1 ||
       !std::ranges::all_of(record.mutation.operations, is_valid_operation)) {
     return false;
   }
-  push_mutation(copy, std::move(record.mutation), data_position);
+  push_mutation(copy, std::move(record.mutation), data_position, std::move(checksums));
   return true;
 }
 
@@ -228,10 +245,12 @@ bool Catalog::execute(const ApplyRecord& record) {
   if (record.through > state.get_last_sequence()) return false;
   copy.punches.renew_budget();
   for (; state.applied < record.through; ++state.applied) {
-    Position position = copy.tail_data.front().get_range().position;
+    Position position = copy.tail_data.front().pin.get_range().position;
+    std::span<const std::uint32_t> checksums = copy.tail_data.front().checksums;
     for (const Operation& operation : state.tail.front().operations) {
       update_snapshots(copy, operation, state.applied + 1);
-      index_.store_operation(copy.content, copy.layers, copy.punches, operation, state.applied + 1, position);
+      index_.store_operation(copy.content, copy.layers, copy.punches, operation, state.applied + 1, position,
+                             checksums);
       position += get_extent_size(operation);
     }
     state.tail.pop_front();
@@ -291,10 +310,11 @@ void Catalog::adopt_keys(VolumeId volume, KeyRun keys) {
 }
 
 bool Catalog::execute(const DropRecord& record) {
-  for (const ContentSummary* content : modify_copy(record.volume).list_contents()) {
+  Copy& copy = modify_copy(record.volume);
+  drop_change_intervals(copy, copy.content.change_intervals.size());
+  for (const ContentSummary* content : copy.list_contents()) {
     live_copies_.erase(content->id);
-    dropped_copies_.emplace(content->id, checkpoint_.number + 1);
-    table_.put_value(IndexKey(KeyKind::dropped_copy, {content->id}), {});
+    drop_entries(content->id);
   }
   copies_.erase(record.volume);
   std::erase(punching_volumes_, record.volume);

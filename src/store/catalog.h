@@ -5,11 +5,17 @@
 
 namespace fhv::store {
 
+// Describes the extent data of a mutation of a tail.
+struct TailData {
+  SegmentUsage::TailPin pin;
+  WriteChecksums checksums;
+};
+
 struct Copy {
   CopyState state;
   ContentSummary content;  // Of the head.
   Layers layers;
-  std::deque<SegmentUsage::TailPin> tail_data;  // Where the extent data of each mutation of state.tail is.
+  std::deque<TailData> tail_data;  // Of each mutation of state.tail.
   DeferredPunches punches;
   bool is_dirty = false;
   Sequence prefetched_sequence = 0;
@@ -20,7 +26,7 @@ struct Copy {
   void update_byte_counts();
 };
 
-// Returns the ids of the head and the layers in the table's value for a copy.
+// Returns the ids of the head and the layers in the table's value for a copy, and not those of its change index.
 Result<std::vector<CopyId>> decode_copy_ids(std::string_view value);
 
 // Held by the merges of one copy that are in progress.
@@ -50,7 +56,7 @@ class Catalog {
 
   // `data_position` is where an AppendRecord's extent data is. Fails with `invalid_argument` if `record` violates a
   // precondition of Store. After any failure, the catalog must not be used.
-  Status execute_record(LogRecord&& record, Position data_position);
+  Status execute_record(LogRecord&& record, Position data_position, WriteChecksums checksums = {});
 
   // Has the effect of the MergeRecord from which `keys` was prepared. Precondition: ContentIndex::can_adopt_keys.
   void adopt_keys(VolumeId volume, KeyRun keys);
@@ -104,16 +110,20 @@ class Catalog {
 
  private:
   Copy& modify_copy(VolumeId volume);
-  void push_mutation(Copy& copy, Mutation mutation, Position data_position);
+  void push_mutation(Copy& copy, Mutation mutation, Position data_position, WriteChecksums checksums = {});
   Status load_copies();
   CopyId allocate_copy_id();
+  // Leaves the entries of `id` to the Reclaimer.
+  void drop_entries(CopyId id);
+  // Drops the oldest `count`.
+  void drop_change_intervals(Copy& copy, std::size_t count);
   // Must precede the storing of `operation`, which can change the snapshots.
   void update_snapshots(Copy& copy, const Operation& operation, Sequence stamp);
   // To be called after a change to the content of `copy`.
   void update_state(VolumeId volume, Copy& copy);
 
   // Each returns whether the record's preconditions hold.
-  bool execute(AppendRecord& record, Position data_position);
+  bool execute(AppendRecord& record, Position data_position, WriteChecksums checksums);
   bool execute(const ApplyRecord& record);
   bool execute(const TruncateRecord& record);
   bool execute(const SkipRecord& record);

@@ -1,5 +1,6 @@
 #include "store/change_scan.h"
 
+#include <list>
 #include <ranges>
 
 #include "base/try.h"
@@ -43,7 +44,13 @@ class ChangeScan {
   Result<Address> run() {
     std::optional<Address> next;
     if (range_.start < range_.end && range_.after < std::min(range_.through, copy_.highest_stamp)) {
-      if (range_.start.space == Address::Space::keys) next = scan_keys();
+      if (range_.start.space == Address::Space::keys) {
+        // The change index has no reserved key.
+        const auto intervals = range_.is_flattened
+                                   ? select_change_intervals(copy_.change_intervals, range_.after, range_.through)
+                                   : std::nullopt;
+        next = intervals ? scan_indexed_keys(*intervals) : scan_keys();
+      }
       if (!next && range_.end.space != Address::Space::keys) next = scan_extents();
     }
     return make_result(index_.take_status(), next.value_or(range_.end));
@@ -67,10 +74,44 @@ class ChangeScan {
                kEntryCost * static_cast<std::int64_t>(value_size / kKiB);
   }
 
+  IndexKey make_end_key(KeyKind kind, CopyId id) const {
+    return range_.end.space == Address::Space::keys ? IndexKey(kind, {id}, range_.end.key) : IndexKey(kind, {id + 1});
+  }
+
   Table::Cursor open_key_cursor(KeyKind kind) {
-    const bool is_bounded = range_.end.space == Address::Space::keys;
-    return {index_.get_key_table(), IndexKey(kind, {copy_.id}, range_.start.key),
-            is_bounded ? IndexKey(kind, {copy_.id}, range_.end.key) : IndexKey(kind, {copy_.id + 1}), filter_};
+    return {index_.get_key_table(), IndexKey(kind, {copy_.id}, range_.start.key), make_end_key(kind, copy_.id),
+            filter_};
+  }
+
+  void offer_key(const Table::Cursor& cursor) {
+    const std::string_view value = cursor.get_value();
+    if (!is_selected(get_stamp(value))) return;
+    const bool is_live = static_cast<KeyKind>(cursor.get_key().front()) == KeyKind::live_key;
+    consumer_.add_key(get_stamp(value), get_key_text(cursor.get_key(), 1),
+                      is_live ? std::optional(value.substr(kStampSize)) : std::nullopt);
+  }
+
+  // No key is in two of the cursors.
+  std::optional<Address> scan_indexed_keys(std::span<const ChangeInterval> intervals) {
+    std::list<Table::Cursor> cursors;
+    for (const ChangeInterval& interval : intervals) {
+      if (interval.byte_count == 0) continue;
+      for (const KeyKind kind : {KeyKind::live_key, KeyKind::deleted_key}) {
+        cursors.emplace_back(index_.get_key_table(), IndexKey(kind, {interval.id}, range_.start.key),
+                             make_end_key(kind, interval.id));
+        if (!cursors.back().is_valid()) cursors.pop_back();
+      }
+    }
+    const auto get_text = [](const Table::Cursor& cursor) { return get_key_text(cursor.get_key(), 1); };
+    for (bool has_advanced = false; !cursors.empty(); has_advanced = true) {
+      const auto cursor = std::ranges::min_element(cursors, {}, get_text);
+      if (has_advanced && is_exhausted()) return Address{.key = std::string(get_text(*cursor))};
+      offer_key(*cursor);
+      budget_ -= static_cast<std::int64_t>(cursors.size() / 4 + kEntryCost * (1 + cursor->get_value().size() / kKiB));
+      cursor->advance();
+      if (!cursor->is_valid()) cursors.erase(cursor);
+    }
+    return std::nullopt;
   }
 
   std::optional<Address> scan_keys() {
@@ -85,11 +126,8 @@ class ChangeScan {
       const std::string_view key = get_key_text(cursor.get_key(), 1);
       // Through the filter, one key can be in both cursors, and the scan must not stop between the two.
       if (has_advanced && is_exhausted() && key != last_key) return Address{.key = std::string(key)};
-      const std::string_view value = cursor.get_value();
-      if (is_selected(get_stamp(value))) {
-        consumer_.add_key(get_stamp(value), key, is_live ? std::optional(value.substr(kStampSize)) : std::nullopt);
-      }
-      charge_entry(get_stamp(value), value.size());
+      offer_key(cursor);
+      charge_entry(get_stamp(cursor.get_value()), cursor.get_value().size());
       if (is_exhausted()) last_key = key;
       has_advanced = true;
       cursor.advance();

@@ -4,7 +4,6 @@
 
 #include "store/log_record.h"
 #include "store/merge_steps.h"
-#include "store/packed_changes.h"
 #include "store/snapshots.h"
 
 namespace fhv::store {
@@ -35,7 +34,9 @@ QueuedTombstone decode_tombstone(std::string_view queue_key) {
 // `data_position` is that of a write_extent's data.
 Extent make_extent(const Operation& operation, Sequence stamp, Position data_position) {
   const ExtentRange range{operation.object, operation.offset, std::max(operation.length, get_extent_size(operation))};
-  if (operation.type == Operation::Type::write_extent) return {range, stamp, data_position, 0, operation.checksum};
+  // Only a mutation's write has its bytes here, and the checksum field belongs to a change.
+  if (operation.type == Operation::Type::write_extent)
+    return {range, stamp, data_position, 0, operation.data.empty() ? operation.checksum : 0};
   if (!is_remote_extent(operation))
     return {range, stamp, operation.type == Operation::Type::lose_extent ? Extent::kLost : Extent::kTombstone};
   const auto [base, version_stamp] = decode_descriptor(operation);
@@ -49,6 +50,10 @@ KeyRange get_index_range(KeyKind kind, const KeyRun& keys) {
 // Each tombstone is looked up in every layer.
 std::size_t get_tombstone_budget(const Layers& layers) {
   return std::max<std::size_t>(kExaminedExtentsPerStep / (1 + layers.get_all().size()), 1);
+}
+
+bool is_checksummed_write(const Operation& operation) {
+  return operation.type == Operation::Type::write_extent && operation.data.size() >= kMinChecksummedSize;
 }
 
 }  // namespace
@@ -117,19 +122,18 @@ void ContentIndex::prefetch_tombstones(const ContentSummary& copy, const Layers&
 }
 
 void ContentIndex::store_operation(ContentSummary& copy, Layers& layers, DeferredPunches& punches,
-                                   const Operation& operation, Sequence stamp, Position data_position) {
+                                   const Operation& operation, Sequence stamp, Position data_position,
+                                   std::span<const std::uint32_t>& checksums) {
   copy.highest_stamp = std::max(copy.highest_stamp, stamp);
   if (is_key_operation(operation)) return store_head_key(copy, layers, operation, stamp);
   if (operation.type == Operation::Type::punch_extent) queue_tombstone(copy, operation, stamp);
   const Extent extent = make_extent(operation, stamp, data_position);
-  // Only a mutation has its bytes here, unless it is replayed from the log.
-  const bool has_bytes = operation.type == Operation::Type::write_extent && !operation.data.empty();
-  if (!has_bytes) return copy.add_growth(punches.start_change(extents_, copy.id, layers, extent));
+  if (checksums.empty() || !is_checksummed_write(operation))
+    return copy.add_growth(punches.start_change(extents_, copy.id, layers, extent));
   for (std::uint64_t offset = 0; offset < extent.range.length; offset += kMaxChecksummedSize) {
     Extent part = extent.clip(operation.offset + offset, operation.offset + offset + kMaxChecksummedSize);
-    const Bytes bytes = operation.data.slice(offset, part.range.length);
-    part.checksum =
-        bytes.size() < kMinChecksummedSize ? 0 : compute_extent_checksum(compute_payload_checksum({&bytes, 1}));
+    part.checksum = checksums.front();
+    checksums = checksums.subspan(1);
     copy.add_growth(punches.start_change(extents_, copy.id, layers, part));
   }
 }
@@ -144,7 +148,8 @@ void ContentIndex::store_changes(ContentSummary& copy, Layers& layers, DeferredP
     if (is_new[index]) {
       store_head_key(copy, layers, operation, stamp, /*is_new=*/true);
     } else {
-      store_operation(copy, layers, punches, operation, stamp, data_position);
+      std::span<const std::uint32_t> no_checksums;
+      store_operation(copy, layers, punches, operation, stamp, data_position, no_checksums);
     }
     data_position += get_extent_size(operation);
   }
@@ -161,6 +166,13 @@ void ContentIndex::adopt_keys(ContentSummary& copy, KeyRun keys) {
   copy.highest_stamp = std::max(copy.highest_stamp, keys.highest_stamp);
   copy.add_key_bytes(keys.key_bytes);
   values_.invalidate_absent_keys();
+  if (!copy.change_intervals.empty() && keys.highest_stamp > copy.change_intervals.front().after) {
+    for (auto next = keys.entries->find_lower_bound({}); const auto* entry = next.get_entry(); next.advance()) {
+      const std::string_view value = entry->get_value().substr(kStampSize);
+      replace_indexed_key(key_table_, copy.change_intervals, get_key_text(entry->key, 1), std::nullopt,
+                          KeyVersion{KeyKind::live_key, get_stamp(entry->get_value()), value.size()}, value);
+    }
+  }
   const KeyRange range = get_index_range(KeyKind::live_key, keys);
   key_table_.adopt_entries(range, std::move(keys.entries));
 }
@@ -210,12 +222,15 @@ bool ContentIndex::store_key(ContentSummary& copy, const Operation& operation, S
   const auto cached_view = cached && *cached ? std::optional((*cached)->view()) : std::nullopt;
   const bool may_be_deleted = !is_new && copy.deleted_key_count > 0;
   const bool is_put = operation.type == Operation::Type::put_key;
+  std::optional<KeyVersion> old_entry;
   if (const auto value = cached || is_new ? cached_view : key_table_.find_value(live_key)) {
     if (get_stamp(*value) > stamp) return false;
+    old_entry = {KeyKind::live_key, get_stamp(*value), value->size() - kStampSize};
     copy.remove_key_bytes(operation.key.size() + value->size() - kStampSize);
     if (!is_put) key_table_.delete_key(live_key);
   } else if (const auto tombstone = may_be_deleted ? key_table_.find_value(deleted_key) : std::nullopt) {
     if (get_stamp(*tombstone) > stamp) return false;
+    old_entry = {KeyKind::deleted_key, get_stamp(*tombstone)};
     --copy.deleted_key_count;
     if (is_put) key_table_.delete_key(deleted_key);
   }
@@ -226,6 +241,10 @@ bool ContentIndex::store_key(ContentSummary& copy, const Operation& operation, S
     key_table_.put_value(deleted_key, view_object(stamp));
     ++copy.deleted_key_count;
   }
+  const std::string_view new_value = is_put ? operation.data.view() : std::string_view();
+  replace_indexed_key(key_table_, copy.change_intervals, operation.key, old_entry,
+                      KeyVersion{is_put ? KeyKind::live_key : KeyKind::deleted_key, stamp, new_value.size()},
+                      new_value);
   return true;
 }
 
@@ -307,11 +326,12 @@ void ContentIndex::remove_tombstones(ContentSummary& copy, const Layers& layers,
       continue;
     }
     const IndexKey key(KeyKind::deleted_key, {copy.id}, tombstone.key);
-    if (const auto value = key_table_.find_value(key);
-        value && get_stamp(*value) <= horizon && !is_key_in_layers(layers, tombstone.key)) {
-      key_table_.delete_key(key);
-      --copy.deleted_key_count;
-    }
+    const std::optional<Sequence> key_stamp = key_table_.find_value(key).transform(get_stamp);
+    if (!key_stamp || *key_stamp > horizon || is_key_in_layers(layers, tombstone.key)) continue;
+    key_table_.delete_key(key);
+    --copy.deleted_key_count;
+    replace_indexed_key(key_table_, copy.change_intervals, tombstone.key, KeyVersion{KeyKind::deleted_key, *key_stamp},
+                        std::nullopt, {});
   }
 }
 
@@ -330,9 +350,11 @@ Result<std::optional<Bytes>> ContentIndex::get_value(CopyId copy, std::string_vi
 }
 
 Result<std::optional<Bytes>> ContentIndex::get_snapshot_value(const ContentSummary& copy, const Layers& layers,
-                                                              Sequence snapshot, std::string_view key) {
-  std::optional<Change> version = is_reserved_key(key) ? std::nullopt : find_key_version(copy, key);
-  if (version && version->sequence > snapshot) {
+                                                              ContentView view, std::string_view key) {
+  if (is_reserved_key(key)) return std::nullopt;
+  const Sequence snapshot = view.snapshot;
+  std::optional<Change> version = view.is_key_replaced ? std::nullopt : find_key_version(copy, key);
+  if (view.is_key_replaced || (version && version->sequence > snapshot)) {
     version.reset();
     for (const Layer& layer : layers.get_all() | std::views::reverse) {
       if (version && version->sequence > layer.snapshot) break;

@@ -31,9 +31,9 @@ class ContentIndex {
   void prefetch_tombstones(const ContentSummary& copy, const Layers& layers, Sequence horizon);
 
   // Stores the effect of `operation` wherever the existing stamp is not above `stamp`. `data_position` is that of a
-  // write_extent's data.
+  // write_extent's data. Removes the operation's share of its mutation's WriteChecksums from `checksums`.
   void store_operation(ContentSummary& copy, Layers& layers, DeferredPunches& punches, const Operation& operation,
-                       Sequence stamp, Position data_position);
+                       Sequence stamp, Position data_position, std::span<const std::uint32_t>& checksums);
   // The same for each of `changes`, whose extent data is contiguous from `data_position` on.
   void store_changes(ContentSummary& copy, Layers& layers, DeferredPunches& punches, std::span<const Change> changes,
                      Position data_position);
@@ -54,7 +54,7 @@ class ContentIndex {
   void remove_layer_key(Layer& layer, const Change& version);
 
   Result<std::optional<Bytes>> get_value(CopyId copy, std::string_view key);
-  Result<std::optional<Bytes>> get_snapshot_value(const ContentSummary& copy, const Layers& layers, Sequence snapshot,
+  Result<std::optional<Bytes>> get_snapshot_value(const ContentSummary& copy, const Layers& layers, ContentView view,
                                                   std::string_view key);
   Result<std::vector<KeyValue>> scan_keys(CopyId copy, std::string_view start, std::string_view end,
                                           std::size_t max_count);

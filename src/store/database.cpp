@@ -382,7 +382,7 @@ struct Database::OpenSnapshots {
 
 Database::Database(std::filesystem::path path)
     : path_(std::move(path)),
-      environment_(create_parity_environment(space_waiter_)),
+      environment_(create_parity_environment(space_waiter_, SpareFiles(path_.parent_path()))),
       open_snapshots_(std::make_shared<OpenSnapshots>()) {}
 
 Database::~Database() {
@@ -426,7 +426,7 @@ std::uint64_t Database::get_file_bytes() const {
 
 Status Database::commit(const WriteBuffers& buffers) {
   // Only the flush below recovers from a full file system. It also reads no other table, which may be damaged.
-  if (!needs_resume_ && should_ingest(buffers)) {
+  if (!has_been_stopped_ && should_ingest(buffers)) {
     Status status = convert_status(ingest_buffers(*database_, handles_, buffers, path_), path_);
     if (status || status.error().code == ErrorCode::io_error) return status;
   }
@@ -451,6 +451,7 @@ Status Database::commit(const WriteBuffers& buffers) {
   if (status.ok()) status = database_->Flush(flush_options, handles_);
   if (status.ok()) status = wait_for_flush(*database_, options);
   needs_resume_ = status.IsNoSpace();
+  has_been_stopped_ |= needs_resume_;
   return convert_status(status, path_);
 }
 

@@ -96,6 +96,8 @@ class Database {
   std::vector<rocksdb::ColumnFamilyHandle*> handles_;
   std::shared_ptr<OpenSnapshots> open_snapshots_;
   bool needs_resume_ = false;
+  // After Resume, RocksDB 7.8 still counts as stopped, and an ingestion aborts since it gets no file number.
+  bool has_been_stopped_ = false;
 };
 
 }  // namespace fhv::store

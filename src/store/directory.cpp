@@ -16,6 +16,7 @@
 #include "base/log.h"
 #include "base/try.h"
 #include "store/index_schema.h"
+#include "store/spare_files.h"
 
 namespace fhv::store {
 namespace {
@@ -326,6 +327,7 @@ Status Directory::resize_reserve_file(std::uint64_t size) const {
     return file->describe_failure(errno, "allocate");
   }
   if (possible_size < size) return file->describe_failure(ENOSPC, "allocate");
+  SpareFiles(path_).allocate_files(size);
   return {};
 }
 

@@ -89,10 +89,11 @@ class DiskStore final : public Store {
     LogRecord record = AppendRecord{volume, std::move(mutation)};
     Mutation& logged = std::get<AppendRecord>(record).mutation;
     for (Operation& operation : logged.operations) detach_extent_data(operation, extent_data_);
-    const Position data_position = streams_->get_log().write_record(record, extent_data_);
+    WriteChecksums checksums;
+    const Position data_position = streams_->get_log().write_record(record, extent_data_, &checksums);
     attach_extent_data(logged, [data = extent_data_.begin()](std::size_t) mutable { return std::move(*data++); });
     extent_data_.clear();
-    execute(std::move(record), data_position);
+    execute(std::move(record), data_position, std::move(checksums));
   }
 
   void apply(VolumeId volume, Sequence through) override {
@@ -180,7 +181,7 @@ class DiskStore final : public Store {
     const Copy& copy = access_copy(view.volume);
     if (view.snapshot == kHead) return loader_->run_read([&] { return index_.get_value(copy.content.id, key); });
     FHV_TRY(return, check_snapshot(copy.state, view.snapshot));
-    return loader_->run_read([&] { return index_.get_snapshot_value(copy.content, copy.layers, view.snapshot, key); });
+    return loader_->run_read([&] { return index_.get_snapshot_value(copy.content, copy.layers, view, key); });
   }
 
   Result<std::vector<KeyValue>> scan_keys(ContentView view, std::string_view start, std::string_view end,
@@ -309,9 +310,9 @@ class DiskStore final : public Store {
     execute(std::move(record), position);
   }
 
-  void execute(LogRecord&& record, Position data_position) {
+  void execute(LogRecord&& record, Position data_position, WriteChecksums checksums = {}) {
     ++modification_count_;
-    require_success(catalog_.execute_record(std::move(record), data_position));
+    require_success(catalog_.execute_record(std::move(record), data_position, std::move(checksums)));
     checkpointer_->record_activity();
   }
 

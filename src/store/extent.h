@@ -19,6 +19,9 @@ inline constexpr ByteAddress kAddressLimit{~0ULL, kMaxObjectSize};
 // A write is stored as extents of at most the second size, so that a small overwrite invalidates only one checksum.
 // Below the first, a checksum would add half to the index.
 inline constexpr std::uint64_t kMinChecksummedSize = 8 * kKiB, kMaxChecksummedSize = 256 * kKiB;
+// The checksums of those extents in order, for each write of a mutation that has at least kMinChecksummedSize bytes.
+// A last part below that size has 0. A mutation that is replayed from the log has none.
+using WriteChecksums = std::vector<std::uint32_t>;
 
 // A stamped byte range of an object. The extents of a copy do not overlap.
 struct Extent {

@@ -255,6 +255,7 @@ Result<LostAddresses> load_salvage_result(ContentIndex& index, Catalog& catalog)
       content->remote_bytes = totals.remote_bytes;
       content->key_bytes = totals.key_bytes;
     }
+    copy.content.change_intervals.clear();  // They would differ from a head with lost keys, and were not copied.
     copy.update_byte_counts();
     copy.is_dirty = true;
   }

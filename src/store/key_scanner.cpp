@@ -51,6 +51,7 @@ std::optional<KeyScanner::CopyImage> KeyScanner::take_image(VolumeId volume, con
     return std::nullopt;
   const Table& table = index_.get_key_table();
   CopyImage image{table.start_image(), copy.content, copy.layers, range};
+  image.content.change_intervals.clear();  // The image does not show their latest changes.
   image.range.end = std::min(range.end, {.space = Address::Space::extents});
   Table::CopyLimit limit = kImageLimit;
   const auto copy_changes = [&](CopyId id) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "store/change_index.h"
 #include "store/extent_index.h"
 
 namespace fhv::store {
@@ -15,6 +16,8 @@ struct ContentSummary {
   std::uint64_t remote_bytes = 0;
   // The part of allocated_bytes that keys have added since release 0.5.0, modulo 2^64.
   std::uint64_t key_bytes = 0;
+  // Only of the head. A release before 0.5.0 omits them when it changes the copy, so they are never outdated.
+  ChangeIntervals change_intervals;
 
   void add_growth(ByteGrowth growth) {
     allocated_bytes += growth.local_bytes;

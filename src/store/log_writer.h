@@ -1,5 +1,6 @@
 #pragma once
 
+#include "store/extent.h"
 #include "store/log_record.h"
 #include "store/stream_writer.h"
 
@@ -11,11 +12,13 @@ class LogWriter final : public StreamWriter {
  public:
   LogWriter(SegmentFiles& files, DiskScheduler& scheduler, Options options);
 
-  // `data` is the extent data of an AppendRecord. Returns its position.
-  Position write_record(const LogRecord& record, std::span<const Bytes> data = {}) {
-    return write_encoded_record(encode_chain(record), data);
+  // `data` has the bytes of each write of an AppendRecord, and `checksums` receives theirs. Returns their position.
+  Position write_record(const LogRecord& record, std::span<const Bytes> data = {},
+                        WriteChecksums* checksums = nullptr) {
+    return write_encoded_record(encode_chain(record), data, checksums);
   }
-  Position write_encoded_record(const ByteChain& encoded, std::span<const Bytes> data = {});
+  Position write_encoded_record(const ByteChain& encoded, std::span<const Bytes> data = {},
+                                WriteChecksums* checksums = nullptr);
 
  private:
   // The records that are still to be repeated, in log order.
@@ -36,6 +39,8 @@ class LogWriter final : public StreamWriter {
     std::deque<Entry> entries_;
     std::string duplicates_;
   };
+
+  void append_write(const Bytes& bytes, WriteChecksums* checksums);
 
   std::uint64_t salt_;
   Position last_record_end_;

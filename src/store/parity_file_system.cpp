@@ -143,11 +143,12 @@ Result<std::shared_ptr<File>> create_file(const std::string& path) {
   return File::open_essential(path, O_WRONLY | O_CREAT | O_TRUNC);
 }
 
-// A manifest, or the next version of CURRENT. Each attempt writes all of it, so no page that a failed sync has
-// discarded counts as written.
-class MetadataFile final : public rocksdb::FSWritableFile {
+// A manifest, the next version of CURRENT, or a table that may need a spare of its size. Each attempt writes all of it,
+// so no page that a failed sync has discarded counts as written.
+class BufferedFile final : public rocksdb::FSWritableFile {
  public:
-  MetadataFile(std::string path, SpaceWaiter& waiter) : path_(std::move(path)), waiter_(waiter) {}
+  BufferedFile(std::string path, SpaceWaiter& waiter, const SpareFiles& spares)
+      : path_(std::move(path)), waiter_(waiter), spares_(spares) {}
 
   using FSWritableFile::Append;
   IOStatus Append(const Slice& data, const IOOptions&, IODebugContext*) override {
@@ -157,6 +158,8 @@ class MetadataFile final : public rocksdb::FSWritableFile {
   }
   IOStatus Flush(const IOOptions&, IODebugContext*) override { return IOStatus::OK(); }
   IOStatus Sync(const IOOptions& options, IODebugContext* context) override {
+    // RocksDB repeats a compaction by itself.
+    if (!write_status_ && is_compaction_output()) write_status_ = write_file(options, context);
     if (!write_status_) write_status_ = retry_while_full(waiter_, [&] { return write_file(options, context); });
     return *write_status_;
   }
@@ -164,8 +167,17 @@ class MetadataFile final : public rocksdb::FSWritableFile {
   std::uint64_t GetFileSize(const IOOptions&, IODebugContext*) override { return data_.size(); }
 
  private:
-  IOStatus write_file(const IOOptions& options, IODebugContext* context) const {
-    auto created = create_file(path_);
+  bool is_compaction_output() { return GetIOPriority() == rocksdb::Env::IO_LOW; }
+
+  bool take_spare() {
+    if (waiter_.has_been_enabled() || is_compaction_output() || !spares_.may_be_needed()) return false;
+    ParityEncoder encoder;
+    encoder.add_data(data_);
+    return spares_.replace_file(path_, data_.size() + encoder.finish_trailer().size());
+  }
+
+  IOStatus write_file(const IOOptions& options, IODebugContext* context) {
+    auto created = take_spare() ? File::open_essential(path_, O_WRONLY) : create_file(path_);
     if (!created) return convert_result(created);
     WritableFile file(std::move(*created));
     const IOStatus status = file.Append(data_, options, context);
@@ -174,6 +186,7 @@ class MetadataFile final : public rocksdb::FSWritableFile {
 
   std::string path_;
   SpaceWaiter& waiter_;
+  const SpareFiles& spares_;
   std::string data_;
   std::optional<IOStatus> write_status_;
 };
@@ -200,7 +213,8 @@ class IndexDirectory final : public rocksdb::FSDirectoryWrapper {
 
 class ParityFileSystem final : public rocksdb::FileSystemWrapper {
  public:
-  explicit ParityFileSystem(SpaceWaiter& waiter) : FileSystemWrapper(FileSystem::Default()), waiter_(waiter) {}
+  ParityFileSystem(SpaceWaiter& waiter, SpareFiles spares)
+      : FileSystemWrapper(FileSystem::Default()), waiter_(waiter), spares_(std::move(spares)) {}
   const char* Name() const override { return "fhv.ParityFileSystem"; }
 
   IOStatus NewSequentialFile(const std::string& path, const FileOptions&,
@@ -215,9 +229,10 @@ class ParityFileSystem final : public rocksdb::FileSystemWrapper {
   IOStatus NewWritableFile(const std::string& path, const FileOptions&,
                            std::unique_ptr<rocksdb::FSWritableFile>* result, IODebugContext*) override {
     const std::string name = std::filesystem::path(path).filename();
-    if (!name.starts_with("MANIFEST-") && !name.ends_with(".dbtmp"))
+    const bool may_take_spare = !name.ends_with(".log") && !waiter_.has_been_enabled() && spares_.may_be_needed();
+    if (!name.starts_with("MANIFEST-") && !name.ends_with(".dbtmp") && !may_take_spare)
       return wrap_file<WritableFile>(create_file(path), *result);
-    *result = std::make_unique<MetadataFile>(path, waiter_);
+    *result = std::make_unique<BufferedFile>(path, waiter_, spares_);
     return IOStatus::OK();
   }
   IOStatus NewDirectory(const std::string& path, const IOOptions& options,
@@ -264,14 +279,15 @@ class ParityFileSystem final : public rocksdb::FileSystemWrapper {
   }
 
   SpaceWaiter& waiter_;
+  const SpareFiles spares_;
   // The last replacement of CURRENT has failed, so that file may name the old or the new manifest.
   std::atomic<bool> is_manifest_unknown_ = false;
 };
 
 }  // namespace
 
-std::unique_ptr<rocksdb::Env> create_parity_environment(SpaceWaiter& waiter) {
-  return rocksdb::NewCompositeEnv(std::make_shared<ParityFileSystem>(waiter));
+std::unique_ptr<rocksdb::Env> create_parity_environment(SpaceWaiter& waiter, SpareFiles spares) {
+  return rocksdb::NewCompositeEnv(std::make_shared<ParityFileSystem>(waiter, std::move(spares)));
 }
 
 }  // namespace fhv::store

@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "store/space_waiter.h"
+#include "store/spare_files.h"
 
 namespace rocksdb {
 class Env;
@@ -15,6 +16,7 @@ namespace fhv::store {
 //
 // RocksDB 7.8 cannot always be resumed once a flush has written its tables and then failed to install them. So the
 // steps of an installation, which write a manifest, replace CURRENT and sync the directory, wait for space in `waiter`.
-std::unique_ptr<rocksdb::Env> create_parity_environment(SpaceWaiter& waiter);
+// Until `waiter` is first enabled, which ends the start, a full file system makes new files take `spares`.
+std::unique_ptr<rocksdb::Env> create_parity_environment(SpaceWaiter& waiter, SpareFiles spares);
 
 }  // namespace fhv::store

@@ -5,6 +5,8 @@
 #include "base/try.h"
 #include "store/index_salvage.h"
 #include "store/log_reader.h"
+#include "store/space.h"
+#include "store/spare_files.h"
 
 namespace fhv::store {
 namespace {
@@ -67,7 +69,7 @@ Result<std::optional<std::size_t>> load_tail_data(const Directory& directory, Fr
                                                   Copy& copy) {
   for (std::size_t index = 0; index < copy.state.tail.size(); ++index) {
     std::string data;
-    FHV_TRY_VALUE(return, invalid_frame, reader.read_bytes(copy.tail_data[index].get_range(), data));
+    FHV_TRY_VALUE(return, invalid_frame, reader.read_bytes(copy.tail_data[index].pin.get_range(), data));
     if (invalid_frame) {
       report_damage(
           directory, *invalid_frame,
@@ -89,7 +91,7 @@ Result<DamagedTails> load_tails(const Directory& directory, SegmentUsage& usage,
     FHV_TRY_VALUE(return, damaged_index, load_tail_data(directory, reader, volume, copy));
     if (!damaged_index) continue;
     for (std::size_t index = *damaged_index; index < copy.state.tail.size(); ++index) {
-      damaged_tails[volume].push_back({copy.state.tail[index], {usage, copy.tail_data[index].get_range()}});
+      damaged_tails[volume].push_back({copy.state.tail[index], {usage, copy.tail_data[index].pin.get_range()}});
     }
     FHV_TRY(return, catalog.execute_record(TruncateRecord{volume, copy.state.applied + *damaged_index}, 0));
   }
@@ -135,6 +137,8 @@ Result<RecoveryResult> recover_store(const Directory& directory, Database& datab
   FHV_TRY_VALUE(return, damaged_tails, load_tails(directory, usage, catalog));
   result.damaged_tails = std::move(damaged_tails);
 
+  SpareFiles(directory.get_index_path().parent_path())
+      .replace_file(directory.get_segment_path(result.log_segment), kMinReserveSize / 4);  // The votes' part.
   const Result<SegmentFile> log = directory.create_segment(result.log_segment, {}, /*should_allocate=*/false);
   if (!log) return std::unexpected(log.error());
   usage.add_segment(result.log_segment);

@@ -11,6 +11,7 @@ constexpr std::chrono::milliseconds kRetryInterval(100);
 void SpaceWaiter::set_enabled(bool is_enabled) {
   const std::lock_guard lock(mutex_);
   is_enabled_ = is_enabled;
+  if (is_enabled) has_been_enabled_ = true;
   retry_requested_.notify_all();
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
 #include <mutex>
 #include <optional>
@@ -13,6 +14,7 @@ class SpaceWaiter {
  public:
   // It is initially disabled, since nothing would free space.
   void set_enabled(bool is_enabled);
+  bool has_been_enabled() const { return has_been_enabled_; }
   // Blocks until the write that failed with `error` should be repeated. Returns false if it must fail instead.
   bool wait_for_retry(Error error);
 
@@ -25,6 +27,7 @@ class SpaceWaiter {
   std::condition_variable retry_requested_;
   std::optional<Error> error_;
   bool is_enabled_ = false;
+  std::atomic<bool> has_been_enabled_ = false;
 };
 
 }  // namespace fhv::store

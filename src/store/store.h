@@ -52,6 +52,8 @@ struct ContentView {
   VolumeId volume;
   Sequence snapshot;
   bool skips_remote_extents = false;  // read_extent yields zeros for them instead of failing with `unsupported`.
+  // The caller knows that the key of get_value has changed since the snapshot, which saves the lookup in the head.
+  bool is_key_replaced = false;
 };
 
 struct Operation {

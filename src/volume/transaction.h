@@ -29,8 +29,9 @@ class Transaction {
   virtual std::uint64_t get_unix_nanoseconds() const = 0;
   // The time of the VolumeClock, which cannot jump ahead. Every deadline that removes something must use it.
   virtual std::uint64_t get_volume_time_ms() { return get_unix_nanoseconds() / 1'000'000; }
-  virtual std::uint64_t get_allocated_bytes() const = 0;        // Of the head.
-  virtual std::uint64_t get_remote_bytes() const { return 0; }  // Of the head. The allocated bytes omit them.
+  virtual std::uint64_t get_allocated_bytes() const = 0;          // Of the head.
+  virtual std::uint64_t get_remote_bytes() const { return 0; }    // Of the head. The allocated bytes omit them.
+  virtual std::uint64_t get_snapshot_bytes() const { return 0; }  // What only snapshots hold.
   virtual std::uint64_t get_free_bytes() const = 0;
   // Whether a punch is finishing in the background. Listing its range then takes as long as before the punch.
   virtual bool is_punching() const { return false; }
@@ -46,6 +47,8 @@ class Transaction {
   virtual ChangeBatch list_changes(Sequence after, Address start, std::size_t max_bytes) = 0;
 
   virtual std::optional<Bytes> get_value(std::string_view key) = 0;
+  // The same for a key that list_changes has returned as changed since the selected snapshot.
+  virtual std::optional<Bytes> get_replaced_value(std::string_view key) { return get_value(key); }
   // Whether an earlier request has deleted `key`, and its tombstone has not expired.
   virtual bool has_tombstone(const std::string& /*key*/) { return false; }
   // Returns the first `max_count` keys in [start, end).

@@ -9,8 +9,8 @@ import zlib
 import pytest
 
 from fault_suite.checker import check_history
-from fault_suite.history import (CHAIN_KEY, CLAIM_PREFIX, CONFLICT, EMPTY, FAILED, FLEET, LOG_KEY, NAMES_KEY, OK,
-                                 REFUSED, UNKNOWN, History, Operation)
+from fault_suite.history import (CHAIN_KEY, CLAIM_PREFIX, CONFLICT, DEVICE_CLIENT, EMPTY, FAILED, FLEET, LOG_KEY,
+                                 NAMES_KEY, OK, REFUSED, UNKNOWN, History, Operation)
 
 
 def make(action, value, start, end, outcome=OK, key="0", kind="file", expected=None):
@@ -85,6 +85,13 @@ def make_locked_deletion(outcome):
             "outcome": outcome}
 
 
+def make_device_crash(start):
+    return {"type": "device_server_crash", "start": start, "end": start + 1, "volume": "volume"}
+
+
+REPEATED_WRITE = [Operation(DEVICE_CLIENT, "block", "volume", "0", "write", "a", 0, 10),
+                  make("read", "a", 1, 2, kind="block"), make("write", "b", 5, 6, kind="block"),
+                  make("read_final", "a", 100, 101, kind="block")]
 CLAIM_KEY = f"{CLAIM_PREFIX}0"
 LOCKED_KEY = f"{CHAIN_KEY}-flock"
 FIRST = make("write", "a", 0, 1)
@@ -197,6 +204,10 @@ CASES = {
         dataclasses.replace(make("write", "b", 6, 7, REFUSED), detail="EPERM")]),
     "locked version stays": (None, [make_locked_deletion(REFUSED)]),
     "locked version is deleted": ("P1", [make_locked_deletion(OK)]),
+    "device repeats a write after a crash": (None, [*REPEATED_WRITE, make_device_crash(3)]),
+    "device repeats a write without a crash": ("P1/P3", [*REPEATED_WRITE, make_device_crash(20)]),
+    "device repeats a write after its end": ("P1/P3", [*REPEATED_WRITE, make_device_crash(3),
+                                                       make("write", "c", 11, 12, kind="block")]),
     "copies differ": ("P1", [{"type": "verify", "start": 0, "end": 1, "status": 1}]),
 }
 

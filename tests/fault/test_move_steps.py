@@ -7,6 +7,7 @@ import pytest
 
 from harness import REPOSITORY, wait_until
 from harness.block_writer import BlockWriter, connect_nbd
+from harness.sharded_tree import OFFLOAD_STEPS
 from harness.splitting_bucket import SLICE_STEPS
 
 ABANDONED_MOVE_SECONDS = 61  # Just over the owner's kAbandonedMoveAge.
@@ -32,9 +33,8 @@ PARTIES = {
 
 
 def test_every_step_of_the_node_is_listed():
-    paths = [path for path in (REPOSITORY / "src/node").rglob("*.cpp") if path.parent.name != "offload"]
-    sources = "".join(path.read_text() for path in paths)
-    assert set(re.findall(r'observe_step\("(\w+)"\)', sources)) == {*STEPS, *SLICE_STEPS}
+    sources = "".join(path.read_text() for path in (REPOSITORY / "src/node").rglob("*.cpp"))
+    assert set(re.findall(r'observe_step\("(\w+)"\)', sources)) == {*STEPS, *SLICE_STEPS, *OFFLOAD_STEPS}
 
 
 def create_disk(cluster):

@@ -1,7 +1,6 @@
 """A node outlasts a shortage of descriptors, and an unprivileged one starts on a file system that root has filled."""
 
 import os
-import re
 import resource
 import shutil
 import subprocess
@@ -10,7 +9,7 @@ from pathlib import Path
 import pytest
 
 from fault_suite.disks import LoopDisk
-from harness import REPOSITORY, wait_until
+from harness import wait_until
 from harness.block_writer import connect_nbd
 from harness.environment import read_process_state
 from harness.files import RETRY_OPTIONS
@@ -46,14 +45,13 @@ def test_node_waits_for_a_descriptor_when_its_reserved_ones_do_not_help(create_c
 
 
 @pytest.mark.root
-def test_unprivileged_node_starts_after_root_has_filled_the_file_system_of_the_installation_guide(create_cluster):
-    guide = (REPOSITORY / "docs/runbooks/install.md").read_text()
+@pytest.mark.parametrize("reserved_percent", ["0", "5"])
+def test_unprivileged_node_starts_after_root_has_filled_its_file_system(create_cluster, reserved_percent):
     cluster = create_cluster(3, user="nobody")
     data_directory = Path(cluster.get_process("n0")["data_directory"])
     cluster.kill("n0")
     cluster.erase("n0")
-    options = re.search(r"Format ext4 with `(.+?)`", guide)[1].split()
-    disk = LoopDisk(cluster.root / "n0.raw", data_directory, 256 * MIB, options)
+    disk = LoopDisk(cluster.root / "n0.raw", data_directory, 256 * MIB, ["-m", reserved_percent])
     shutil.chown(data_directory, "nobody")
     cluster.start("n0")
     cluster.create_volume("disk", owner="n0", mirror="n1")
@@ -63,7 +61,10 @@ def test_unprivileged_node_starts_after_root_has_filled_the_file_system_of_the_i
     handle.shutdown()
 
     disk.fill()
-    subprocess.run(["dd", "if=/dev/zero", f"of={disk.ballast}.rest", "bs=4k", "conv=fsync"], capture_output=True)
-    cluster.restart("n0")
-    wait_until(lambda: "n0" in cluster.wait_until_healthy("disk")["complete_copies"], "n0 to be a copy again")
+    # Root takes what each start has released.
+    for index in range(2):
+        subprocess.run(["dd", "if=/dev/zero", f"of={disk.ballast}.{index}", "bs=4k", "conv=fsync"], capture_output=True)
+        cluster.restart("n0")
+        wait_until(lambda: "n0" in cluster.wait_until_healthy("disk")["complete_copies"], "n0 to be a copy again")
+    cluster.kill("n1")
     assert connect_nbd(cluster.start_gateway("nbd", *RETRY_OPTIONS), "disk").pread(len(data), 0) == data

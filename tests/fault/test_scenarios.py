@@ -125,10 +125,21 @@ def test_campaign_with_clones(run_scenario, arguments):
     assert {"clone_create_done", "clone", "full_import_done", "import"} <= set(report["events"])
 
 
+SETTING_OPTIONS = "--bucket-imports --policies --lifecycle --quotas --rate-limits --audit-log --csi"
+
+
+def test_campaign_with_settings_imports_and_csi(run_scenario):
+    report = run_scenario(f"campaign --nodes 5 --volumes 1 --split-buckets 1 {SETTING_OPTIONS} --rounds 1 "
+                          "--faults kill freeze gateway_restart power_loss")
+    assert {"policy_probe", "expiring_read", "allocation", "rate_limit", "audit_listing",
+            "csi_answer"} <= set(report["events"])
+
+
 @pytest.mark.parametrize("arguments", [
     pytest.param("--rounds 1 --faults kill freeze gateway_restart power_loss", id="small"),
     pytest.param("--rounds 2 --compound --heavy --all-operations --abandoned-writes --clones --sharded-disks 1 "
-                 "--split-buckets 1 --tree-shard-size 4M --bucket-shard-size 4M", id="large", marks=pytest.mark.large)])
+                 f"--split-buckets 1 --tree-shard-size 4M --bucket-shard-size 4M --map {SETTING_OPTIONS}",
+                 id="large", marks=pytest.mark.large)])
 def test_campaign_with_every_feature_and_erasures(run_scenario, arguments):
     report = run_scenario("campaign --nodes 8 --racks 4 --drain-rack r0 --drain-rack r1 --erase-drained --volumes 3 "
                           "--versioned-buckets 1 --object-lock --vhost --tenant --standby --bucket-snapshots "

@@ -157,6 +157,30 @@ def test_increment_has_only_the_changes_across_splits(sites):
     assert bucket.describe_copy() == describe_bucket(bucket.client, bucket.name)
 
 
+def test_increments_follow_the_evacuation_of_the_root(sites):
+    bucket = CopiedBucket(sites, "--shard-size", MIB)
+    for _ in range(4):
+        for index in range(6):
+            bucket.put_object(str(index * 5 % 6), os.urandom(120 * KIB))
+        bucket.import_stream(bucket.export_new_snapshot())
+    command = ("volume", "ranges", bucket.name)
+    wait_until(lambda: all(entry["shard"] for entry in bucket.source.run_json(*command)["ranges"]), "the evacuation")
+    bucket.import_stream(bucket.export_new_snapshot())
+    assert bucket.describe_copy() == describe_bucket(bucket.client, bucket.name)
+
+
+def test_snapshots_of_a_standby_get_further_data_shards(sites):
+    bucket = CopiedBucket(sites, "--shard-size", MIB)
+    for index in range(8):
+        bucket.put_object(str(index), os.urandom(200 * KIB))
+    for index in range(10):
+        for key in (str(index % 8), str((index + 4) % 8)):
+            bucket.put_object(key, os.urandom(200 * KIB))
+        bucket.import_stream(bucket.export_new_snapshot())
+    assert max(shard["allocated_bytes"] for shard in bucket.standby.get_volume(bucket.name)["shards"]) < 2 * MIB
+    assert bucket.describe_copy() == describe_bucket(bucket.client, bucket.name)
+
+
 def test_increments_follow_restores_on_both_sides(sites):
     bucket = CopiedBucket(sites, "--shard-size", MIB)
     snapshot_names = []

@@ -2,13 +2,14 @@
 
 import concurrent.futures
 import os
+import random
 import threading
 
 import pytest
 
 from harness import wait_until
 from harness.s3 import S3Endpoint, expect_s3_error, move_continuously
-from harness.splitting_bucket import OBJECT_SIZE, SHARD_SIZE, SplittingBucket
+from harness.splitting_bucket import OBJECT_SIZE, SHARD_SIZE, SplittingBucket, run_concurrently
 
 LARGE_SIZE = 300 << 10
 PART_SIZE = 5 << 20
@@ -77,6 +78,29 @@ def test_snapshot_keeps_deleted_blobs_until_it_is_deleted(endpoint):
     endpoint.cluster.run("snapshot", "delete", "space@full")
     wait_until(lambda: sum(bucket.list_shard_sizes()) < LARGE_SIZE, "the space of the snapshot")
     bucket.client.delete_bucket(Bucket="space")
+
+
+@pytest.mark.parametrize("key_order", ["random", "increasing"])
+def test_snapshots_overfill_no_range(endpoint, key_order):
+    """Each round replaces all objects, which have three quarters of the shard size."""
+    bucket, object_count = SplittingBucket(endpoint, key_order), 24
+    for round_index in range(6):
+        prefix = f"{round_index}/" if key_order == "increasing" else ""
+        indexes = range(object_count) if prefix else random.sample(range(object_count), object_count)
+        keys = [f"{prefix}{index:02}" for index in indexes]
+        for start in range(0, object_count, 4):
+            run_concurrently(bucket.put_object, keys[start:start + 4])
+            if len(bucket.objects) > object_count:
+                bucket.delete_objects(sorted(bucket.objects)[:4])
+        assert max(bucket.list_shard_sizes()) < 2 * SHARD_SIZE
+        bucket.create_snapshot(f"s{round_index}")
+    bucket.verify_objects(bucket.client)
+    if key_order == "random":
+        bucket.restore_snapshot("s3")
+        bucket.verify_objects(bucket.client)
+    for name in bucket.snapshots:
+        endpoint.cluster.run("snapshot", "delete", f"{bucket.name}@{name}")
+    wait_until(lambda: sum(bucket.list_shard_sizes()) < 1.25 * object_count * OBJECT_SIZE, "the snapshots' space")
 
 
 def test_restore_returns_versions_and_uploads_and_keeps_keys_and_settings(endpoint):

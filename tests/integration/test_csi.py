@@ -6,73 +6,28 @@ import os
 import signal
 import socket
 import subprocess
-import sys
 
 import grpc
 import pytest
 
 from harness import wait_until
 from harness.client_host import ClientHost
-from harness.environment import REPOSITORY
+from harness.csi import DRIVER, SHARED, CsiClient, Driver, publish_volume, unpublish_volume
+from harness.gateway import freeze_gateway
+from harness.nbd_client import connect_export
 
-sys.path.append(str(REPOSITORY / "integrations/csi"))
-from fhv_csi.commands import Fhv  # noqa: E402
-from fhv_csi.controller import Controller  # noqa: E402
-from fhv_csi.mounts import prepare_file_system  # noqa: E402
-from fhv_csi.protocol import MESSAGE_CLASSES, METHODS, PACKAGE, AccessMode, CsiError  # noqa: E402
-from fhv_csi.server import CallGuard  # noqa: E402
+from fhv_csi.commands import Fhv
+from fhv_csi.controller import Controller
+from fhv_csi.mounts import prepare_file_system
+from fhv_csi.protocol import MESSAGE_CLASSES, AccessMode, CsiError
+from fhv_csi.server import CallGuard
 
 pytestmark = pytest.mark.root
 
-DRIVER = REPOSITORY / "integrations/csi/fhv-csi"
 MIB = 1 << 20
-SHARED = {"mount": {}, "access_mode": {"mode": AccessMode.MULTI_NODE_MULTI_WRITER}}
 RAW = {"block": {}, "access_mode": {"mode": AccessMode.SINGLE_NODE_WRITER}}
 EXT4 = {"mount": {}, "access_mode": {"mode": AccessMode.SINGLE_NODE_WRITER}}
 XFS = {**EXT4, "mount": {"fs_type": "xfs"}}
-
-
-class CsiClient:
-    def __init__(self, target):
-        self.channel = grpc.insecure_channel(target, [("grpc.enable_http_proxy", 0),
-                                                      ("grpc.max_reconnect_backoff_ms", 500)])
-
-    def call(self, method, **fields):
-        [service] = [service for service, methods in METHODS.items() if method in methods]
-        request_class = MESSAGE_CLASSES[f"{method}Request"]
-        stub = self.channel.unary_unary(f"/{PACKAGE}.{service}/{method}", request_class.SerializeToString,
-                                        MESSAGE_CLASSES[f"{method}Response"].FromString)
-        return stub(request_class(**fields), timeout=300, wait_for_ready=True)
-
-    def get_failure(self, method, **fields):
-        with pytest.raises(grpc.RpcError) as failure:
-            self.call(method, **fields)
-        return failure.value.code().name
-
-    def create_volume(self, name, capability, size, **fields):
-        return self.call("CreateVolume", name=name, volume_capabilities=[capability],
-                         capacity_range={"required_bytes": size}, **fields).volume.volume_id
-
-
-class Driver(CsiClient):
-    """The driver on this machine."""
-
-    def __init__(self, cluster):
-        self.cluster = cluster
-        self.socket_path = cluster.root / "csi.sock"
-        self.start()
-
-    def start(self):
-        self.process = subprocess.Popen(
-            ["setpriv", "--pdeathsig", "KILL", DRIVER, "--socket", self.socket_path, "--binary", self.cluster.binary],
-            env=self.cluster.environment, stdout=subprocess.PIPE)
-        assert self.process.stdout.readline().startswith(b"Serving CSI")
-        super().__init__(f"unix:{self.socket_path}")
-
-    def kill(self):
-        self.channel.close()  # Its next call could otherwise use the broken connection.
-        self.process.kill()
-        self.process.communicate()
 
 
 @pytest.fixture
@@ -95,26 +50,6 @@ def start_host(cluster, name):
                  "until grep -q Serving /run/csi.log; do sleep 0.2; done")
         host.csi = CsiClient(f"127.0.0.1:{port}")
         yield host
-
-
-def publish_volume(controller, node, volume_id, capability, directory):
-    """Makes every call twice. Returns the target path. `directory`/staging must exist."""
-    common = {"volume_id": volume_id, "volume_capability": capability}
-    node_id = node.call("NodeGetInfo").node_id
-    replies = [controller.call("ControllerPublishVolume", node_id=node_id, **common) for _ in range(2)]
-    assert replies[0] == replies[1]
-    common |= {"publish_context": replies[0].publish_context, "staging_target_path": f"{directory}/staging"}
-    for _ in range(2):
-        node.call("NodeStageVolume", **common)
-        node.call("NodePublishVolume", target_path=f"{directory}/target", **common)
-    return f"{directory}/target"
-
-
-def unpublish_volume(controller, node, volume_id, directory):
-    for _ in range(2):
-        node.call("NodeUnpublishVolume", volume_id=volume_id, target_path=f"{directory}/target")
-        node.call("NodeUnstageVolume", volume_id=volume_id, staging_target_path=f"{directory}/staging")
-        controller.call("ControllerUnpublishVolume", volume_id=volume_id, node_id=node.call("NodeGetInfo").node_id)
 
 
 def test_tree_is_cloned_expanded_and_outlasts_a_drain_and_the_driver(cluster, driver):
@@ -156,6 +91,29 @@ def test_tree_is_cloned_expanded_and_outlasts_a_drain_and_the_driver(cluster, dr
     driver.call("DeleteSnapshot", snapshot_id=snapshot_id)
     assert cluster.run_json("snapshot", "list", tree)["snapshots"] == []
     assert driver.get_failure("DeleteVolume", volume_id=tree) == "FAILED_PRECONDITION"
+
+
+def test_record_of_a_dead_reader_keeps_no_snapshot_of_the_driver(cluster, driver):
+    """A power loss during a clone leaves such a record, and Kubernetes can only repeat its request."""
+    disk = driver.create_volume("disk", RAW, MIB)
+    snapshot_id = driver.call("CreateSnapshot", source_volume_id=disk, name="own").snapshot.snapshot_id
+    cluster.run("snapshot", "create", other_snapshot_id := f"{disk}@other")
+    gateway = cluster.start_gateway("nbd", "--read-only")
+    handles = {name: connect_export(gateway, name) for name in (snapshot_id, other_snapshot_id)}
+    for name in handles:
+        cluster.run("snapshot", "delete", name, expected_status=3)
+    with freeze_gateway(gateway):
+        for node in ("n0", "n1", "n2", "n3"):
+            cluster.kill(node)
+            cluster.start(node)
+            wait_until(lambda: cluster.get_volume(disk)["state"] == "attached")
+        gateway.kill()
+    assert "may be frozen" in cluster.run("snapshot", "delete", snapshot_id, expected_status=3).stderr
+
+    driver.call("DeleteSnapshot", snapshot_id=snapshot_id)
+    assert driver.get_failure("DeleteSnapshot", snapshot_id=other_snapshot_id) == "FAILED_PRECONDITION"
+    cluster.run("snapshot", "delete", other_snapshot_id, "--force")
+    driver.call("DeleteVolume", volume_id=disk)
 
 
 def test_invalid_requests_change_nothing(cluster, driver):

@@ -16,6 +16,9 @@ from harness import BINARY, reserve_port, wait_until
 from harness.block_writer import connect_nbd
 from harness.environment import accepts_connections, read_process_state
 
+UDP_SEGMENT = 103  # From <linux/udp.h>.
+DISCARD_PORT = 9
+
 
 def list_pids(cluster):
     document = cluster.run_json("cluster", "ps")
@@ -219,6 +222,20 @@ def test_links_are_capped_in_both_directions_and_removed(create_cluster):
     assert cluster.scan()["unreachable"] == []
     assert Path("/run/netns", namespace).samefile(f"/proc/{cluster.get_pid(volume['owner'])}/ns/net")
     assert "rate 8Mbit" in subprocess.check_output(["tc", "-n", namespace, "qdisc"], text=True)
+
+
+@pytest.mark.root
+def test_link_that_is_throttled_with_a_full_queue_still_carries_packets(create_cluster):
+    cluster = create_cluster(3, link_rate="100mbit")
+    host = cluster.get_process("n1")["address"].rpartition(":")[0]
+    with socket.socket(type=socket.SOCK_DGRAM) as sender, ThreadPoolExecutor(1) as pool:
+        # Each send is queued as one packet of 11,200 bytes, and the token bucket at 8 Mbit/s holds 4,542.
+        sender.setsockopt(socket.IPPROTO_UDP, UDP_SEGMENT, 1400)
+        throttle = pool.submit(cluster.run, "cluster", "throttle", "n1", "8mbit")
+        while not throttle.done():
+            sender.sendto(bytes(8 * 1400), (host, DISCARD_PORT))
+        throttle.result()
+    wait_until(lambda: cluster.scan()["unreachable"] == [])
 
 
 @pytest.mark.large

@@ -85,6 +85,27 @@ def test_ext4_stays_intact_through_a_drain_a_failover_restarts_and_growth(create
     cluster.run("volume", "delete", "root")
 
 
+def test_growth_lets_no_write_run_twice(cluster):
+    cluster.create_volume("data", size="16M")
+    with ClientHost(cluster) as host:
+        device = host.run("fhv map data --retry-timeout 120s --metrics-listen 127.0.0.1:9100")
+
+        def count_completed_writes():
+            return int(host.run("cat /sys/block/nbd0/stat").split()[4])
+
+        host.run(f"""for index in $(seq 8); do
+          (until [ -e /tmp/stop ]; do
+             dd if=/dev/zero of={device} bs=4k count=200 seek=$((index * 256)) oflag=direct status=none
+           done; touch /tmp/stopped-$index) >/dev/null 2>&1 &
+        done""")
+        wait_until(lambda: count_completed_writes() > 100, "the first writes", 120)
+        cluster.run("volume", "resize", "data", "--size", "32M")
+        wait_until(lambda: int(host.run(f"blockdev --getsize64 {device}")) == 32 << 20, "the device to grow", 120)
+        host.run("touch /tmp/stop; until [ $(ls /tmp | grep -c stopped-) = 8 ]; do sleep 0.1; done")
+        sample = host.run("busybox wget -qO- http://127.0.0.1:9100/metrics | grep '^fhv_nbd_requests_total.*write\"'")
+        assert int(sample.split()[1]) == count_completed_writes()
+
+
 def test_device_fails_requests_that_are_refused_fenced_or_for_other_content(cluster):
     cluster.create_volume("data", size="16M")
     cluster.create_volume("tree", kind="file")

@@ -179,6 +179,43 @@ def test_late_resends_that_meet_a_detached_tree_run_once(shared_cluster, gateway
     assert client.call(nfs.LOOKUP, root, b"file")[0] == nfs.NOENT
 
 
+def test_discarded_resend_of_a_replaced_write_gets_its_first_reply(shared_cluster, gateway, second_gateway, tree):
+    client, reconnected = NfsClient(gateway), NfsClient(second_gateway)
+    root = client.mount(tree)
+    file = client.create_file(root, b"file")
+    call, xid = (nfs.WRITE, file, 0, 0, 5, nfs.FILE_SYNC, b"first"), client.next_xid
+    reply = client.call(*call)
+    write_file(client, file, 0, b"later")
+    assert reconnected.call(nfs.GETATTR, file)[0] == nfs.OK
+    send_verb(shared_cluster, "detach", tree)
+    time.sleep(5.1)  # Earlier changes of a new connection wait in the gateway.
+    reconnected.send_call(*call, xid=xid)
+    wait_until(lambda: second_gateway.count_discarded_calls() == 1)
+
+    send_verb(shared_cluster, "attach", tree)
+    reconnected.wait_for_close()
+    assert NfsClient(second_gateway).call(*call, xid=xid) == reply
+    assert read_path(client, root, b"file") == b"later"
+
+
+def test_call_that_its_resend_overtakes_does_not_fail_an_equal_new_call(shared_cluster, second_gateway, tree):
+    client, reconnected = NfsClient(second_gateway), NfsClient(second_gateway)
+    root = client.mount(tree)
+    client.create_file(root, b"lock")
+    send_verb(shared_cluster, "detach", tree)
+    reconnected.next_xid = client.next_xid
+    reconnected.send_call(nfs.REMOVE, root, b"lock")
+    assert reconnected.call(nfs.GETATTR, root)[0] == nfs.JUKEBOX
+    client.send_call(nfs.REMOVE, root, b"lock")
+    wait_until(lambda: second_gateway.count_discarded_calls() == 1)
+
+    send_verb(shared_cluster, "attach", tree)
+    assert reconnected.receive_result()[0] == nfs.OK
+    reconnected.create_file(root, b"lock")
+    assert reconnected.call(nfs.REMOVE, root, b"lock")[0] == nfs.OK
+    assert reconnected.call(nfs.LOOKUP, root, b"lock")[0] == nfs.NOENT
+
+
 def test_retransmission_of_a_denied_call_is_denied(shared_cluster, gateway, tree):
     client = NfsClient(gateway)
     call = (nfs.MKDIR, client.mount(tree), b"lock", *nfs.NO_ATTRIBUTES)

@@ -54,6 +54,24 @@ def test_objects_below_one_chunk_make_a_bucket_grow(endpoint):
     bucket.verify_objects()
 
 
+def test_puts_wait_for_a_slow_first_growth(create_cluster):
+    cluster = create_cluster(5)
+    bucket = ShardedBucket(S3Endpoint(cluster, "--retry-timeout", "60s"), "slow", fills_root=False)
+    bucket.put_object("first", 1)
+    volume = cluster.get_volume("slow")
+    # The growth waits for this node's answer to its scan.
+    paused_name = min({f"n{index}" for index in range(5)} - {volume["owner"], volume["mirror"], volume["witness"]})
+    cluster.pause(paused_name)
+    with concurrent.futures.ThreadPoolExecutor(1) as executor:
+        puts = [executor.submit(bucket.put_object, str(index), 512 << 10) for index in range(24)]
+        concurrent.futures.wait(puts, timeout=1)
+        cluster.resume(paused_name)
+    for put in puts:
+        put.result()
+    assert bucket.list_shards()[0]["allocated_bytes"] < 6 * MEBIBYTE
+    bucket.verify_objects()
+
+
 def test_multipart_object_spans_shards(endpoint):
     bucket = ShardedBucket(endpoint, "multipart", fills_root=False)
     data = bucket.objects["large"] = os.urandom(40 * MEBIBYTE + 1000)

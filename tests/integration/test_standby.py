@@ -5,6 +5,7 @@ import itertools
 import os
 import re
 import shutil
+import signal
 import subprocess
 import threading
 import urllib.request
@@ -14,6 +15,7 @@ import pytest
 from botocore.exceptions import ClientError
 
 from harness import BINARY, REPOSITORY, wait_until
+from harness.block_writer import connect_nbd
 from harness.bucket_content import describe_bucket, modify_bucket
 from harness.environment import reserve_port
 from harness.files import RETRY_OPTIONS, describe_tree
@@ -141,6 +143,53 @@ def test_access_keys_and_revocations_reach_the_standby(create_cluster):
     standby.run("key", "revoke", kept_key["access_key"])
     run_backup(source, standby, expected_status=1)
     assert standby.run_json("key", "list")["keys"] == []
+
+
+def test_backup_does_not_prevent_a_deletion_and_survives_it(create_cluster):
+    source, standby = create_cluster(3), create_cluster(3)
+    shutil.copy(source.directory / "cluster.secret", standby.directory)
+    key = source.run_json("key", "create", "--tenant", "acme")
+    client, standby_client = (S3Endpoint(cluster, *RETRY_OPTIONS).create_client(key) for cluster in (source, standby))
+    for name in "photos", "kept":
+        client.create_bucket(Bucket=name)
+    client.put_object(Bucket="photos", Key="object", Body=b"content")
+    source.run("snapshot", "create", "kept@backup-manual")
+    source.create_volume("disk", size="1M")
+    run_backup(source, standby)
+    client.delete_object(Bucket="photos", Key="object")
+    client.delete_bucket(Bucket="photos")
+    assert source.get_volume("photos") is None
+    # The standby's snapshots are backups, and only an operator deletes those.
+    for refused_client in client, standby_client:
+        with pytest.raises(ClientError, match="BucketNotEmpty.*has snapshots"):
+            refused_client.delete_bucket(Bucket="kept")
+    source.run("snapshot", "delete", "kept@backup-manual")
+    client.delete_bucket(Bucket="kept")
+
+    reader = connect_nbd(source.start_gateway("nbd"), f"disk@{list_snapshot_names(source, 'disk')[0]}")
+    assert "has snapshots" in source.run("volume", "delete", "disk", expected_status=3).stderr
+    reader.shutdown()
+    wait_until(lambda: source.run("volume", "delete", "disk", expected_status=None).returncode == 0, "the deletion")
+    assert "0 copied, 0 unchanged, 0 failed" in run_backup(source, standby).stdout
+    assert standby_client.get_object(Bucket="photos", Key="object")["Body"].read() == b"content"
+    assert len(list_snapshot_names(standby, "disk")) == 1
+
+
+def test_runner_that_dies_with_the_source_leaves_no_snapshot_open(create_cluster):
+    source, standby = create_cluster(3), create_cluster(3)
+    disk = ModelDisk(source, source.start_gateway("nbd"), 4 * MIB, "disk")
+    disk.modify([(0, 4 * MIB)])
+    source.run("volume", "limit", "disk", "--bandwidth", "4K")
+    runner = source.spawn("backup", "run", "--to-cluster", standby.directory, "--once", stderr=subprocess.DEVNULL)
+    wait_until(lambda: any(disk.content[:16] in data for name in ("n0", "n1")
+                           for data in standby.read_segments(name).values()), "the first read")
+    runner.send_signal(signal.SIGSTOP)
+    for name in "n0", "n1", "n2":
+        source.kill(name)
+    runner.kill()
+    source.start_all()
+    source.wait_until_healthy("disk")
+    source.run("snapshot", "delete", f"disk@{list_snapshot_names(source, 'disk')[0]}")
 
 
 def test_key_of_a_bucket_does_not_open_another_bucket_with_its_name(create_cluster):

@@ -13,37 +13,11 @@ import pytest
 from harness import nfs_client, wait_until
 from harness.accepted_loss import lose_writes
 from harness.files import LIBC, RETRY_OPTIONS, Mover, describe_tree
+from harness.sharded_tree import MIB, ShardedTree
 
 pytestmark = pytest.mark.root
-MIB = 1 << 20
-MAX_RECORD_BYTES = 32 << 10
 PUNCH_HOLE_MODE = 3  # FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE
 READ_DATA_OFFSET = 96  # In the result of an NFS READ.
-
-
-class ShardedTree:
-    def __init__(self, cluster, name, shard_size=2 * MIB, quota=0):
-        self.cluster, self.name, self.shard_size = cluster, name, shard_size
-        cluster.run("volume", "create", name, "--kind", "file", "--shard-size", shard_size, "--size", quota)
-        self.mount = cluster.start_mount(name, *RETRY_OPTIONS)
-        self.path = self.mount.path
-
-    def list_shard_bytes(self):
-        return [shard["allocated_bytes"] for shard in self.cluster.get_volume(self.name)["shards"]]
-
-    def wait_for_offload(self):
-        wait_until(lambda: self.list_shard_bytes()[0] < self.shard_size + MAX_RECORD_BYTES, "the root to shrink")
-
-    def wait_for_sweep(self, live_bytes=0):
-        wait_until(lambda: sum(max(count - MAX_RECORD_BYTES, 0) for count in self.list_shard_bytes()) <= live_bytes,
-                   "the data shards to free the unreferenced bytes")
-
-    def write_offloaded_file(self, name, size):
-        """Returns the content. A later file makes it the oldest data."""
-        (self.path / name).write_bytes(data := os.urandom(size))
-        (self.path / "filler").write_bytes(os.urandom(3 * self.shard_size))
-        self.wait_for_offload()
-        return data
 
 
 @pytest.fixture(scope="module")

@@ -139,19 +139,38 @@ def test_growth_does_not_readmit_a_fenced_guest(cluster):
     assert guest.read_sectors(0, BLOCK) == b"a" * BLOCK
 
 
-def test_migration_learns_every_changed_page(cluster):
-    _, guest = start_gateway(cluster)
+def send_dirty_log(guest):
     log_file = os.memfd_create("log")
     os.ftruncate(log_file, 4096)
     guest.exchange_message(vhost.SET_LOG_BASE, struct.pack("QQ", 4096, 0), [log_file])
+    return mmap.mmap(log_file, 4096)
+
+
+def list_dirty_pages(log):
+    bitmap = int.from_bytes(log, "little")
+    return [page for page in range(bitmap.bit_length()) if bitmap >> page & 1]
+
+
+def test_migration_learns_every_changed_page(cluster):
+    gateway, guest = start_gateway(cluster)
+    log = send_dirty_log(guest)
     guest.send_message(vhost.SET_FEATURES, struct.pack("Q", vhost.LOG_ALL))
     guest.exchange_message(vhost.GET_FEATURES)
     guest.read_sectors(0, BLOCK + 512)
     guest.exchange_message(vhost.GET_QUEUE_BASE, bytes(8))
-    bitmap = int.from_bytes(mmap.mmap(log_file, 4096), "little")
     first_page = vhost.get_slot(0) // BLOCK
     expected_pages = [vhost.USED_ADDRESS // BLOCK, first_page, first_page + 1, first_page + 2]
-    assert [page for page in range(bitmap.bit_length()) if bitmap >> page & 1] == expected_pages
+    assert list_dirty_pages(log) == expected_pages
+
+    # When a paused guest continues during a migration, QEMU starts the queues first, and then sends a new log.
+    guest.submit_request(0, READ, 0, b"?" * (BLOCK + 512))
+    guest.start_queue(0, vhost.QUEUE_SIZE, vhost.DESCRIPTOR_ADDRESS, vhost.AVAILABLE_ADDRESS, vhost.USED_ADDRESS,
+                      guest.kick)
+    FrontEnd(gateway.add_export("disk")).read_sectors(0, BLOCK)  # A later request, so that the first one has had time.
+    log = send_dirty_log(guest)
+    guest.wait_for_completions()
+    guest.exchange_message(vhost.GET_QUEUE_BASE, bytes(8))
+    assert list_dirty_pages(log) == expected_pages
 
 
 def test_single_socket_and_usage_errors(cluster):

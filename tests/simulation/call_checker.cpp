@@ -128,7 +128,7 @@ void CallChecker::check_acknowledgement(const Arrival& arrival, const RequestId&
     return;
   }
   const Sequence sequence = executed->second;
-  const std::set<std::string>& holders = history.durable_holders[{sequence, history.mutation_hashes[sequence - 1]}];
+  const std::set<std::string>& holders = history.durable_holders[{sequence, history.mutation_hashes[sequence]}];
   for (const Member* copy : {&configuration.owner, &configuration.mirror}) {
     if (sequence <= configuration.start_sequence || holders.contains(copy->name)) continue;
     report_.record_violation("acknowledged before durable: sequence {} on {} under {}", sequence, copy->name,

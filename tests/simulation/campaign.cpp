@@ -10,12 +10,13 @@
 
 #include "io/descriptor.h"
 #include "simulation/simulation.h"
+#include "support/sanitizers.h"
 
 namespace fhv::simulation {
 namespace {
 
 // Ends a livelock. Most seeds take under 2 s, but one with an hour of faults takes 20 s, and over 120 s with ASan.
-constexpr rlim_t kCpuLimitSeconds = 600;
+constexpr rlim_t kCpuLimitSeconds = kHasSanitizer ? 600 : 120;
 
 struct Child {
   std::uint64_t seed = 0;

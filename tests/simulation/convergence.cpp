@@ -70,7 +70,7 @@ std::string_view find_pending_work(Oracle& oracle, const SimulatedHost& host, co
   if (is_sealed(*record)) return "a member is sealed";
   if (role == Role::witness) return {};
   if (!copy.gaps.empty()) return "a copy has gaps";
-  return copy.get_last_sequence() < history.mutation_hashes.size() ? "a copy is behind" : "";
+  return copy.get_last_sequence() < history.last_sequence ? "a copy is behind" : "";
 }
 
 std::string describe_pending_work(SimulatedCluster& cluster, Oracle& oracle, const DiskLoss& disk_loss) {
@@ -233,8 +233,8 @@ void check_accepted_loss(SimulatedCluster& cluster, Oracle& oracle, Report& repo
 
 // Both copies of a volume return with old disks, or one with an empty disk, which exceeds the fault budget. Each volume
 // must then serve all its acknowledged writes or report their loss (R18).
-void check_double_rollback(SimulatedCluster& cluster, Oracle& oracle, Report& report, Workload& workload,
-                           DiskLoss& disk_loss) {
+void check_double_rollback(SimulatedCluster& cluster, const Scenario& scenario, Oracle& oracle, Report& report,
+                           Workload& workload, DiskLoss& disk_loss) {
   const Configuration latest = cluster.simulator.draw_element(oracle.get_volumes()).second.get_latest();
   log_message(LogLevel::info, "PHASE rollback of {} and {}", latest.owner.name, latest.mirror.name);
   const Member* erased_copy = cluster.simulator.draw_chance(0.5) ? &latest.owner : &latest.mirror;
@@ -265,7 +265,7 @@ void check_double_rollback(SimulatedCluster& cluster, Oracle& oracle, Report& re
   std::set<VolumeId> root_ids;
   for (const VolumeId id : stopped_volumes) root_ids.insert(get_root_id(oracle.get_volumes().at(id).get_latest()));
   for (const VolumeId id : root_ids)
-    check_shard_blobs(cluster, oracle.get_volumes().at(id).get_latest(), /*has_lost_writes=*/true, report);
+    check_shard_blobs(cluster, scenario, oracle.get_volumes().at(id).get_latest(), /*has_lost_writes=*/true, report);
 }
 
 }  // namespace
@@ -292,7 +292,7 @@ void check_convergence(SimulatedCluster& cluster, const Scenario& scenario, Orac
   caller.reset();
   for (const auto& [id, history] : oracle.get_volumes()) {
     if (report.violation.empty() && history.is_live())
-      check_shard_blobs(cluster, history.get_latest(), /*has_lost_writes=*/false, report);
+      check_shard_blobs(cluster, scenario, history.get_latest(), /*has_lost_writes=*/false, report);
   }
   if (modelled != nullptr) {
     modelled->check_settled_state();
@@ -307,7 +307,7 @@ void check_convergence(SimulatedCluster& cluster, const Scenario& scenario, Orac
     return modelled->check_content();
   }
   if (cluster.simulator.draw_chance(0.25)) {
-    check_double_rollback(cluster, oracle, report, workload, disk_loss);
+    check_double_rollback(cluster, scenario, oracle, report, workload, disk_loss);
     if (modelled != nullptr && report.violation.empty()) modelled->check_remaining_content();
     return;
   }

@@ -34,6 +34,15 @@ void ModelledVolume::run_check(Task<> check, std::string_view description) {
   report_.record_violation("I/O does not resume: {} of {}", description, get_properties().name);
 }
 
+Task<std::optional<Status>> ModelledVolume::run_or_kill(Task<Status> command, std::string counter_prefix) {
+  const Instant start_time = get_time();
+  const Duration timeout = random_.draw_chance(0.25) ? random_.draw_duration(1us, last_command_duration_) : 5min;
+  const std::optional<Status> status = co_await await_with_timeout(std::move(command), timeout);
+  if (status && *status) last_command_duration_ = get_time() - start_time;
+  if (!status) report_.increment_counter(counter_prefix + ".killed_commands");
+  co_return status;
+}
+
 void enable_modelled_volume(Scenario& scenario, ModelledKind kind) {
   scenario.modelled_kind = kind;
   scenario.released_node_probability = 0;

@@ -37,6 +37,8 @@ class ModelledVolume {
   virtual Task<> compare_content() = 0;
   // Records a violation unless `check` ends within kCheckTimeout.
   void run_check(Task<> check, std::string_view description);
+  // Yields nothing if it has killed `command`.
+  Task<std::optional<Status>> run_or_kill(Task<Status> command, std::string counter_prefix);
 
   SimulatedCluster& cluster_;
   Simulator& random_ = cluster_.simulator;
@@ -48,6 +50,7 @@ class ModelledVolume {
 
  private:
   bool has_stopped_ = false;
+  Duration last_command_duration_ = 100ms;
 };
 
 // Leaves `scenario` one further volume and client, and no node of an earlier version.

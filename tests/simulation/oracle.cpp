@@ -172,6 +172,17 @@ void Oracle::exempt_volumes_of_pair(std::vector<std::string> names) {
   for (auto& [id, history] : volumes_) history.is_unobserved = lists_exempt_pair(history.get_latest());
 }
 
+bool Oracle::is_live_outside_exempt_pair(VolumeId volume) {
+  bool is_activated = false;
+  for (const SimulatedHost& host : cluster_.hosts) {
+    const auto record = find_record(host, volume);
+    if (!record || std::ranges::count(exempt_pair_, host.get_name()) != 0) continue;
+    if (record->configuration.is_deleted) return false;
+    is_activated |= record->configuration.generation > 0;
+  }
+  return is_activated;
+}
+
 void Oracle::observe_record(SimulatedHost& host, VolumeId volume) {
   if (!is_observed(volume)) return;
   const auto record = find_record(host, volume);
@@ -186,9 +197,9 @@ void Oracle::observe_record(SimulatedHost& host, VolumeId volume) {
   }
   // A clone's history starts with the content that its owner has when it votes for the activation.
   if (record->configuration.generation == 0 && record->vote && record->configuration.owner == host.get_member() &&
-      volumes_[volume].mutation_hashes.empty()) {
+      volumes_[volume].last_sequence == 0) {
     volumes_[volume].content = host.get_image().get_copy(volume).content;
-    volumes_[volume].mutation_hashes.resize(host.get_image().get_copy(volume).state.applied);
+    volumes_[volume].last_sequence = host.get_image().get_copy(volume).state.applied;
     // So does that of an imported volume, which has a snapshot of that content.
     for (const Sequence sequence : host.get_image().get_copy(volume).state.snapshots.sequences)
       volumes_[volume].snapshots[sequence] = volumes_[volume].content;
@@ -207,7 +218,7 @@ void Oracle::observe_configuration(VolumeHistory& history, const Configuration& 
   }
   if (!is_new || configuration.generation == 0) return;
   report_.increment_counter(fmt::format("generation.{}", get_cause_name(configuration.history.back().cause)));
-  check_shard_map(volumes_, configuration, report_);
+  check_shard_map(*this, configuration, report_);
   if (configuration.is_deleted) return;
   check_machines(cluster_, history, configuration, report_);
   for (const auto& [generation, sequence] : history.acknowledged_sequences) {
@@ -297,11 +308,11 @@ void Oracle::observe_apply(const SimulatedHost& host, VolumeId volume, const Mut
   // A node that has not learned of a discard can still apply its tail. It drops that copy when it learns.
   if (history.is_discarded(sequence) || history.may_branch) return;
   const auto undecided = history.undecided_mutations.find(sequence);
-  const bool is_known = sequence <= history.mutation_hashes.size();
-  if (is_known ? history.mutation_hashes[sequence - 1] != hash
+  const bool is_known = sequence <= history.last_sequence;
+  if (is_known ? history.mutation_hashes[sequence] != hash
                : undecided != history.undecided_mutations.end() && hash_mutation(undecided->second) != hash) {
     report_.record_violation("histories diverge: {} applies sequence {} of {} beside {} others", host.get_name(),
-                             sequence, format_configuration(history.get_latest()), history.mutation_hashes.size());
+                             sequence, format_configuration(history.get_latest()), history.last_sequence);
   }
   if (is_known) return;
   history.undecided_mutations.emplace(sequence, mutation);
@@ -314,8 +325,9 @@ void Oracle::extend_history(VolumeId volume, Sequence through) {
     const Mutation mutation =
         std::move(history.undecided_mutations.extract(history.undecided_mutations.begin()).mapped());
     if (history.is_discarded(mutation.sequence)) continue;
-    history.mutation_hashes.resize(mutation.sequence - 1);
-    history.mutation_hashes.push_back(hash_mutation(mutation));
+    history.mutation_hashes.erase(history.mutation_hashes.lower_bound(mutation.sequence),
+                                  history.mutation_hashes.end());
+    history.mutation_hashes[history.last_sequence = mutation.sequence] = hash_mutation(mutation);
     record_mutation(history, mutation);
     if (mutation_listener) mutation_listener(volume, mutation);
   }
@@ -376,8 +388,7 @@ void Oracle::check_drop(const SimulatedHost& host, VolumeId volume) {
 void Oracle::check_content(const SimulatedHost& host, VolumeId volume) {
   const VolumeHistory& history = volumes_[volume];
   const MemoryCopy& copy = host.get_image().get_copy(volume);
-  if (history.is_loss_accepted || !copy.state.gaps.empty() || copy.state.applied != history.mutation_hashes.size())
-    return;
+  if (history.is_loss_accepted || !copy.state.gaps.empty() || copy.state.applied != history.last_sequence) return;
   report_.increment_counter("compared_copies");
   if (!history.snapshots.empty()) report_.increment_counter("snapshots.compared", history.snapshots.size());
   const auto is_equal = [&](const auto& entry) { return has_expected_content(copy, entry.first, entry.second); };

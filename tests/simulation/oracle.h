@@ -9,7 +9,8 @@ namespace fhv::simulation {
 // What has happened to one volume anywhere in the cluster. No node has this knowledge.
 struct VolumeHistory {
   std::map<Generation, Configuration> configurations;  // Each that some node has installed.
-  std::vector<std::size_t> mutation_hashes;            // Of each mutation that some node has applied, by sequence - 1.
+  std::map<Sequence, std::size_t> mutation_hashes;     // Of each mutation that some node has applied.
+  Sequence last_sequence = 0;                          // An imported bucket starts at 2^40.
   StampedContent content;                              // The result of those mutations.
   std::map<Sequence, StampedContent> snapshots;  // What `content` was at each snapshot that those have not deleted.
   // Applied by the only node that holds them, so that a discard can still remove them. They are not part of the above.
@@ -48,6 +49,8 @@ class Oracle {
   // reuses, so this ends the checks of each volume that has, or gets, both as members.
   void exempt_volumes_of_pair(std::vector<std::string> names);
   bool is_observed(VolumeId volume) const { return !volumes_.contains(volume) || !volumes_.at(volume).is_unobserved; }
+  // True if, among the other hosts than that pair, one has activated `volume` and none has installed its deletion.
+  bool is_live_outside_exempt_pair(VolumeId volume);
   std::size_t count_deletion_records(VolumeId volume);  // The durable ones.
   // Checks the copy on `host` against the history, if it has no gaps and has applied all of it.
   void check_content(const SimulatedHost& host, VolumeId volume);

@@ -114,6 +114,8 @@ Task<> RestoredBucket::create_snapshot(VolumeClient& root) {
     const auto view = snapshot::make_snapshot_view({std::shared_ptr<void>(), &range}, created->cut);
     FHV_TRY_VALUE(co_return, status, co_await bucket::run_operation(*view, bucket::DescribeRange{}));
     if (!status.state.outgoing.is_empty()) report_.increment_counter("bucket_snapshots.slices_in_transit");
+    if (status.needs_evacuation && status.state.bounds.is_empty())
+      report_.increment_counter("bucket_snapshots.evacuated_ranges");
     co_return Status();
   };
   std::ignore = co_await bucket::visit_ranges(root, count_slice);

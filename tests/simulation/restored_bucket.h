@@ -19,7 +19,8 @@ class RestoredBucket final : public ModelledVolume {
 
  private:
   static constexpr std::size_t kCellCount = 8;
-  static constexpr std::size_t kUnmodelledCellCount = 2;  // They follow the others, and need only be well-formed.
+  // They follow the others, and need only be well-formed.
+  static constexpr std::size_t kUnmodelledCellCount = kModelledObjectCount - kCellCount;
   using Content = std::array<std::uint64_t, kCellCount>;  // 0 is an absent object.
   struct Snapshot {
     snapshot::SnapshotInfo info;

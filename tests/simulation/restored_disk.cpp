@@ -1,33 +1,24 @@
 #include "simulation/restored_disk.h"
 
 #include <fmt/ranges.h>
-#include <sys/mman.h>
-#include <unistd.h>
 
 #include <ranges>
 
 #include "backup/descriptor_io.h"
-#include "backup/import.h"
 #include "client/caller_connection.h"
 #include "fleet/snapshots.h"
 #include "simulation/cell_access.h"
+#include "simulation/stream_files.h"
 
 namespace fhv::simulation {
 namespace {
 
 constexpr const char* kDiskName = "modelled-disk";
+constexpr const char* kCounterPrefix = "restores";
 constexpr std::size_t kCellSize = kShardSizeUnit;
 constexpr std::size_t kCellCount = 6;
 constexpr std::size_t kMaxSnapshotCount = 3;
 constexpr std::size_t kMaxCopyCount = 2;
-
-void ignore_progress(std::uint64_t /*offset*/, std::uint64_t /*size_bytes*/) {}
-
-UniqueDescriptor create_stream_file() {
-  UniqueDescriptor file(::memfd_create("stream", MFD_CLOEXEC));
-  FHV_CHECK(file);
-  return file;
-}
 
 // The stream changes the cells in which `content` differs from `base_content`.
 UniqueDescriptor encode_increment(const backup::StreamHeader& header, const std::vector<std::uint64_t>& base_content,
@@ -44,14 +35,6 @@ UniqueDescriptor encode_increment(const backup::StreamHeader& header, const std:
   UniqueDescriptor file = create_stream_file();
   FHV_CHECK(backup::write_fully(file.get(), stream));
   return file;
-}
-
-Task<Status> import_file(Transport& transport, UniqueDescriptor file, std::string name) {
-  FHV_CHECK(::lseek(file.get(), 0, SEEK_SET) == 0);
-  backup::StreamInput input(file.get(), ignore_progress);
-  const VolumeSpec spec{{.name = std::move(name)}};
-  FHV_TRY(co_return, co_await backup::import_stream(transport, input, spec, {"operator"}));
-  co_return Status();
 }
 
 Task<Result<std::vector<std::uint64_t>>> read_cells(block::DiskClient& disk) {
@@ -106,15 +89,6 @@ Task<> RestoredDisk::run_clients() {
   for (const Reading& reading : readings_) check_reading(reading);
 }
 
-Task<std::optional<Status>> RestoredDisk::run_or_kill(Task<Status> command) {
-  const Instant start_time = get_time();
-  const Duration timeout = random_.draw_chance(0.25) ? random_.draw_duration(1us, last_command_duration_) : 5min;
-  const std::optional<Status> status = co_await await_with_timeout(std::move(command), timeout);
-  if (status && *status) last_command_duration_ = get_time() - start_time;
-  if (!status) report_.increment_counter("restores.killed_commands");
-  co_return status;
-}
-
 // The success of a repetition fences the client's earlier attempts.
 Task<> RestoredDisk::write_cell(VolumeClient& root) {
   const std::size_t cell = random_.draw_below(kCellCount);
@@ -130,7 +104,8 @@ Task<> RestoredDisk::restore_snapshot(Snapshot source) {
   versions_.push_back({source.content});
   const snapshot::SnapshotPath path{kDiskName, source.info.name};
   for (;; co_await sleep_for(kRetryDelay)) {
-    const auto status = co_await run_or_kill(snapshot::restore_snapshot(caller_->get_transport(), path));
+    const auto status =
+        co_await run_or_kill(snapshot::restore_snapshot(caller_->get_transport(), path), kCounterPrefix);
     if (status && *status) break;
   }
   ++acknowledged_version_;
@@ -150,7 +125,8 @@ Task<> RestoredDisk::import_increment(VolumeClient& root, Snapshot base) {
                                     .size_bytes = kCellCount * kCellSize};
   versions_.push_back({content});
   const std::optional<Status> status = co_await run_or_kill(
-      import_file(caller_->get_transport(), encode_increment(header, base.content, content), kDiskName));
+      import_file(caller_->get_transport(), encode_increment(header, base.content, content), kDiskName),
+      kCounterPrefix);
   const snapshot::Catalog catalog = co_await wait_for_settled_catalog(root);
   const auto imported = std::ranges::find(catalog.snapshots, id, &snapshot::SnapshotInfo::id);
   const bool is_imported = imported != catalog.snapshots.end();
@@ -165,11 +141,12 @@ Task<> RestoredDisk::import_increment(VolumeClient& root, Snapshot base) {
 }
 
 Task<> RestoredDisk::import_copy(Client& client, Snapshot source) {
-  UniqueDescriptor file = create_stream_file();
   const snapshot::SnapshotPath path{kDiskName, source.info.name};
-  if (!co_await backup::export_snapshot(client, path, "", file.get(), ignore_progress)) co_return;
+  Result<UniqueDescriptor> file = co_await export_file(client, path);
+  if (!file) co_return;
   const std::string name = fmt::format("{}-copy{}", kDiskName, ++copy_count_);
-  const auto status = co_await run_or_kill(import_file(caller_->get_transport(), std::move(file), name));
+  const auto status =
+      co_await run_or_kill(import_file(caller_->get_transport(), std::move(*file), name), kCounterPrefix);
   if (!status || !*status) co_return;
   co_await compare_disk(client, name, source.content);
   report_.increment_counter("restores.full_imports");

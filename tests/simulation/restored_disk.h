@@ -1,7 +1,6 @@
 #pragma once
 
 #include "client/block_client.h"
-#include "io/descriptor.h"
 #include "simulation/modelled_volume.h"
 
 namespace fhv::simulation {
@@ -42,8 +41,6 @@ class RestoredDisk final : public ModelledVolume {
   Task<> import_copy(Client& client, Snapshot source);
   Task<> replace_open_disk(std::shared_ptr<VolumeClient> root, Snapshot source);
   Task<> check_leases();
-  // Yields nothing if it has killed `command`.
-  Task<std::optional<Status>> run_or_kill(Task<Status> command);
   Task<> compare_disk(Client& client, std::string name, Content expected);
   void check_reading(const Reading& reading);
 
@@ -53,7 +50,6 @@ class RestoredDisk final : public ModelledVolume {
   std::vector<Reading> readings_;
   std::uint64_t last_value_ = 0;
   std::size_t copy_count_ = 0;
-  Duration last_command_duration_ = 100ms;
 };
 
 }  // namespace fhv::simulation

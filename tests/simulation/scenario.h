@@ -52,7 +52,15 @@ enum class OperatorAction : std::uint8_t {
 inline constexpr std::size_t kOperatorActionCount = std::to_underlying(OperatorAction::erase) + 1;
 
 // The subclasses of ModelledVolume.
-enum class ModelledKind : std::uint8_t { none, sharded_tree, restored_disk, shared_tree, restored_bucket };
+enum class ModelledKind : std::uint8_t {
+  none,
+  sharded_tree,
+  restored_disk,
+  shared_tree,
+  restored_bucket,
+  backed_up_bucket,
+  backed_up_tree
+};
 
 // Marks the initiators that send each verb once.
 inline constexpr std::string_view kUniqueInitiatorPrefix = "action";

@@ -5,6 +5,7 @@
 #include "gateway/s3/multi_range_commands.h"
 #include "gateway/s3/shard_sweep.h"
 #include "gateway/s3/transfer.h"
+#include "volume/bucket/records.h"
 
 namespace fhv::simulation {
 namespace {
@@ -13,6 +14,7 @@ using Type = RegisterOperation::Type;
 using BlobSet = std::set<std::pair<std::uint32_t, bucket::ShardBlobId>>;
 
 constexpr std::size_t kLargeObjectSize = bucket::kMaxRootOnlySize + kShardSizeUnit;
+constexpr std::size_t kUploadPartCount = 2;
 constexpr std::uint32_t kMaxRequestedShardCount = 5;
 constexpr Duration kReclamationTimeout = 3h;
 constexpr Duration kSettlingTime = 1min;
@@ -67,7 +69,7 @@ Task<s3::S3Result<std::uint64_t>> list_object(s3::BucketHandle& handle, std::str
 }
 
 Task<s3::S3Status> upload_parts(s3::BucketHandle& handle, bucket::CompleteUpload& completion, Bytes content) {
-  const std::array parts{content.slice(0, kSectorSize), content.slice(kSectorSize)};
+  const std::array<Bytes, kUploadPartCount> parts{content.slice(0, kSectorSize), content.slice(kSectorSize)};
   for (std::uint32_t index = 0; index < parts.size(); ++index) {
     s3::ContentWriter writer(handle);
     BytesSource source(parts[index]);
@@ -172,7 +174,7 @@ Task<Status> settle_ranges(VolumeClient& root) {
   co_return Status();
 }
 
-Task<Status> check_ranges(Transport& transport, VolumeClient& root, Report& report) {
+Task<Status> check_ranges(Transport& transport, VolumeClient& root, bool has_versions, Report& report) {
   FHV_TRY_VALUE(co_return, violation, co_await find_bounds_violation(transport, root.get_configuration()));
   if (!violation.empty()) co_return make_error(ErrorCode::corrupt, "{}", violation);
   bucket::BucketInfo expected;
@@ -188,6 +190,7 @@ Task<Status> check_ranges(Transport& transport, VolumeClient& root, Report& repo
     co_return Status();
   };
   FHV_TRY(co_return, co_await bucket::visit_ranges(root, add_objects));
+  if (has_versions) co_return Status();
   FHV_TRY_VALUE(co_return, own, co_await bucket::run_operation(root, bucket::GetBucket{}));
   FHV_TRY_VALUE(co_return, totals, co_await bucket::add_range_totals(root, own));
   if (totals.object_count == expected.object_count && totals.used_bytes == expected.used_bytes) co_return Status();
@@ -212,7 +215,17 @@ Task<Result<std::size_t>> count_parts(VolumeClient& root) {
   co_return part_count;
 }
 
-Task<Status> compare_blobs(Transport& transport, VolumeId root_id, bool has_lost_writes, Report& report) {
+// Reads the owner's store, since no command shows whether a range's reclaim_delay_ms is that of an existing blob.
+bool has_expiring_blob(SimulatedCluster& cluster, const Configuration& range) {
+  const auto& entries = cluster.get_host(range.owner.name).get_image().get_copy(range.volume).content.get_entries();
+  const std::string table = bucket::make_key(bucket::Table::expirations);
+  return std::any_of(entries.lower_bound(make_key_address(table)),
+                     entries.lower_bound(make_key_address(bucket::get_prefix_end(table))),
+                     [](const auto& entry) { return !is_tombstone(entry.second.change.operation); });
+}
+
+Task<Status> compare_blobs(SimulatedCluster& cluster, Transport& transport, VolumeId root_id,
+                           std::size_t max_blob_count, bool has_lost_writes, Report& report) {
   const std::unique_ptr<Client> client = create_client(transport, {60s});
   S3Process process(transport, *client);
   FHV_TRY_VALUE(co_return, root, co_await client->open_volume_by_id(root_id));
@@ -223,27 +236,32 @@ Task<Status> compare_blobs(Transport& transport, VolumeId root_id, bool has_lost
     FHV_TRY_VALUE(co_return, freed_count, co_await s3::sweep_data_shards(*root, /*batch_size=*/3));
     if (freed_count > 0) report.increment_counter("sweeps.after_loss", freed_count);
   }
-  co_await process.reclaim_space(root);
+  co_await process.reclaim_space(cluster, root);
   BlobSet expected;
   const bucket::RangeVisitor add_locations = [&](std::uint32_t, VolumeClient& range) {
     return add_blobs(range, /*lists_pinned=*/false, expected);
   };
   FHV_TRY(co_return, co_await bucket::visit_ranges(*root, add_locations));
+  // The listings omit noncurrent versions.
+  FHV_TRY_VALUE(co_return, named, co_await bucket::run_operation(*root, bucket::GetSettings{}));
+  const bool has_versions = std::ranges::count(named.settings, bucket::kVersioningSetting, &bucket::Setting::name) != 0;
   if (has_range_shards(root->get_configuration().properties))
-    FHV_TRY(co_return, co_await check_ranges(transport, *root, report));
+    FHV_TRY(co_return, co_await check_ranges(transport, *root, has_versions, report));
   FHV_TRY_VALUE(co_return, stored, co_await list_stored_blobs(*root));
   // A postponed split can have pinned further blobs meanwhile.
   const auto is_lost = [&](const auto& blob) { return !initially_stored.contains(blob) && !stored.contains(blob); };
   if (has_lost_writes) std::erase_if(expected, is_lost);
   if (!stored.empty()) report.increment_counter("compared_shard_blobs", stored.size());
   FHV_TRY_VALUE(co_return, part_count, co_await count_parts(*root));
-  if (stored == expected && (has_lost_writes || stored.size() <= part_count)) co_return Status();
+  if (stored == expected && (has_lost_writes || has_versions || stored.size() <= std::min(part_count, max_blob_count)))
+    co_return Status();
   for (const auto& [shard, id] : stored) {
     log_message(LogLevel::info, "shard {} holds the {} blob {:x}/{}", shard,
                 expected.contains({shard, id}) ? "referenced" : "unreferenced", id.generation, id.sequence);
   }
-  co_return make_error(ErrorCode::corrupt, "the shards hold {} blobs, and the root refers to {} for {} parts",
-                       stored.size(), expected.size(), part_count);
+  co_return make_error(ErrorCode::corrupt,
+                       "the shards hold {} blobs, and the root refers to {} for {} of at most {} parts", stored.size(),
+                       expected.size(), part_count, max_blob_count);
 }
 
 Task<> store_status(Task<Status> task, std::optional<Status>& status) { status = co_await task; }
@@ -305,14 +323,16 @@ Task<Result<std::vector<std::uint64_t>>> S3Process::access_object(VolumeClient& 
   }
 }
 
-Task<> S3Process::reclaim_space(std::shared_ptr<VolumeClient> root) {
+Task<> S3Process::reclaim_space(SimulatedCluster& cluster, std::shared_ptr<VolumeClient> root) {
   bool has_work = true;
   // NOLINTNEXTLINE(*-capturing-lambda-coroutines): the closure outlives its tasks.
   const bucket::RangeVisitor check_range = [&](std::uint32_t, VolumeClient& range) -> Task<Status> {
     FHV_TRY_VALUE(co_return, state, co_await bucket::execute_operation(range, bucket::GetBucket{}));
-    // The delay can still be that of an upload which has ended. One that has not would show in the totals.
-    if (state.reclaim_delay_ms.value_or(UINT64_MAX) > bucket::kUploadIdleMs / 2 && !state.has_releases)
-      co_return Status();
+    // Only a bucket that splits gets uploads. The delay of one that has ended remains, and exceeds the timeout.
+    const bool is_delay_outdated = may_split(root->get_configuration().properties) &&
+                                   state.reclaim_delay_ms > bucket::kUploadIdleMs / 2 &&
+                                   !has_expiring_blob(cluster, range.get_configuration());
+    if ((!state.reclaim_delay_ms || is_delay_outdated) && !state.has_releases) co_return Status();
     has_work = true;
     state_->gateway.reclaimer.observe_result({root, &range}, state);
     co_return Status();
@@ -339,12 +359,17 @@ Task<> sweep_bucket(Transport& transport, VolumeId root_id, Report& report) {
     report.increment_counter("sweeps.during_faults");
 }
 
-void check_shard_blobs(SimulatedCluster& cluster, const Configuration& root, bool has_lost_writes, Report& report) {
+void check_shard_blobs(SimulatedCluster& cluster, const Scenario& scenario, const Configuration& root,
+                       bool has_lost_writes, Report& report) {
   if (!is_sharded_bucket(root.properties) || has_parent(root.properties) || root.is_deleted) return;
   log_message(LogLevel::info, "PHASE reclamation in {}", format_configuration(root));
   const std::unique_ptr<SimulatedCaller> caller = cluster.create_caller("op");
   std::optional<Status> status;
-  caller->spawn(store_status(compare_blobs(caller->get_transport(), root.volume, has_lost_writes, report), status));
+  const std::size_t object_count =
+      scenario.cell_count + (scenario.modelled_kind == ModelledKind::none ? 0 : kModelledObjectCount);
+  const std::size_t max_blob_count = object_count * (may_split(root.properties) ? kUploadPartCount : 1);
+  caller->spawn(store_status(
+      compare_blobs(cluster, caller->get_transport(), root.volume, max_blob_count, has_lost_writes, report), status));
   cluster.simulator.run_until([&] { return status.has_value(); }, kReclamationTimeout);
   if (status && *status) return;
   report.record_violation("shard blobs differ from the root's: {}: {}", format_configuration(root),

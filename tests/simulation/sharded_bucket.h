@@ -19,6 +19,8 @@ inline bool is_sharded_bucket(const VolumeProperties& properties) {
 }
 
 inline constexpr std::uint64_t kSplittingShardSize = 4 * kShardSizeUnit;
+// The keys that a ModelledVolume can use in its bucket, beside those of the Workload.
+inline constexpr std::size_t kModelledObjectCount = 10;
 
 inline bool may_split(const VolumeProperties& root) {
   return root.kind == VolumeKind::bucket && root.shard_size == kSplittingShardSize;
@@ -33,7 +35,7 @@ class S3Process {
   // As access_cells, for the object `request.first_cell`.
   Task<Result<std::vector<std::uint64_t>>> access_object(VolumeClient& root, CellRequest request);
   // Yields once no range has an expiring blob or a release.
-  Task<> reclaim_space(std::shared_ptr<VolumeClient> root);
+  Task<> reclaim_space(SimulatedCluster& cluster, std::shared_ptr<VolumeClient> root);
 
  private:
   struct State;
@@ -46,8 +48,10 @@ Task<> grow_bucket(Transport& transport, Configuration root, Report& report);
 Task<> sweep_bucket(Transport& transport, VolumeId root_id, Report& report);
 
 // R31: the bounds of the ranges are disjoint and cover all keys, and the totals are those of the listed objects.
-// R23: after reclamation, the data shards hold exactly the blobs that the ranges refer to, at most one per part. With
-// `has_lost_writes`, a sweep runs first, and the blobs that the shards lacked before it may be missing.
-void check_shard_blobs(SimulatedCluster& cluster, const Configuration& root, bool has_lost_writes, Report& report);
+// R23: after reclamation, the data shards hold exactly the blobs that the ranges refer to, at most one per part and per
+// part that the workload can have stored. With `has_lost_writes`, a sweep runs first, and the blobs that the shards
+// lacked before it may be missing.
+void check_shard_blobs(SimulatedCluster& cluster, const Scenario& scenario, const Configuration& root,
+                       bool has_lost_writes, Report& report);
 
 }  // namespace fhv::simulation

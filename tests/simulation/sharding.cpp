@@ -34,17 +34,19 @@ Task<> grow_disk(Transport& transport, VolumeProperties properties, Report& repo
     report.record_violation("growth lost: {}", format_configuration(status->configuration));
 }
 
-void check_shard_map(const std::map<VolumeId, VolumeHistory>& volumes, const Configuration& changed, Report& report) {
+void check_shard_map(Oracle& oracle, const Configuration& changed, Report& report) {
+  const std::map<VolumeId, VolumeHistory>& volumes = oracle.get_volumes();
   const auto root = volumes.find(get_root_id(changed));
   if (root == volumes.end() || !root->second.is_live()) return;
   const VolumeProperties& properties = root->second.get_latest().properties;
   for (std::uint32_t index = 1; index < count_shards(properties); ++index) {
     const auto shard = volumes.find(get_shard_id(root->first, properties, index));
     if (shard != volumes.end() && shard->second.is_live()) continue;
-    // Two members that are retired while they run can have cancelled a claim, which the third then activates (R21).
-    if (shard != volumes.end() && shard->second.is_unobserved &&
-        (!shard->second.get_latest().is_deleted || shard->second.get_latest().generation == 1))
-      continue;
+    if (shard != volumes.end() && shard->second.is_unobserved) {
+      const Configuration& latest = shard->second.get_latest();
+      // Two members that are retired while they run can have cancelled a claim, which the third then activates (R21).
+      if (!latest.is_deleted || (latest.generation == 1 && oracle.is_live_outside_exempt_pair(shard->first))) continue;
+    }
     report.record_violation("adopted shard is not live: {} of {}", index,
                             format_configuration(root->second.get_latest()));
   }

@@ -19,7 +19,7 @@ inline bool may_have_shards(const VolumeProperties& properties) {
 Task<> grow_disk(Transport& transport, VolumeProperties properties, Report& report);
 
 // R22: every shard in the map of a live root is live. Call it when `changed` has become the latest of its volume.
-void check_shard_map(const std::map<VolumeId, VolumeHistory>& volumes, const Configuration& changed, Report& report);
+void check_shard_map(Oracle& oracle, const Configuration& changed, Report& report);
 
 // True for a live shard that its root has not adopted, or no longer lists.
 bool is_unadopted_shard(const std::map<VolumeId, VolumeHistory>& volumes, const VolumeHistory& history);

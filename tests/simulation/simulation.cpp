@@ -2,6 +2,8 @@
 
 #include "base/metrics.h"
 #include "fleet/volumes.h"
+#include "simulation/backed_up_bucket.h"
+#include "simulation/backed_up_tree.h"
 #include "simulation/call_checker.h"
 #include "simulation/convergence.h"
 #include "simulation/drains.h"
@@ -14,6 +16,7 @@
 #include "simulation/sharded_tree.h"
 #include "simulation/sharding.h"
 #include "simulation/shared_tree.h"
+#include "simulation/space_faults.h"
 
 namespace fhv::simulation {
 namespace {
@@ -26,10 +29,13 @@ struct ModelledFleet {
   ModelledKind kind = ModelledKind::none;
   const char* counter_prefix = nullptr;
 };
-constexpr auto kModelledFleets = std::to_array<ModelledFleet>({{3, ModelledKind::sharded_tree, "trees"},
-                                                               {5, ModelledKind::restored_disk, "restores"},
-                                                               {7, ModelledKind::shared_tree, "sessions"},
-                                                               {9, ModelledKind::restored_bucket, "bucket_snapshots"}});
+constexpr auto kModelledFleets =
+    std::to_array<ModelledFleet>({{3, ModelledKind::sharded_tree, "trees"},
+                                  {5, ModelledKind::restored_disk, "restores"},
+                                  {7, ModelledKind::shared_tree, "sessions"},
+                                  {9, ModelledKind::restored_bucket, "bucket_snapshots"},
+                                  {11, ModelledKind::backed_up_bucket, BackedUpBucket::kCounterPrefix},
+                                  {13, ModelledKind::backed_up_tree, BackedUpTree::kCounterPrefix}});
 
 std::unique_ptr<ModelledVolume> create_modelled_volume(SimulatedCluster& cluster, const Scenario& scenario,
                                                        Oracle& oracle, Report& report) {
@@ -42,6 +48,10 @@ std::unique_ptr<ModelledVolume> create_modelled_volume(SimulatedCluster& cluster
       return std::make_unique<SharedTree>(cluster, scenario, report);
     case ModelledKind::restored_bucket:
       return std::make_unique<RestoredBucket>(cluster, scenario, report);
+    case ModelledKind::backed_up_bucket:
+      return std::make_unique<BackedUpBucket>(cluster, scenario, report);
+    case ModelledKind::backed_up_tree:
+      return std::make_unique<BackedUpTree>(cluster, scenario, report);
     case ModelledKind::none:
       break;
   }
@@ -134,6 +144,7 @@ Report run_simulation(std::uint64_t seed) {
   Report report;
   if (seed % 8 == 0) run_name_faults(seed, 14, report);
   if (seed % 32 == 4) run_name_faults(seed, 48, report);  // Creators then query only a sample of the nodes.
+  if (seed % 16 == 2) run_space_faults(seed, report);
   if (!report.violation.empty()) return report;
   run_scenario(scenario, report);
   if (report.violation.empty() && seed % kDrainSeedStep == 1) {
@@ -145,7 +156,8 @@ Report run_simulation(std::uint64_t seed) {
     scenario = draw_scenario(seed);
     if (seed / kModelledSeedStep % 4 == 0) enable_drains(scenario, seed);
     enable_modelled_volume(scenario, fleet.kind);
-    if (fleet.kind == ModelledKind::restored_bucket) scale_links_to_large_objects(scenario);
+    if (fleet.kind == ModelledKind::restored_bucket || fleet.kind == ModelledKind::backed_up_bucket)
+      scale_links_to_large_objects(scenario);
     run_further_fleet(scenario, fleet.counter_prefix, report);
   }
   return report;

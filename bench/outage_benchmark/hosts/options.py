@@ -4,8 +4,9 @@ import argparse
 from collections.abc import Callable
 from pathlib import Path
 
-from drain_benchmark.options import REPOSITORY, parse_count, parse_duration, parse_size
-from outage_benchmark.hosts import report, steps
+from drain_benchmark.options import REPOSITORY, parse_count, parse_duration, parse_link_rate, parse_size
+from outage_benchmark.fleet import DRAINED_RACK
+from outage_benchmark.hosts import report, steps, timeline
 from outage_benchmark.options import MIN_RACK_COUNT
 
 
@@ -47,7 +48,14 @@ def parse_arguments(words: list[str]) -> argparse.Namespace:
     add_step("orchestrator", steps.start_orchestrator)
     add_step("tenants", steps.run_tenants)("host")
     add_step("scan", steps.scan_fleet)("phase", choices=report.SCAN_PHASES)
-    add_step("drain", steps.drain_rack)
+    add = add_step("drain", steps.drain_rack)
+    add("--rack", default=DRAINED_RACK, help="the step 'report' needs the default")
+    add("--window", type=parse_duration, default="10s", help="the time before the drain that shows the tenants' load")
+    add_step("monitor", timeline.record_samples)("interface", help="the network interface of the fleet's traffic")
+    add_step("collect", timeline.collect_machine)("host", help="any other name on a machine without nodes")
+    add = add_step("timeline", timeline.print_timeline)
+    add("--rack", default=DRAINED_RACK)
+    add("--link-rate", type=parse_link_rate, required=True, help="what each host can receive, such as 1gbit")
     add = add_step("report", report.print_report)
     add("--fault-time", type=float, required=True, help="when the failed rack went silent, in Unix seconds")
     add("--return-time", type=float, required=True, help="when its nodes were started again")
@@ -58,4 +66,6 @@ def parse_arguments(words: list[str]) -> argparse.Namespace:
         parser.error(f"--racks {arguments.racks} is not between {MIN_RACK_COUNT} and the {len(arguments.hosts)} hosts")
     if "part" in arguments and not 0 <= arguments.part < arguments.parts:
         parser.error(f"--part {arguments.part} is not between 0 and {arguments.parts - 1}")
+    if "link_rate" in arguments and arguments.link_rate is None:
+        parser.error("--link-rate none gives no roofline: pass the measured rate")
     return arguments

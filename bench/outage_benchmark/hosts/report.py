@@ -2,24 +2,16 @@
 
 import argparse
 import json
-import lzma
 from collections.abc import Collection
-from pathlib import Path
 
-from drain_benchmark.cluster import BenchmarkError, Document
+from drain_benchmark.cluster import Document
 from drain_benchmark.report import summarize_values
 from outage_benchmark.fleet import COPY_ROLES, DRAINED_RACK, FAILED_RACK, ROLES, select_names
 from outage_benchmark.hosts.plan import Plan, read_plan
+from outage_benchmark.hosts.results import read_results
 from outage_benchmark.run import MAX_VIOLATION_COUNT
 
 SCAN_PHASES = ("before", "after", "erased")
-
-
-def read_results(directory: Path, name_pattern: str, expected_count: int) -> list[Document]:
-    paths = list(directory.rglob(f"{name_pattern}.json.xz"))
-    if len(paths) != expected_count:
-        raise BenchmarkError(f"{directory} has {len(paths)} files {name_pattern}.json.xz, expected {expected_count}")
-    return [json.loads(lzma.decompress(path.read_bytes())) for path in paths]
 
 
 def list_unrelated_names(plan: Plan, entries: dict[str, Document]) -> set[str]:
@@ -31,7 +23,7 @@ def print_report(arguments: argparse.Namespace) -> int:
     """Prints the result as JSON. --output-directory must contain those of all machines, at any depth."""
     plan, directory = read_plan(arguments.cluster), arguments.output_directory
     scans = {phase: read_results(directory, f"scan-{phase}", 1)[0] for phase in SCAN_PHASES}
-    drain = read_results(directory, "drain", 1)[0]
+    drain = read_results(directory, f"drain-{DRAINED_RACK}", 1)[0]
     tenants = read_results(directory, "tenants-*", len(plan.list_tenant_hosts()))
     requests = {name: samples for tenant in tenants for name, samples in tenant["requests"].items()}
     drained_nodes, failed_nodes = plan.list_rack_nodes(DRAINED_RACK), plan.list_rack_nodes(FAILED_RACK)

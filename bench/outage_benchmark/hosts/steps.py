@@ -1,9 +1,9 @@
 """The steps that act on the fleet. Each returns the exit status."""
 
 import argparse
+import collections
 import dataclasses
 import json
-import lzma
 import signal
 import socket
 import threading
@@ -13,11 +13,12 @@ from drain_benchmark.cluster import BenchmarkError, Document, LocalCluster, rais
 from drain_benchmark.options import LoadOptions
 from drain_benchmark.population import DISK_SIZE, create_access_keys
 from drain_benchmark.tenants import Tenants
-from outage_benchmark.fleet import DRAINED_RACK, ROLES, is_balancer_move
+from outage_benchmark.fleet import ROLES, is_balancer_move
 from outage_benchmark.hosts.plan import Plan, read_plan, write_plan
-from outage_benchmark.hosts.report import list_unrelated_names, read_results
+from outage_benchmark.hosts.report import list_unrelated_names
+from outage_benchmark.hosts.results import read_results, write_result
 
-MAX_LOAD_SECONDS = 1800
+MAX_LOAD_SECONDS = 3600
 
 
 def open_machine(arguments: argparse.Namespace, generator_count: int = 1) -> LocalCluster[LoadOptions]:
@@ -28,11 +29,6 @@ def open_machine(arguments: argparse.Namespace, generator_count: int = 1) -> Loc
     cluster = LocalCluster(options, arguments.output_directory)
     cluster.environment["FHV_CLUSTER"] = str(arguments.cluster)
     return cluster
-
-
-def write_result(arguments: argparse.Namespace, name: str, result: Document) -> None:
-    with lzma.open(arguments.output_directory / f"{name}.json.xz", "wt", preset=1) as file:
-        file.write(json.dumps(result, separators=(",", ":")))
 
 
 def initialize_cluster(arguments: argparse.Namespace) -> int:
@@ -138,8 +134,21 @@ def scan_fleet(arguments: argparse.Namespace) -> int:
 
 
 def drain_rack(arguments: argparse.Namespace) -> int:
-    """Drains rack r0, and records when that began and ended."""
+    """Drains a rack after --window. Records its bytes, the other transfers before, and the start and the end."""
+    cluster = open_machine(arguments)
+    earlier_time, earlier_nodes = time.time(), cluster.list_nodes()
+    time.sleep(arguments.window)
+    later_time, nodes = time.time(), cluster.list_nodes()
+    rack_bytes = sum(node.get("allocated_bytes") or 0 for node in nodes.values() if node["rack"] == arguments.rack)
+    transfer_rates: dict[str, float] = collections.defaultdict(float)
+    for name, node in nodes.items():
+        if node["reachable"] and earlier_nodes[name]["reachable"]:
+            byte_count = max(0, node["transfer_bytes_received"] - earlier_nodes[name]["transfer_bytes_received"])
+            transfer_rates[node["host"]] += byte_count / (later_time - earlier_time)
     start_time = time.time()
-    status = open_machine(arguments).spawn_command("drain", "drain", "--rack", DRAINED_RACK).wait(arguments.timeout)
-    write_result(arguments, "drain", {"start_time": start_time, "end_time": time.time(), "status": status})
+    name = f"drain-{arguments.rack}"
+    status = cluster.spawn_command(name, "drain", "--rack", arguments.rack).wait(arguments.timeout)
+    write_result(arguments, name, {"start_time": start_time, "end_time": time.time(), "status": status,
+                                   "rack_bytes": rack_bytes, "window": arguments.window,
+                                   "transfer_rates": transfer_rates})
     return status

@@ -74,7 +74,7 @@ class Controller:
         clone_snapshot_id = f"{source.volume.id}@{CLONE_SNAPSHOT_PREFIX}{name}"
         volume = self.fhv.find_volume(name) or self.create_absent_volume(name, request, options, clone_snapshot_id)
         if source.HasField("volume") and is_snapshot_id(clone_snapshot_id):
-            self.fhv.run_command("snapshot", "delete", clone_snapshot_id, ignored_status=StatusCode.NOT_FOUND)
+            self.remove_snapshot(clone_snapshot_id)
         required, limit = request.capacity_range.required_bytes, request.capacity_range.limit_bytes
         if volume["kind"] != kind or not required <= volume["size"] <= (limit or volume["size"]):
             raise CsiError(StatusCode.ALREADY_EXISTS,
@@ -103,7 +103,7 @@ class Controller:
             if error.code in (StatusCode.ALREADY_EXISTS, StatusCode.FAILED_PRECONDITION):
                 raise CsiError(StatusCode.ABORTED, f"an earlier creation may be in progress: {error}") from None
             if source.HasField("volume") and error.code != StatusCode.UNAVAILABLE:
-                self.fhv.run_command("snapshot", "delete", clone_snapshot_id)
+                self.remove_snapshot(clone_snapshot_id)
             raise
         return self.fhv.get_volume(name)
 
@@ -116,6 +116,13 @@ class Controller:
             if snapshot["name"] == name:
                 return snapshot
         raise CsiError(StatusCode.NOT_FOUND, f"snapshot {snapshot_id!r} does not exist")
+
+    def remove_snapshot(self, snapshot_id: str) -> None:
+        """A clone that a power loss has interrupted stays recorded as a reader, so the driver's own snapshots are
+        deleted with --force. Kubernetes deletes no snapshot from which it is still creating a volume."""
+        is_own = snapshot_id.partition("@")[2].removeprefix(CLONE_SNAPSHOT_PREFIX).startswith(NAME_PREFIX)
+        self.fhv.run_command("snapshot", "delete", snapshot_id, *(["--force"] if is_own else []),
+                             ignored_status=StatusCode.NOT_FOUND)
 
     def delete_volume(self, request: Message) -> Reply:
         if self.fhv.find_volume(request.volume_id):
@@ -175,7 +182,7 @@ class Controller:
 
     def delete_snapshot(self, request: Message) -> Reply:
         if is_snapshot_id(request.snapshot_id):
-            self.fhv.run_command("snapshot", "delete", request.snapshot_id, ignored_status=StatusCode.NOT_FOUND)
+            self.remove_snapshot(request.snapshot_id)
             self.recent_snapshot_sources.pop(request.snapshot_id.partition("@")[2], None)
         return {}
 

@@ -21,3 +21,5 @@ from idle shards, which never end.
 second, exceeds its limit until the next round, and loses the share of a shard that is down.
 
 **Test:** `LimitedDisk`, and `test_shards_that_are_cut_off_share_the_bandwidth_limit`.
+
+**Open:** On a loaded machine, that test failed in three of five runs, two of them with 1.33 and 1.34 times the limit where it allows 1.3. Release 0.4.0 has 1.73. The cause of the rest was not traced.

@@ -20,4 +20,4 @@ change within 15 s. Not tried: comparing other calls than WRITE with the tree.
 
 **Cost:** See [the decision](../../decisions/nfs-refusals.md).
 
-**Test:** `test_late_resends_that_meet_a_detached_tree_run_once` in `tests/integration/test_nfs_resends.py`.
+**Test:** `test_discarded_resend_of_a_replaced_write_gets_its_first_reply` in `tests/integration/test_nfs_resends.py`.

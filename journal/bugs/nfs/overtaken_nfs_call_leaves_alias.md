@@ -15,4 +15,4 @@ The resend then runs. The next REMOVE of that name gets `NFS3ERR_IO`, without ef
 
 **Cost:** See [the decision](../../decisions/nfs-refusals.md).
 
-**Test:** `test_late_resends_that_meet_a_detached_tree_run_once` in `tests/integration/test_nfs_resends.py`.
+**Test:** `test_call_that_its_resend_overtakes_does_not_fail_an_equal_new_call` in `tests/integration/test_nfs_resends.py`.

@@ -42,19 +42,22 @@ std::uint64_t get_queue_size(std::uint64_t bits_per_second) {
   return std::clamp(25 * get_bytes_per_millisecond(bits_per_second), 16 * kFrameSize, kGiB);
 }
 
-// The bucket holds 2 ms of tokens, which covers timer latency.
+// The bucket holds 2 ms of tokens, which covers timer latency. A FIFO replaces the previous qdisc first: a tbf that is
+// changed in place keeps its queue, which a packet larger than the new bucket then blocks permanently.
 std::string format_queue_command(const std::string& device, std::uint64_t bits_per_second) {
   const std::uint64_t millisecond = get_bytes_per_millisecond(bits_per_second);
-  return fmt::format("qdisc replace dev {} root handle 1: tbf rate {}bit burst {} limit {}\n", device, bits_per_second,
-                     std::clamp(2 * millisecond, 3 * kFrameSize, kGiB), get_queue_size(bits_per_second));
+  return fmt::format(
+      "qdisc replace dev {0} root handle 9: pfifo\n"
+      "qdisc replace dev {0} root handle 1: tbf rate {1}bit burst {2} limit {3}\n",
+      device, bits_per_second, std::clamp(2 * millisecond, 3 * kFrameSize, kGiB), get_queue_size(bits_per_second));
 }
 
 // Behind the bucket, transfers (DSCP CS1) have a queue of their own, with an eighth of the weight of all other traffic.
-// The classes limit no rate. An htb qdisc cannot be replaced in place, so a FIFO replaces the previous tree first.
+// The classes limit no rate.
 std::string format_host_queue_commands(std::uint64_t bits_per_second) {
   constexpr std::string_view kClassLimits = "htb rate 1tbit burst 100m cburst 100m";
   const std::uint64_t quantum = get_offload_size(bits_per_second);
-  return "qdisc replace dev eth0 root handle 9: pfifo\n" + format_queue_command("eth0", bits_per_second) +
+  return format_queue_command("eth0", bits_per_second) +
          fmt::format(
              "qdisc add dev eth0 parent 1:1 handle 2: htb default 1\n"
              "class add dev eth0 parent 2: classid 2:1 {0} quantum {1}\n"

@@ -34,8 +34,9 @@ class MountSession {
   template <typename Request>
   Task<FileResult<typename Request::Reply>> execute_in_epoch(std::uint64_t epoch, Caller caller, Request command,
                                                              Bytes payload = {}, bool awaits_outcome = false) {
-    constexpr bool kChangesGrant =
-        std::is_same_v<Request, AcquireCapability> || std::is_same_v<Request, ReleaseCapabilities>;
+    constexpr bool kChangesGrant = std::is_same_v<Request, AcquireCapability> ||
+                                   std::is_same_v<Request, AcquireLookupGrant> ||
+                                   std::is_same_v<Request, ReleaseCapabilities>;
     constexpr bool kMayRelyOnLocks = (Request::kIsMutation && !kChangesGrant) || std::is_same_v<Request, Read>;
     if (const FileResult<void> opened = co_await ensure_open(); !opened) co_return std::unexpected(opened.error());
     if (epoch != grant_epoch_) co_return std::unexpected(kSessionFenced);

@@ -1,5 +1,7 @@
 #include "gateway/map/device_server.h"
 
+#include <linux/sockios.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 
 #include <array>
@@ -15,6 +17,7 @@ namespace {
 constexpr Duration kMinReconnectTimeout = 5s;
 constexpr Duration kReconnectInterval = 100ms;
 constexpr Duration kGrowthPollInterval = 500ms;
+constexpr Duration kReplyPollInterval = 1ms;
 constexpr int kSocketBufferSize = 4 * kMiB;
 
 struct SocketPair {
@@ -37,6 +40,19 @@ struct Connection {
   UniqueDescriptor kernel_end;
   nbd::Negotiation negotiation;
 };
+
+Task<Error> wait_for_growth(const block::DiskClient& disk) {
+  while (!disk.has_grown()) co_await sleep_for(kGrowthPollInterval);
+  co_return Error{ErrorCode::wrong_state, "the disk has grown"};
+}
+
+// The kernel can replace a closed socket before it has read all of it.
+Task<> wait_until_replies_are_read(const Stream& stream) {
+  const Instant deadline = get_time() + KernelDevice::kResendInterval;
+  int unread_size = 0;
+  while (::ioctl(stream.get_descriptor(), SIOCOUTQ, &unread_size) == 0 && unread_size > 0 && get_time() < deadline)
+    co_await sleep_for(kReplyPollInterval);
+}
 
 class DeviceServer {
  public:
@@ -133,16 +149,15 @@ class DeviceServer {
   }
 
   // Succeeds at NBD_CMD_DISC. Any other end closes the socket, which fences the writes that are in progress (R11).
+  // A growth lets them finish first, since the kernel would resend them although they may have taken effect.
   Task<Status> serve_connection(Connection& connection) {
     BufferedReader reader(*connection.stream);
     TaskScope scope;
-    const Future<Status> outcome =
-        start_task(scope, nbd::run_transmission(context_, *connection.stream, reader, connection.negotiation));
-    scope.spawn([](const block::DiskClient& disk, Future<Status> result) -> Task<> {
-      while (!disk.has_grown()) co_await sleep_for(kGrowthPollInterval);
-      result.set_value(make_error(ErrorCode::wrong_state, "the disk has grown"));
-    }(*connection.negotiation.disk, outcome));
-    co_return co_await outcome;
+    const Future<Error> growth = start_task(scope, wait_for_growth(*connection.negotiation.disk));
+    Status status =
+        co_await nbd::run_transmission(context_, *connection.stream, reader, connection.negotiation, growth);
+    if (!status && growth.is_ready()) co_await wait_until_replies_are_read(*connection.stream);
+    co_return status;
   }
 
   const DeviceServerOptions options_;

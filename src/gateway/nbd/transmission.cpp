@@ -144,7 +144,8 @@ class Transmission {
   ~Transmission() { release_buffer(buffered_bytes_); }
 
   // Returning cancels the requests in progress, which fences those that may still be in the network (R11).
-  Task<Status> serve_requests() {
+  Task<Status> serve_requests(std::optional<Future<Error>> stop_reason) {
+    if (stop_reason) scope_.spawn(stop_after_replies(std::move(*stop_reason)));
     scope_.spawn(run_receiver());
     co_return co_await outcome_;
   }
@@ -152,11 +153,20 @@ class Transmission {
  private:
   Task<> run_receiver() {
     const Status status = co_await receive_requests();
-    if (status) {
-      while (request_count_ > 0) co_await request_finished_.wait();
-      co_await await_backlog(0);
-    }
+    if (status) co_await wait_for_replies();
     outcome_.set_value(status);
+  }
+
+  Task<> stop_after_replies(Future<Error> reason) {
+    Error error = co_await reason;
+    is_stopping_ = true;
+    co_await wait_for_replies();
+    outcome_.set_value(std::unexpected(std::move(error)));
+  }
+
+  Task<> wait_for_replies() {
+    while (request_count_ > 0) co_await request_finished_.wait();
+    co_await await_backlog(0);
   }
 
   // Nothing but the client can end a Unix socket, and one that has no request to resend has no reason to reconnect.
@@ -184,14 +194,14 @@ class Transmission {
                       .cookie = fields.read_integer<std::uint64_t>(),
                       .offset = fields.read_integer<std::uint64_t>(),
                       .length = fields.read_integer<std::uint32_t>()};
-      count_request(request);
+      if (!is_stopping_) count_request(request);  // Otherwise its resend counts.
       if (request.type == CommandType::disconnect) break;
       if (request.type == CommandType::write && request.length > kMaxIoSize) {
         co_return make_error(ErrorCode::invalid_argument, "write length {} exceeds {}", request.length, kMaxIoSize);
       }
 
       const std::size_t buffer_size = get_buffer_size(request);
-      while (!can_buffer(buffer_size)) {
+      while (is_stopping_ || !can_buffer(buffer_size)) {
         // The requests that a reset connection leaves in the socket are not worth serving.
         if (has_socket_event(stream_, POLLHUP)) co_return make_error(ErrorCode::io_error, "the connection was reset");
         co_await context_.buffer_released.wait();
@@ -363,6 +373,7 @@ class Transmission {
   std::size_t request_count_ = 0;
   std::size_t buffered_bytes_ = 0;
 
+  bool is_stopping_ = false;
   bool has_logged_failure_ = false;
   Signal request_finished_;
   Future<Status> outcome_;
@@ -372,9 +383,9 @@ class Transmission {
 }  // namespace
 
 Task<Status> run_transmission(SessionContext& context, Stream& stream, BufferedReader& reader,
-                              const Negotiation& negotiation) {
+                              const Negotiation& negotiation, std::optional<Future<Error>> stop_reason) {
   Transmission transmission(context, stream, reader, negotiation);
-  co_return co_await transmission.serve_requests();
+  co_return co_await transmission.serve_requests(std::move(stop_reason));
 }
 
 }  // namespace fhv::nbd

@@ -187,9 +187,14 @@ Task<S3Result<bool>> BucketHandle::check_root() {
   co_return volume_->get_configuration().volume != id;
 }
 
-Task<S3Status> BucketHandle::locate_key(std::string object_key, Attempts& attempts) {
+Task<S3Status> BucketHandle::locate_key(std::string object_key, std::optional<bucket::SliceHint> hint,
+                                        Attempts& attempts) {
   const std::uint32_t index = get_shard_index(attempts.range->get_configuration().properties);
   attempts.has_copied_settings = false;
+  if (hint && !std::exchange(attempts.has_followed_hint, true)) {
+    gateway_.routers.get_router(volume_).follow_hint(object_key, index, *hint);
+    co_return S3Status();
+  }
   const Status located =
       co_await gateway_.routers.get_router(volume_).locate_key(object_key, index, get_range_deadline(attempts));
   if (located) co_return S3Status();

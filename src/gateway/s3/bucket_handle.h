@@ -66,7 +66,8 @@ class BucketHandle {
       auto result = co_await bucket::execute_operation(*attempts.range, operation, data, key_id, connection,
                                                        attempts.requester.settings_epoch);
       if (result && result->outcome == bucket::Outcome::wrong_range) {
-        FHV_TRY(co_return, co_await locate_key(bucket::find_routing_key(operation).value_or(""), attempts));
+        FHV_TRY(co_return,
+                co_await locate_key(bucket::find_routing_key(operation).value_or(""), result->slice_hint, attempts));
         continue;
       }
       // Only an admitted client may hold up a deletion.
@@ -161,6 +162,7 @@ class BucketHandle {
     bool has_copied_settings = false;
     bool omits_key = false;  // The key volume has admitted this read, and the bucket has no space to learn the key.
     bool has_reclaimed = false;
+    bool has_followed_hint = false;
     int extension_count = 0;
     std::optional<Instant> deadline;
     std::optional<Instant> range_deadline;
@@ -189,7 +191,7 @@ class BucketHandle {
   Task<S3Result<bool>> check_root();
 
   // Each yields success if the command should be sent again.
-  Task<S3Status> locate_key(std::string object_key, Attempts& attempts);
+  Task<S3Status> locate_key(std::string object_key, std::optional<bucket::SliceHint> hint, Attempts& attempts);
   Task<S3Status> wait_for_split(Attempts& attempts);
   Task<S3Status> wait_for_closing(Attempts& attempts);
   Task<S3Status> update_shard_settings(Attempts& attempts);

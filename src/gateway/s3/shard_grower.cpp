@@ -1,6 +1,7 @@
 #include "gateway/s3/shard_grower.h"
 
 #include "base/log.h"
+#include "client/shard_reclaimer.h"
 #include "fleet/volumes.h"
 #include "ownership/shards.h"
 
@@ -8,6 +9,7 @@ namespace fhv::s3 {
 namespace {
 
 constexpr Duration kMaxWait = 5s;
+constexpr Duration kRefreshTimeout = 2s;
 constexpr Duration kRetryDelay = 10s;
 // Each growth adds a group to the root's configuration, so the shard count grows geometrically, by this fraction.
 constexpr std::uint32_t kGrowthDivisor = 8;
@@ -17,7 +19,7 @@ constexpr std::uint32_t kGrowthDivisor = 8;
 void ShardGrower::start_growth(const std::shared_ptr<VolumeClient>& root) {
   const Configuration& configuration = root->get_configuration();
   if (growths_.contains(configuration.volume)) return;
-  growths_.emplace(configuration.volume, Growth{get_time() + kMaxWait, start_task(scope_, add_shards(configuration))});
+  growths_.emplace(configuration.volume, Growth{get_time() + kMaxWait, start_task(scope_, make_room(root))});
   scope_.spawn(remove_growth(configuration.volume));
 }
 
@@ -26,6 +28,14 @@ Task<bool> ShardGrower::wait_for_growth(std::shared_ptr<VolumeClient> root) {
   const Growth growth = growths_.at(root->get_configuration().volume);
   if (!growth.result.is_ready()) co_await growth.result.wait_for(growth.wait_deadline - get_time());
   co_return growth.result.is_ready() && co_await growth.result;
+}
+
+Task<bool> ShardGrower::make_room(std::shared_ptr<VolumeClient> root) {
+  // Another gateway can add shards meanwhile, and those count towards this growth.
+  const Configuration configuration = root->get_configuration();
+  if (is_sharded(configuration.properties) && co_await bucket::refresh_retaining_shards(*root, kRefreshTimeout))
+    co_return true;
+  co_return co_await add_shards(configuration);
 }
 
 Task<bool> ShardGrower::add_shards(Configuration root) {

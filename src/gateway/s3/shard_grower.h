@@ -13,10 +13,12 @@ class ShardGrower {
   ShardGrower(Transport& transport, const bucket::StepObserver& observer)
       : transport_(transport), observer_(observer) {}
 
-  // Adds shards beyond those that `root` now knows, unless that is in progress or has recently failed.
+  // Adds shards beyond those that `root` now knows, unless that is in progress or has recently failed, or a deleted
+  // snapshot has left room.
   void start_growth(const std::shared_ptr<VolumeClient>& root);
-  // The same, and yields true once the shards exist. False means that the caller should not wait for them.
+  // The same, and yields true once the room exists. False means that the caller should not wait for it.
   Task<bool> wait_for_growth(std::shared_ptr<VolumeClient> root);
+  bool is_growing(VolumeId root) const { return growths_.contains(root); }
 
  private:
   struct Growth {
@@ -24,6 +26,7 @@ class ShardGrower {
     Future<bool> result;
   };
 
+  Task<bool> make_room(std::shared_ptr<VolumeClient> root);
   Task<bool> add_shards(Configuration root);
   Task<> remove_growth(VolumeId volume);
 

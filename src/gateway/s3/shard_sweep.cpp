@@ -116,7 +116,7 @@ Task<Result<std::uint64_t>> free_unreferenced_blobs(VolumeClient& root, Candidat
     freed_count += ids.size();
     FHV_TRY_VALUE(co_return, shard, co_await bucket::open_bucket_shard(root, index));
     FHV_TRY(co_return, co_await bucket::free_shard_blobs(*shard, std::move(ids), listed.last_restore));
-    FHV_TRY(co_return, co_await bucket::report_shard_usage(root, *shard));
+    FHV_TRY(co_return, co_await bucket::report_freed_blobs(root, *shard));
   }
   co_return freed_count;
 }

@@ -156,7 +156,7 @@ Task<S3Result<bucket::BlobReply>> ContentWriter::request_blob(bucket::StageBlob 
       shard_size = assigned.reply.shard_size;
     }
     FHV_TRY_VALUE(co_return, staged, co_await bucket_.execute(stage));
-    staged.reply.shard_size = shard_size;
+    if (needs_assignment) staged.reply.shard_size = shard_size;
     if (!staged.reply.needs_assignment) co_return staged.reply;
   }
 }
@@ -200,12 +200,14 @@ Task<S3Result<ContentDigests>> ContentWriter::write_content(ContentSource& sourc
   }
   key_ = stage.key;
   ContentHasher hasher(algorithm);
-  const bool has_data_shards = is_sharded(bucket_.get_volume()->get_configuration().properties);
+  const Configuration& root = bucket_.get_volume()->get_configuration();
+  // A staged put waits for the first data shard, whereas any other would overfill the root meanwhile.
+  const bool uses_data_shards = is_sharded(root.properties) || bucket_.get_gateway().grower.is_growing(root.volume);
   if (stage.upload == 0 && stage.size > kSmallChunkSize && stage.size <= bucket::kChunkSize) {
     stage.is_required = unstaged_slot_.emplace().reserve_chunk() < stage.size;
   }
   if (stage.is_required || stage.upload != 0 ||
-      stage.size > (has_data_shards ? bucket::kMaxRootOnlySize : bucket::kChunkSize)) {
+      stage.size > (uses_data_shards ? bucket::kMaxRootOnlySize : bucket::kChunkSize)) {
     FHV_TRY(co_return, co_await stage_blob(std::move(stage)));
   }
   if (blob_ != 0) {

@@ -186,6 +186,8 @@ class Device {
     co_await queue->server->drain_queue();
     queue->base = queue->server->get_queue().get_used_index();
     queue->server.reset();
+    // QEMU frees the log of a stopped device, and sends the next one only after it has started the queues again.
+    if (resources_.running_queue_count == 0) resources_.memory.set_dirty_log({});
     co_return Status();
   }
 

@@ -20,6 +20,7 @@ constexpr std::size_t kFlagsOffset = 0, kIndexOffset = 2, kEntriesOffset = 4;
 
 std::size_t get_available_offset(std::size_t entry) { return kEntriesOffset + entry * sizeof(std::uint16_t); }
 std::size_t get_used_offset(std::size_t entry) { return kEntriesOffset + entry * sizeof(vring_used_elem); }
+std::size_t get_used_size(const QueueLayout& layout) { return get_used_offset(layout.size) + sizeof(std::uint16_t); }
 
 // It exceeds the length of every completion. A later release must recognize it.
 std::uint32_t get_placeholder_length(std::uint16_t index) { return 0xf4170000 | index; }
@@ -50,8 +51,7 @@ Status Virtqueue::map_rings() {
                            VRING_DESC_ALIGN_SIZE));
   FHV_TRY(return, map_ring(available_, layout_.available_address, get_available_offset(layout_.size + 1),
                            VRING_AVAIL_ALIGN_SIZE));
-  return map_ring(used_, layout_.used_address, get_used_offset(layout_.size) + sizeof(std::uint16_t),
-                  VRING_USED_ALIGN_SIZE);
+  return map_ring(used_, layout_.used_address, get_used_size(layout_), VRING_USED_ALIGN_SIZE);
 }
 
 Status Virtqueue::start_queue() {
@@ -100,12 +100,18 @@ void Virtqueue::store_placeholder(std::uint16_t index, std::uint16_t head) {
   store_used_entry(index, head, get_placeholder_length(index));
 }
 
+// start_queue cannot do this, since it can precede the dirty log.
+void Virtqueue::restore_used_ring() {
+  // The previous gateway can have crashed between a store and its mark. A store outside this ring belongs to an
+  // unfinished request, which repeats it.
+  memory_.mark_dirty({used_.guest_address, get_used_size(layout_)});
+  // In this order, they finish an exchange.
+  std::uint16_t index = used_index_;
+  for (const std::uint16_t head : unfinished_heads_) store_placeholder(index++, head);
+}
+
 Result<std::optional<DescriptorChain>> Virtqueue::take_chain() {
-  // start_queue cannot store them, since it can precede the dirty log. In this order, they finish an exchange.
-  if (!std::exchange(has_stored_placeholders_, true)) {
-    std::uint16_t index = used_index_;
-    for (const std::uint16_t head : unfinished_heads_) store_placeholder(index++, head);
-  }
+  if (!std::exchange(has_restored_used_ring_, true)) restore_used_ring();
   DescriptorChain chain;
   if (!unfinished_heads_.empty()) {
     chain.head = unfinished_heads_.front();

@@ -56,6 +56,7 @@ class Virtqueue {
  private:
   bool read_chain(DescriptorChain& chain) const;
   void load_placeholders();
+  void restore_used_ring();
   Status mark_in_progress(std::uint16_t head);
   void store_placeholder(std::uint16_t index, std::uint16_t head);
   void store_used_entry(std::uint16_t index, std::uint32_t id, std::uint32_t length);
@@ -69,7 +70,7 @@ class Virtqueue {
   std::uint16_t used_index_ = 0;
   std::uint16_t notified_used_index_ = 0;
   std::deque<std::uint16_t> unfinished_heads_;
-  bool has_stored_placeholders_ = false;
+  bool has_restored_used_ring_ = false;
   // Private copies, since the guest can overwrite the placeholders.
   std::vector<std::uint16_t> placeholder_heads_;                   // By the used ring's entry.
   std::vector<std::optional<std::uint16_t>> placeholder_indexes_;  // By head, for those in progress.

@@ -13,6 +13,8 @@ namespace fhv {
 namespace {
 
 constexpr Duration kCatchUpTimeout = 2s;
+// Each timeout doubles the next. An overloaded node would otherwise discard every reply, and repeat every request.
+constexpr Duration kMaxCatchUpTimeout = 32s;
 constexpr Duration kOutcomeTimeout = 1s;
 
 }  // namespace
@@ -212,9 +214,10 @@ Task<> Proposer::run_catch_up() {
 }
 
 Task<> Proposer::catch_up_from(Member peer) {
+  Duration timeout = kCatchUpTimeout;
   for (Backoff backoff(50ms, 3s); !node_.is_retired(peer.id) && !node_.is_excluded(peer.id);) {
-    const Result<ExchangeReply> reply = co_await volume_.get_peers().exchange(
-        peer, volume_.get_peers().make_exchange(peer, Action::catch_up), kCatchUpTimeout);
+    const Result<ExchangeReply> reply =
+        co_await volume_.get_peers().exchange(peer, volume_.get_peers().make_exchange(peer, Action::catch_up), timeout);
     if (reply) {
       volume_.update_record([&](Record& record) { adopt_votes(record, reply->promise, reply->vote); });
       adopt_reply(*reply);
@@ -226,6 +229,7 @@ Task<> Proposer::catch_up_from(Member peer) {
       co_return;
     }
     admitted_catch_up_.cancel();
+    if (reply.error().code == ErrorCode::timeout) timeout = std::min(2 * timeout, kMaxCatchUpTimeout);
     // A peer that has banned this node may have continued alone.
     if (reply.error().code == ErrorCode::permission_denied) {
       silent_peers_.erase(peer.id);
@@ -263,7 +267,18 @@ void Proposer::adopt_reply(const ExchangeReply& reply) {
 
 bool Proposer::has_active_creator() const { return get_time() < claim_renewal_time_ + kCreatorTimeout; }
 
+// The loss of a second disk would leave the claim without a majority, so this does not wait for its expiry.
+Task<> Proposer::cancel_abandoned_claim_after_disk_loss() {
+  while (!is_recovering_) {
+    co_await sleep_for(kCreatorTimeout);
+    for (const Member& peer : list_other_members()) {
+      if (!has_active_creator() && co_await has_lost_disk(peer) && !has_active_creator()) start_recovery();
+    }
+  }
+}
+
 Task<> Proposer::run_claim_expiry() {
+  if (is_copy(volume_.get_role())) volume_.spawn(cancel_abandoned_claim_after_disk_loss());
   co_await sleep_for(kClaimLifetime);
   while (get_time() < claim_renewal_time_ + kClaimLifetime) co_await sleep_until(claim_renewal_time_ + kClaimLifetime);
   start_recovery();

@@ -75,6 +75,7 @@ class Proposer {
   bool may_both_copies_lack_commits() const;
   Task<> catch_up_from(Member peer);
   Task<bool> has_lost_disk(const Member& peer);
+  Task<> cancel_abandoned_claim_after_disk_loss();
   Task<> run_claim_expiry();
   Task<> cancel_orphaned_claim();
   Task<> run_delayed_recovery(Duration delay);

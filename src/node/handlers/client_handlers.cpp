@@ -7,6 +7,7 @@
 #include "node/handlers/client_access.h"
 #include "node/health/io_monitor.h"
 #include "node/registry/usage_meter.h"
+#include "node/roles/background_pacer.h"
 #include "node/roles/mirror_role.h"
 #include "node/roles/owner_role.h"
 #include "node/roles/recall_service.h"
@@ -77,6 +78,7 @@ Task<Result<IoReply>> handle_io(HandlerContext& context, IoMonitor& monitor, IoR
                               volume.get_name());
     reply = volume.refuse(ErrorCode::wrong_state, "volume '{}' is changing its generation", volume.get_name());
   } else {
+    volume.record_request();
     const bool is_mutation = request.request_id.has_value();
     const std::shared_ptr<OwnerPipeline> pipeline = volume.get_owner()->get_pipeline();
     const std::uint64_t written_bytes = request.data.size();
@@ -108,6 +110,13 @@ Task<Result<IoReply>> handle_io(HandlerContext& context, IoMonitor& monitor, IoR
   if (!reply) ++failure_count;
   if (!reply && volume.get_owner() != nullptr) volume.get_owner()->record_waiting_client();
   co_return reply;
+}
+
+// Any other request is a mutation, or must be refused at once (P5).
+bool is_served_read(HandlerContext& context, const IoRequest& request) {
+  const Result<Volume*> volume = context.volumes.find_target(request.target);
+  return !request.request_id && volume && (*volume)->get_configuration().generation == request.target.generation &&
+         (*volume)->get_owner() != nullptr && (*volume)->get_owner()->is_serving();
 }
 
 // Among records with one name, a live one is preferred, then one of which this node is a member, then the newest.
@@ -227,6 +236,7 @@ Task<Result<typename Request::Reply>> relay_request(HandlerContext& context, Vol
 
 Task<Result<IoReply>> handle_relay_io(HandlerContext& context, RelayIoRequest relay, const Identity& identity) {
   FHV_TRY(co_return, authorize_snapshot_command(relay.request, identity));
+  relay.request.is_background &= identity.role != Identity::Role::tenant;
   const VolumeId id = relay.request.target.volume;
   co_return co_await relay_request(context, id, std::move(relay.request), {Channel::data, Duration::max()}, identity);
 }
@@ -251,11 +261,16 @@ void add_tenant_handler(Dispatcher& dispatcher, HandlerContext& context,
 void add_client_handlers(Dispatcher& dispatcher, HandlerContext& context) {
   const auto monitor = std::make_shared<IoMonitor>();
   const auto recalls = std::make_shared<RecallService>(context.volumes);
-  dispatcher.add_handler<IoRequest>(Identity::Role::tenant, [&context, monitor, recalls](IoRequest request,
-                                                                                         const Identity& identity) {
-    return recalls->serve_request(std::move(request), [&context, &monitor = *monitor, &identity](IoRequest attempt) {
-      return run_pinned(context.volumes.get_pin(), handle_io(context, monitor, std::move(attempt), identity));
-    });
+  const auto pacer = std::make_shared<BackgroundPacer>(context.node.neighbours);
+  dispatcher.add_handler<IoRequest>(Identity::Role::tenant, [=, &context](IoRequest request, const Identity& identity) {
+    // A tenant could otherwise fill the queue that the backups wait in.
+    request.is_background &= identity.role != Identity::Role::tenant;
+    const bool is_paced = request.is_background && is_served_read(context, request);
+    Task<Result<IoReply>> task =
+        recalls->serve_request(std::move(request), [&context, &monitor = *monitor, &identity](IoRequest attempt) {
+          return run_pinned(context.volumes.get_pin(), handle_io(context, monitor, std::move(attempt), identity));
+        });
+    return is_paced ? pacer->run_request(std::move(task)) : std::move(task);
   });
   dispatcher.add_handler<SampleIoRequest>(
       Identity::Role::administrator,

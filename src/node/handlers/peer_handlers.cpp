@@ -144,6 +144,7 @@ Task<Result<ReplicateReply>> handle_replicate(HandlerContext& context, Replicate
   const Result<Volume*> volume = find_mirror(context, request.target);
   if (!volume) co_return std::unexpected(volume.error());
   const bool is_commit_notice = request.mutations.empty();
+  if (!is_commit_notice) (*volume)->record_request();
   Result<ReplicateReply> reply = (*volume)->get_mirror()->handle_replicate(std::move(request));
   // The owner then keeps few mutations in flight, so that a handoff need not wait for many.
   if (reply && is_delayed) reply->has_active_neighbour = true;
@@ -166,6 +167,7 @@ Task<Result<EmptyReply>> handle_confirm(HandlerContext& context, ConfirmRequest 
   const Result<Volume*> volume = find_mirror(context, request.target);
   if (!volume) co_return std::unexpected(volume.error());
   (*volume)->get_limit_debt().merge_debt(LimitDebt::convert_microseconds(request.limit_debt_us));
+  (*volume)->record_request();
   (*volume)->get_mirror()->confirm_sequence(request.logged_sequence);
   co_return EmptyReply{};
 }

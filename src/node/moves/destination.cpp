@@ -2,6 +2,7 @@
 
 #include "node/moves/destination.h"
 
+#include "base/log.h"
 #include "io/timeouts.h"
 #include "naming/hint_holders.h"
 #include "node/generations/fleet_query.h"
@@ -42,6 +43,14 @@ void Destination::stop() {
   machine_.drop_stream();
 }
 
+void Destination::log_completed_move(const Configuration& next) {
+  if (!volume_.get_record().incoming_move || next.history.empty() || next.history.back().move != get_plan().id) return;
+  if (const std::optional<std::string> steps = timeline_.finish_move()) {
+    log_message(LogLevel::info, "volume '{}': moved {} bytes from {} for {}: {}", volume_.get_name(),
+                volume_.get_copy().allocated_bytes, get_plan().source_name, get_plan().initiator, *steps);
+  }
+}
+
 Task<> Destination::run_tasks(bool is_subscribed) {
   // The owner refuses a return during another move, so a displaced node repeats it.
   for (Backoff backoff(200ms, kSubscribeInterval);; co_await sleep_for(backoff.draw_delay())) {
@@ -63,6 +72,7 @@ Task<> Destination::run_tasks(bool is_subscribed) {
 void Destination::begin_move(const MovePlan& plan, std::uint64_t total_bytes) {
   job_ = {.total_bytes = total_bytes, .start_time = get_time(), .last_progress = get_time()};
   errors_ = {};
+  timeline_.start_move();
   machine_.begin_move(role_return_.find_retained_sequence());
   volume_.update_record([&](Record& record) { record.incoming_move = plan; });
 }
@@ -140,6 +150,7 @@ Task<> Destination::run_move(bool is_subscribed) {
   for (Backoff backoff(5ms, kSubscribeInterval);;) {
     machine_.observe_disk_stall(node_.get_disk_stall_ms() * 1ms);
     const SubscribeRequest request = make_subscription();
+    const Instant send_time = get_time();
     const Result<SubscribeReply> reply = co_await send_subscription(request);
     if (!reply && is_final_refusal(reply.error())) co_return clear_move();
     record_subscription(request, reply);
@@ -148,12 +159,13 @@ Task<> Destination::run_move(bool is_subscribed) {
       co_await sleep_for(backoff.draw_delay());
       continue;
     }
+    const bool can_serve = role_return_.check_round_trip(get_time() - send_time);
     using Step = DestinationMachine::Step;
     const Step step = machine_.choose_step(request, {node_.intent, can_hand_off(), role_return_.has_failed()});
     if (step == Step::abort) {
       co_await send_verb(Verb::abort);
       co_await sleep_for(backoff.draw_delay());
-    } else if (step == Step::wait) {
+    } else if (step == Step::wait || (step == Step::hand_off && !can_serve)) {
       co_await changed_.wait_for(draw_jitter(kSubscribeInterval));
     } else if (step == Step::hand_off && co_await wait_for_handoff(admission, reply->commit_latency_us * 1us)) {
       co_await request_handoff();
@@ -220,6 +232,7 @@ Task<bool> Destination::wait_for_handoff(HandoffAdmission& admission, Duration c
 }
 
 Task<> Destination::request_handoff() {
+  timeline_.end_step(MoveTimeline::Step::admission);
   const Configuration& configuration = volume_.get_configuration();
   // Opens the connections that the handoff and the first writes need, while I/O is still served.
   if (is_owner_changed(configuration, get_plan())) {
@@ -228,6 +241,7 @@ Task<> Destination::request_handoff() {
     co_await node_.transport.open_channel(staying.name, Channel::data).wait_for(kConnectWaitLimit);
   }
   co_await send_verb(Verb::handoff);
+  timeline_.end_step(MoveTimeline::Step::handoff);
 }
 
 Task<> Destination::send_verb(Verb verb) {

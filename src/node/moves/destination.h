@@ -3,6 +3,7 @@
 #include "node/moves/destination_machine.h"
 #include "node/moves/move_errors.h"
 #include "node/moves/move_limits.h"
+#include "node/moves/move_timeline.h"
 #include "node/moves/role_return.h"
 #include "node/moves/superseded_copy.h"
 #include "node/volume.h"
@@ -20,6 +21,8 @@ class Destination {
   // owner has just accepted a subscription of the move.
   void start(bool is_subscribed = false);
   void stop();
+  // Logs the steps of the incoming move, if `next` completes it.
+  void log_completed_move(const Configuration& next);
   void notify_intent_change() { changed_.notify_all(); }
 
   // Precondition: the node is not a copy and has no move. Yields the owner's answer to the first subscription.
@@ -74,6 +77,7 @@ class Destination {
   NodeContext& node_;
   DestinationMachine machine_;
   MoveErrors errors_;
+  MoveTimeline timeline_;
   TransferJob job_;
   MoveLimits limits_{volume_, job_};
   RoleReturn role_return_{volume_};

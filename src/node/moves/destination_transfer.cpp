@@ -29,10 +29,13 @@ Task<> Destination::run_transfer() {
   const bool replaces_owner = plan.source == configuration.owner.id;
   job_.sources = {{replaces_owner ? configuration.mirror : configuration.owner, JobSource::Kind::staying},
                   {replaces_owner ? configuration.owner : configuration.mirror, JobSource::Kind::leaving}};
+  timeline_.end_step(MoveTimeline::Step::subscription);
   co_await fill_gaps(plan);
+  timeline_.end_transfer(std::exchange(job_.queued_time, {}));
   errors_.clear_error();
   job_.is_catching_up = true;
   if (machine_.get_stream_state() == StreamState::live) co_await compare_with_sources();
+  timeline_.end_step(MoveTimeline::Step::comparison);
   if (machine_.get_stream_state() == StreamState::suspended && machine_.is_syncing()) co_await node_.store.sync();
   if (machine_.get_stream_state() != StreamState::live) {
     machine_.request_restart(volume_.get_copy());
@@ -41,6 +44,7 @@ Task<> Destination::run_transfer() {
   }
   // A stream that restarts during the sync can add a gap.
   sync_latency_ = co_await node_.health.run_timed_sync();
+  timeline_.end_step(MoveTimeline::Step::sync);
   if (!is_ready()) co_return co_await run_transfer();
   machine_.finish_seed();
   node_.observe_step("seed");
@@ -53,6 +57,7 @@ Task<> Destination::fill_gaps(const MovePlan& plan) {
   background.spawn(compare_behind_cursor());
   if (!plan.is_repair) {
     if (!job_.is_catching_up) co_await limits_.fetch_limits(/*claims_share=*/true);
+    timeline_.end_step(MoveTimeline::Step::subscription);
     background.spawn(limits_.run_updates());
   }
   for (Backoff backoff(20ms, 2s);; co_await sleep_for(backoff.draw_delay())) {

@@ -3,6 +3,20 @@
 #include "base/log.h"
 
 namespace fhv {
+namespace {
+
+// A shortage of CPU time mostly passes within seconds, and harms no idle volume. Its failover and its return would
+// cost the starved host more of that time, and leave the volume with one current copy.
+Task<> wait_for_first_request(Volume& volume) {
+  const NodeIntent& intent = volume.get_node().intent;
+  const std::uint64_t request_count = volume.get_request_count();
+  const Instant deadline = get_time() + volume.get_node().options.backfill_grace;
+  while (intent.slowness.cause == SlowCause::cpu && !intent.is_in_maintenance && is_copy(volume.get_role()) &&
+         volume.get_request_count() == request_count && get_time() < deadline)
+    co_await volume.get_change_signal().wait_until(deadline);
+}
+
+}  // namespace
 
 Task<> evacuate_copy(Volume& volume, bool is_planned) {
   NodeContext& node = volume.get_node();
@@ -24,6 +38,7 @@ Task<> evacuate_copy(Volume& volume, bool is_planned) {
 }
 
 Task<> run_maintenance(Volume& volume) {
+  co_await wait_for_first_request(volume);
   for (Backoff backoff(50ms, 5s); volume.get_node().must_evacuate_copies() && is_copy(volume.get_role());) {
     co_await evacuate_copy(volume, true);
     co_await sleep_for(backoff.draw_delay());

@@ -9,6 +9,7 @@ namespace fhv {
 Task<> evacuate_copy(Volume& volume, bool is_planned);
 
 // For a spawned task: evacuates the copy while the node is in maintenance or slow, retrying until that succeeds.
+// A node that only lacks CPU time keeps an idle copy for one grace period.
 Task<> run_maintenance(Volume& volume);
 
 }  // namespace fhv

@@ -8,13 +8,13 @@ namespace {
 // A competing move replaces one whose destination has been unresponsive for this long.
 constexpr Duration kAbandonedMoveAge = 60s;
 
-bool is_return(const MovePlan& plan, const Member& destination, const SubscriptionContext& context) {
-  return plan.is_repair && destination.id == context.displaced_node;
-}
-
 bool may_wait(const MovePlan& plan) { return plan.keeps_seed && !plan.is_repair && !plan.is_offline; }
 
 }  // namespace
+
+bool is_return(const MovePlan& plan, const Member& destination, NodeId displaced_node) {
+  return plan.is_repair && destination.id == displaced_node;
+}
 
 const OutgoingMove* MoveMachine::get_move() const {
   if (const auto* seeding = std::get_if<Seeding>(&state_)) return &seeding->move;
@@ -55,10 +55,12 @@ SubscriptionEffects MoveMachine::handle_subscription(const SubscribeRequest& req
   if (current != nullptr && !is_current) {
     const bool is_abandoned =
         context.time - current->last_contact > kAbandonedMoveAge || context.stream == Stream::rejected;
-    const bool is_preempting = is_return(plan, request.destination, context) && may_wait(current->status.plan) &&
+    const bool is_preempting = is_return(plan, request.destination, context.displaced_node) &&
+                               !context.is_mirror_complete && may_wait(current->status.plan) &&
                                std::holds_alternative<Seeding>(state_);
     if (!(is_abandoned || is_preempting) || context.is_operation_running) {
-      const bool must_wait = may_wait(plan) && is_return(current->status.plan, current->destination, context);
+      const bool must_wait =
+          may_wait(plan) && is_return(current->status.plan, current->destination, context.displaced_node);
       return conclude(must_wait ? Verdict::wrong_state : Verdict::other_move);
     }
     const MoveId replaced_move = abort_move().status.plan.id;

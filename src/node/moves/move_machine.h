@@ -25,6 +25,7 @@ struct SubscriptionContext {
   bool are_hosts_separate = true;  // After the requested move.
   bool is_operation_running = false;
   bool is_detached = false;
+  bool is_mirror_complete = false;
   std::optional<MoveId> detaching_move;
   NodeId displaced_node;  // The node that a failover has rotated out, or 0.
 };
@@ -40,13 +41,16 @@ struct SubscriptionEffects {
   Verdict verdict = Verdict::accepted;
 };
 
+// True for the move with which `displaced_node` takes its role back.
+bool is_return(const MovePlan& plan, const Member& destination, NodeId displaced_node);
+
 // The states of the owner's one move. It performs no I/O and reads no clock.
 //
 //   Idle -> Seeding <-> Ready -> HandingOff
 //
-// A displaced node that takes its role back replaces a planner's move in Seeding, without ending it: that move's
-// destination keeps copying, and subscribes again in the next generation. Otherwise the volume would have one complete
-// copy, and the move one source, for as long as the move lasts.
+// While the mirror is incomplete, a displaced node that takes its role back replaces a planner's move in Seeding,
+// without ending it: that move's destination keeps copying, and subscribes again in the next generation. Otherwise the
+// volume would have one complete copy, and the move one source, for as long as the move lasts.
 //
 // An abort returns to Idle from any state. A handoff ends with the generation, and so with this object.
 class MoveMachine {

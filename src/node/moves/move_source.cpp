@@ -132,7 +132,8 @@ SubscriptionContext MoveSource::make_subscription_context(bool are_hosts_separat
   SubscriptionContext context{.time = get_time(),
                               .are_hosts_separate = are_hosts_separate,
                               .is_operation_running = changer_.is_operation_running(),
-                              .is_detached = record.is_detached};
+                              .is_detached = record.is_detached,
+                              .is_mirror_complete = pipeline_.is_mirror_complete()};
   if (record.detaching_move) context.detaching_move = record.detaching_move->id;
   if (record.configuration.displacement) context.displaced_node = record.configuration.displacement->node;
   if (const SeedStream* stream = pipeline_.get_seed_stream()) {

@@ -13,6 +13,9 @@ constexpr Duration kInitialHoldDown = 500ms;
 constexpr int kMaxHoldDownDoublings = 9;
 // Each attempt to hand off to a slow disk stalls the tenant. This is doubled for each return that has failed so.
 constexpr Duration kStalledReturnHoldDown = 15s;
+// A node with longer round trips is overloaded, or its host is. The volume's clients would then wait for several of
+// them to connect, and a return's own calls would add to the overload (journal/decisions/role-returns.md).
+constexpr Duration kMaxRoundTrip = 250ms;
 constexpr std::uint64_t kFailoverMemoryMs = 3600 * 1000;
 // How long a displaced node waits for garbage collection to make room for the changes that it missed.
 constexpr Duration kReturnSpaceTimeout = 30s;
@@ -20,7 +23,7 @@ constexpr Duration kReturnSpaceTimeout = 30s;
 }  // namespace
 
 void RoleReturn::reset() {
-  has_failed_ = has_started_ = false;
+  has_failed_ = has_started_ = is_overloaded_ = false;
   stalled_count_ = 0;
 }
 
@@ -62,7 +65,7 @@ Task<> RoleReturn::run_displacement_watch() {
     const bool is_only_cordoned = node_.intent.is_cordoned && !node_.intent.is_in_maintenance;
     // The long grace period of a planned displacement must not outlast the maintenance.
     bool must_end = node_.intent.is_draining || !can_reclaim_role() || (is_only_cordoned && is_planned);
-    must_end |= is_slow(node_.intent) && get_time() >= slowness_deadline;
+    must_end |= (is_slow(node_.intent) || is_overloaded_) && get_time() >= slowness_deadline;
     // Until the backfill has ended, the end of a cordon would save it.
     if (!must_end && is_only_cordoned) {
       const Result<ExchangeReply> mirror = co_await volume_.get_peers().notify_peer(configuration.mirror);
@@ -87,6 +90,26 @@ Duration RoleReturn::compute_hold_down() const {
   return hold_down;
 }
 
+bool RoleReturn::check_round_trip(Duration round_trip) {
+  is_overloaded_ = round_trip > kMaxRoundTrip && is_displaced(volume_.get_configuration(), node_.self.id);
+  return !is_overloaded_;
+}
+
+// Fails with `busy` if the owner's reply is late. After a success, `admitted_check` keeps a slot of the node's window.
+Task<Result<ExchangeReply>> RoleReturn::check_contact(TaskScope& admitted_check) {
+  const Member owner = volume_.get_configuration().owner;
+  co_await node_.return_admission.admit_operation(WorkClass::role_return, admitted_check);
+  const Instant start_time = get_time();
+  Result<ExchangeReply> reply = co_await volume_.get_peers().notify_peer(owner);
+  if (reply && check_round_trip(get_time() - start_time)) co_return reply;
+  admitted_check.cancel();
+  if (reply)
+    co_return make_error(ErrorCode::busy, "the round trip to {} exceeds {} ms", owner.name, kMaxRoundTrip / 1ms);
+  // The volumes of a silent owner would otherwise occupy the window.
+  if (is_connection_failure(reply.error().code)) co_await node_.monitor.wait_for_answer(owner);
+  co_return reply;
+}
+
 // Yields false if the node refuses copies. The end of a maintenance or of a slowness restarts the caller.
 Task<bool> RoleReturn::wait_for_stable_contact(Duration hold_down) {
   Backoff backoff(100ms, 5s);
@@ -94,8 +117,8 @@ Task<bool> RoleReturn::wait_for_stable_contact(Duration hold_down) {
     // A disk that has stalled for less than the limit must not get a copy either.
     co_await node_.store.sync();
     Result<ExchangeReply> owner = make_error(ErrorCode::wrong_state, "this node cannot host the copy");
-    if (!node_.has_hung_disk() && can_reclaim_role())
-      owner = co_await volume_.get_peers().notify_peer(volume_.get_configuration().owner);
+    if (TaskScope admitted_check; !node_.has_hung_disk() && can_reclaim_role())
+      owner = co_await check_contact(admitted_check);
     if (!owner) {
       co_await sleep_for(backoff.draw_delay());
       contact_start = get_time();
@@ -113,15 +136,20 @@ Task<std::optional<MovePlan>> RoleReturn::wait_for_turn(TaskScope& admitted_retu
   const Configuration& configuration = volume_.get_configuration();
   if (!is_displaced(configuration, node_.self.id)) co_return std::nullopt;
   if (std::exchange(has_started_, false) && has_disk_stalled) ++stalled_count_;
-  if (!co_await wait_for_stable_contact(compute_hold_down())) co_return std::nullopt;
-  co_await node_.admission.admit_operation(WorkClass::role_return, admitted_return);
-  // The volume's tenant would wait for a saturated host. The pauses end before the copies stop waiting for this node.
   const Duration grace = node_.options.backfill_grace;
-  for (const Instant deadline = get_time() + grace / 2;
-       get_time() < deadline && node_.options.measure_saturation && node_.options.measure_saturation();) {
-    admitted_return.cancel();
-    co_await sleep_for(Duration(draw_random() % (grace / 4 + 1ms).count()));
+  std::optional<Instant> saturation_deadline;
+  for (Duration hold_down = compute_hold_down();; hold_down = std::min(hold_down, kInitialHoldDown)) {
+    if (!co_await wait_for_stable_contact(hold_down)) co_return std::nullopt;
     co_await node_.admission.admit_operation(WorkClass::role_return, admitted_return);
+    // The volume's tenant would wait for a saturated host. The pauses end before the copies stop waiting for this node.
+    if (!saturation_deadline) saturation_deadline = get_time() + grace / 2;
+    if (get_time() < *saturation_deadline && node_.options.measure_saturation && node_.options.measure_saturation()) {
+      admitted_return.cancel();
+      co_await sleep_for(Duration(draw_random() % (grace / 4 + 1ms).count()));
+      continue;
+    }
+    // The returns that were admitted meanwhile can have overloaded the node.
+    if (co_await check_contact(admitted_return)) break;
   }
   if (node_.refuses_copies()) co_return std::nullopt;
   has_started_ = true;

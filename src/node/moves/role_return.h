@@ -12,14 +12,16 @@ class RoleReturn {
 
   // Forgets the returns of a displacement that has ended.
   void reset();
-  // Yields the plan of the return once the owner has been in contact for the hold-down time, and the node has admitted
-  // the return for the lifetime of `admitted_return`. Yields nullopt if the node is not displaced or refuses copies.
-  // `has_disk_stalled` refers to the node's last move of the volume.
+  // Yields the plan of the return once the owner has answered promptly for the hold-down time, and the node has
+  // admitted the return for the lifetime of `admitted_return`. Yields nullopt if the node is not displaced or refuses
+  // copies. `has_disk_stalled` refers to the node's last move of the volume.
   Task<std::optional<MovePlan>> wait_for_turn(TaskScope& admitted_return, bool has_disk_stalled);
   // Ends a displacement that only delays the backfill, and that planners and `maintenance --end` would wait for.
   // Precondition: the node is displaced.
   Task<> run_displacement_watch();
 
+  // For a call to the owner. Returns false if the node is displaced, and `round_trip` shows that it cannot serve yet.
+  bool check_round_trip(Duration round_trip);
   void record_transfer_failure(const Error& error, Duration idle_time);
   // True if a return has failed for lack of space during the current displacement.
   bool has_failed() const { return has_failed_; }
@@ -29,13 +31,15 @@ class RoleReturn {
  private:
   bool can_reclaim_role() const;
   Duration compute_hold_down() const;
+  Task<Result<ExchangeReply>> check_contact(TaskScope& admitted_check);
   Task<bool> wait_for_stable_contact(Duration hold_down);
 
   Volume& volume_;
   NodeContext& node_;
   bool has_failed_ = false;
   bool has_started_ = false;
-  int stalled_count_ = 0;  // The returns of the current displacement that ended while the disk stalled.
+  bool is_overloaded_ = false;  // By the last round trip.
+  int stalled_count_ = 0;       // The returns of the current displacement that ended while the disk stalled.
 };
 
 }  // namespace fhv

@@ -63,6 +63,8 @@ class Sweeper::Candidates {
     return result;
   }
 
+  bool covers_inherited_blobs = false;  // The shard has such blobs, and the listing is complete.
+
  private:
   using Interval = boost::icl::right_open_interval<std::uint64_t>;
   struct Range {
@@ -98,8 +100,10 @@ Task<> Sweeper::run_sweeps() {
     const std::uint64_t urgent_bytes = std::max(get_shard_size(root_.get_configuration().properties),
                                                 root_.get_copy().remote_bytes / kUrgentShareDivisor);
     const bool is_urgent = released_bytes - swept_released_bytes_.value_or(released_bytes) >= urgent_bytes;
-    const Duration interval = is_urgent ? kUrgentIntervalFactor * mark_duration_
-                                        : std::max(kMinSweepInterval, kIntervalFactor * mark_duration_);
+    // A tree that has shards in its first generation is a clone, whose reads wait for the sweep.
+    const bool is_new_clone = root_.get_configuration().generation == 1 && !swept_released_bytes_;
+    const Duration interval = is_urgent || is_new_clone ? kUrgentIntervalFactor * mark_duration_
+                                                        : std::max(kMinSweepInterval, kIntervalFactor * mark_duration_);
     if (!is_sweep_needed() || get_time() < last_time + interval) continue;
     const Status status = co_await sweep_data_shards();
     last_time = get_time();
@@ -141,8 +145,14 @@ Task<Status> Sweeper::sweep_data_shards() {
 
 Task<Status> Sweeper::list_candidates(std::uint32_t index, Candidates& candidates) {
   FHV_TRY_VALUE(co_return, shard, co_await file::open_data_shard(shards_.get_root(), index));
+  bool has_inherited_blobs = false;
+  if (!swept_released_bytes_) {
+    FHV_TRY_VALUE(co_return, status, co_await snapshot::execute_command(*shard, file::DescribeDataShard{}));
+    has_inherited_blobs = status.has_inherited_blobs;
+  }
   for (file::ListBlobRanges command;;) {
     FHV_TRY_VALUE(co_return, ranges, co_await snapshot::execute_command(*shard, command));
+    candidates.covers_inherited_blobs = has_inherited_blobs && ranges.empty();
     if (ranges.empty()) co_return Status();
     for (const file::BlobRange& range : ranges) candidates.add_range(range);
     command.start = ranges.back().offset + ranges.back().length;
@@ -169,7 +179,8 @@ Task<Status> Sweeper::free_ranges(std::uint32_t index, Candidates& candidates) {
       get_metric(MetricType::counter, "fhv_swept_bytes_total", "Bytes freed on the data shards of file trees.");
   while (true) {
     file::FreeBlobRanges command{candidates.take_unmarked_ranges(file::kMaxBlobRangeCount)};
-    if (command.ranges.empty()) co_return Status();
+    command.adopts_inherited_blobs = command.ranges.empty() && std::exchange(candidates.covers_inherited_blobs, false);
+    if (command.ranges.empty() && !command.adopts_inherited_blobs) co_return Status();
     root_.get_node().observe_step("sweep");
     FHV_TRY_VALUE(co_return, shard, co_await file::open_data_shard(shards_.get_root(), index));
     FHV_TRY_VALUE(co_return, byte_count, co_await snapshot::execute_command(*shard, std::move(command)));

@@ -26,6 +26,8 @@ constexpr Duration kMinBackoff = 5ms;
 constexpr Duration kMaxBackoff = 5s;
 constexpr Duration kProbeTimeout = 2s;
 constexpr int kMaxProbeCount = 8;
+// If this many spare shards in a row are not reusable, hardly any is.
+constexpr int kMaxOccupiedSpareCount = 64;
 // A bucket with this many spare shards that are unavailable or lack space would gain nothing from a further one.
 constexpr int kMaxUnusableSpareCount = 3;
 
@@ -75,16 +77,17 @@ Task<Result<Progress>> RangeBalancer::run_step() {
 }
 
 Task<Result<Progress>> RangeBalancer::choose_transfer(const RangeStatus& status) {
+  const bool needs_evacuation = status.needs_evacuation && !status.state.bounds.is_empty();
   const bool is_nearly_empty = status.fill_percent < kMergeFill && !status.state.bounds.is_empty() &&
-                               has_parent(range_.get_configuration().properties);
+                               !needs_evacuation && has_parent(range_.get_configuration().properties);
   if (is_nearly_empty && status.ms_since_arrival < kMergeDelayMs) co_return Progress::waiting;
   FHV_TRY(co_return, co_await observe_last_key(status));
   const bool is_full =
       status.object_count > 1 && status.fill_percent >= (is_growing_at_end_ ? kEndSplitFill : kSplitFill);
-  if (!is_nearly_empty && !is_full) co_return Progress::idle;
+  if (!is_nearly_empty && !is_full && !needs_evacuation) co_return Progress::idle;
   if (get_time() < next_transfer_time_) co_return Progress::waiting;
   FHV_TRY(co_return, co_await open_root());
-  const Result<Progress> progress = co_await (is_full ? split_range(status) : merge_range(status));
+  const Result<Progress> progress = co_await (is_nearly_empty ? merge_range(status) : split_range(status, is_full));
   transfer_backoff_ = progress == Progress::advanced
                           ? Duration()
                           : std::clamp(transfer_backoff_ + transfer_backoff_ / 4, kMinBackoff, kMaxBackoff);
@@ -110,13 +113,13 @@ Task<Status> RangeBalancer::observe_last_key(const RangeStatus& status) {
   co_return Status();
 }
 
-Task<Result<Progress>> RangeBalancer::split_range(const RangeStatus& status) {
+Task<Result<Progress>> RangeBalancer::split_range(const RangeStatus& status, bool keeps_keys) {
   FHV_TRY_VALUE(co_return, spare, co_await find_spare_shard());
   if (spare == 0) co_return Progress::waiting;
   FHV_TRY_VALUE(co_return, recipient, co_await open_recipient(spare));
   FHV_TRY(co_return, co_await copy_settings(*root_, *recipient));
-  DetachSlice command{.version = status.state.version, .recipient = spare, .is_split = true};
-  if (is_growing_at_end_) {
+  DetachSlice command{.version = status.state.version, .recipient = spare, .is_split = keeps_keys};
+  if (keeps_keys && is_growing_at_end_) {
     const FindLastKey search;
     FHV_TRY_VALUE(co_return, last, co_await run_operation(range_, search));
     if (status.state.bounds.contains(get_next_key(last.key))) command.start = get_next_key(last.key);
@@ -143,7 +146,9 @@ Task<Result<Progress>> RangeBalancer::merge_range(const RangeStatus& status) {
     if (!neighbour || neighbour->state.bounds != entry.bounds) continue;
     --unchecked_count;
     const bool is_upper = entry.bounds.start == bounds.end;
-    if (neighbour->fill_percent >= kMaxMergedFill || (is_upper && status.object_count > kMaxAppendedCount)) continue;
+    if (neighbour->fill_percent >= kMaxMergedFill || neighbour->needs_evacuation ||
+        (is_upper && status.object_count > kMaxAppendedCount))
+      continue;
     const DetachSlice command{status.state.version, entry.shard, is_upper ? std::optional(bounds.start) : std::nullopt};
     co_return co_await give_slices(command);
   }
@@ -158,16 +163,24 @@ Task<Result<std::uint32_t>> RangeBalancer::find_spare_shard() {
   std::erase_if(
       spares, [&](std::uint32_t index) { return std::ranges::binary_search(entries, index, {}, &RangeEntry::shard); });
   int unusable_count = 0;
+  int occupied_count = 0;
   // Ranges that split at the same time draw different shards.
-  for (int probe_count = 0; probe_count < kMaxProbeCount && !spares.empty(); ++probe_count, spares.pop_back()) {
+  for (int probe_count = 0; probe_count < kMaxProbeCount && occupied_count < kMaxOccupiedSpareCount && !spares.empty();
+       spares.pop_back()) {
     std::swap(spares[draw_random() % spares.size()], spares.back());
     const std::optional<RangeStatus> spare = co_await probe_recipient(spares.back());
-    if (spare && spare->state.bounds.is_empty() && spare->has_space) co_return spares.back();
-    if (!spare || spare->state.bounds.is_empty()) ++unusable_count;
+    const bool is_empty = spare && spare->state.bounds.is_empty();
+    if (is_empty && !spare->is_reusable) {
+      ++occupied_count;
+      continue;
+    }
+    if (is_empty && spare->has_space) co_return spares.back();
+    ++probe_count;
+    if (!spare || is_empty) ++unusable_count;
   }
   if (unusable_count >= kMaxUnusableSpareCount)
     co_return make_error(ErrorCode::no_space, "{} spare shards are unavailable or lack space", unusable_count);
-  if (spares.empty())
+  if (spares.empty() || occupied_count == kMaxOccupiedSpareCount)
     FHV_TRY(co_return, co_await run_operation(*root_, RecordProgress{.requested_range_shard_count = shard_count + 1}));
   co_return 0;
 }
@@ -197,7 +210,13 @@ Task<Result<Progress>> RangeBalancer::give_slices(DetachSlice command) {
                  result.donor.fill_percent >= kOversizedFill ? kOversizedSliceRecordCount : kMinSliceRecordCount);
     is_finished = command.is_split
                       ? result.recipient_fill_percent >= std::min(result.donor.fill_percent, kMaxRecipientFill)
-                      : command.start || result.donor.state.bounds.is_empty();
+                      : command.start || result.donor.state.bounds.is_empty() ||
+                            result.recipient_fill_percent >= kMaxRecipientFill;
+    // Only a split records its recipient for a later step.
+    while (!is_finished && !result.donor.state.stale.empty() && result.donor.is_repaired()) {
+      FHV_TRY_VALUE(co_return, trimmed, co_await run_operation(range_, TrimRange{}));
+      result.donor = std::move(trimmed);
+    }
     if (!is_finished && !result.donor.is_idle()) co_return Progress::advanced;
   }
   if (command.is_split) FHV_TRY(co_return, co_await run_operation(range_, RecordProgress{.ends_split = true}));

@@ -10,6 +10,7 @@ namespace fhv::bucket {
 //
 // A full range gives its lowest keys to a spare shard until both hold the same. One that grows at its end gives away
 // the keys after its last object instead. A nearly empty shard gives all its keys to a neighbour, and is then spare.
+// So is one that its snapshots fill, after an evacuation, in which it gives all keys to spare shards.
 class RangeBalancer {
  public:
   // `range` must outlive it.
@@ -24,13 +25,13 @@ class RangeBalancer {
  private:
   Task<Result<Progress>> choose_transfer(const RangeStatus& status);
   Task<Status> observe_last_key(const RangeStatus& status);
-  Task<Result<Progress>> split_range(const RangeStatus& status);
+  Task<Result<Progress>> split_range(const RangeStatus& status, bool keeps_keys);
   Task<Result<Progress>> merge_range(const RangeStatus& status);
   // Yields 0 after it has asked the root for more.
   Task<Result<std::uint32_t>> find_spare_shard();
   // Yields nullopt unless shard `index` can take a slice now.
   Task<std::optional<RangeStatus>> probe_recipient(std::uint32_t index);
-  // A split continues until it is balanced, and a merge until the range is empty.
+  // A split continues until it is balanced, and any other transfer until the range is empty or its recipient full.
   Task<Result<Progress>> give_slices(DetachSlice command);
   Task<Status> publish_bounds(const RangeState& state);
   Task<Status> start_reclamation();

@@ -43,7 +43,10 @@ Result<ReplicateReply> MirrorRole::handle_replicate(ReplicateRequest request) {
   volume_.get_limit_debt().merge_debt(LimitDebt::convert_microseconds(request.limit_debt_us));
   volume_.get_clock().set_time_ms(request.volume_time_ms);
   const VolumeId volume = request.target.volume;
-  if (!request.mutations.empty()) node_.neighbours.record_request(volume, volume_.get_copy().tail.size());
+  if (!request.mutations.empty()) {
+    node_.neighbours.record_request(volume, volume_.get_copy().tail.size());
+    node_.neighbours.record_foreground_request();
+  }
   if (!request.mutations.empty() && !request.awaits_confirmation)
     acknowledged_sequence_ = std::max(acknowledged_sequence_, request.mutations.back().sequence);
   confirm_sequence(request.committed);

@@ -6,16 +6,30 @@
 #include "placement/topology.h"
 #include "store/cached_reads.h"
 #include "volume/block/writers.h"
-#include "volume/snapshot/records.h"
+#include "volume/snapshot/readers.h"
 
 namespace fhv {
 namespace {
+
+// Returns the name of a snapshot that prevents the deletion. DeleteBucket has closed the bucket for good by now, so
+// readers count only for the other kinds.
+Result<std::optional<std::string>> find_retained_snapshot(Store& store, VolumeId volume, VolumeKind kind) {
+  FHV_TRY_VALUE(return, snapshots, snapshot::list_stored_snapshots(store, volume));
+  for (const snapshot::SnapshotInfo& info : snapshots) {
+    if (!info.is_backup_base) return info.name;
+    if (kind == VolumeKind::bucket || !is_complete(info)) continue;
+    FHV_TRY_VALUE(return, readers, snapshot::list_readers(store, volume, info.cut, 1));
+    if (!readers.empty()) return info.name;
+  }
+  return std::nullopt;
+}
 
 // It reads the store, since a detached volume can be deleted too.
 Task<Status> check_no_snapshots(Volume& volume) {
   Store& store = volume.get_node().store;
   const VolumeId id = volume.get_configuration().volume;
-  const auto name = co_await run_cached_read(store, [&] { return snapshot::find_any_snapshot_name(store, id); });
+  const VolumeKind kind = volume.get_configuration().properties.kind;
+  const auto name = co_await run_cached_read(store, [&] { return find_retained_snapshot(store, id, kind); });
   if (!name) co_return volume.attach_status(name.error());
   if (!*name) co_return Status();
   co_return volume.refuse(ErrorCode::busy,
@@ -102,15 +116,27 @@ Task<Status> OwnerVerbs::run_verb(VerbRequest request) {
     case Verb::update:
       co_return co_await run_update(request.properties, with_cause(Cause::update));
     case Verb::end_displacement:
-      if (!volume_.get_configuration().displacement) co_return volume_.refuse_in_state("end a displacement of");
-      if (moves_.get_move() != nullptr) co_return moves_.refuse_as_busy();
-      co_return co_await changer_.change_generation(with_cause(Cause::update),
-                                                    [](Configuration& next) { next.displacement.reset(); });
+      co_return co_await run_displacement_end(with_cause(Cause::update));
     case Verb::erase:
       co_return co_await run_deletion(std::move(request));
     default:
       co_return volume_.refuse(ErrorCode::unsupported, "unknown verb {}", std::to_underlying(request.verb));
   }
+}
+
+Task<Status> OwnerVerbs::run_displacement_end(Provenance provenance) {
+  const Configuration& configuration = volume_.get_configuration();
+  if (!configuration.displacement) co_return volume_.refuse_in_state("end a displacement of");
+  std::optional<MoveId> ended_return;
+  if (const OutgoingMove* move = moves_.get_move()) {
+    if (!is_return(move->status.plan, move->destination, configuration.displacement->node))
+      co_return moves_.refuse_as_busy();
+    ended_return = move->status.plan.id;
+  }
+  co_return co_await changer_.change_generation(std::move(provenance), [&](Configuration& next) {
+    next.displacement.reset();
+    if (ended_return) next.ended_moves.push_back(*ended_return);
+  });
 }
 
 Task<Status> OwnerVerbs::run_deletion(VerbRequest request) {

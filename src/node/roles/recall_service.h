@@ -1,11 +1,9 @@
 #pragma once
 
-#include <functional>
 #include <map>
 #include <memory>
 
-#include "io/task.h"
-#include "protocol/client_messages.h"
+#include "node/roles/lookup_tracker.h"
 
 namespace fhv {
 
@@ -17,7 +15,7 @@ class VolumeTable;
 class RecallService {
  public:
   // Authorizes one request, and runs it on the owner's pipeline.
-  using Executor = std::function<Task<Result<IoReply>>(IoRequest)>;
+  using Executor = LookupTracker::Executor;
 
   explicit RecallService(VolumeTable& volumes) : volumes_(volumes) {}
 
@@ -34,6 +32,7 @@ class RecallService {
 
   VolumeTable& volumes_;
   std::map<std::pair<VolumeId, Generation>, std::weak_ptr<TreeState>> trees_;
+  LookupTracker lookups_;
   std::uint64_t last_notice_id_ = 0;
   std::size_t delayed_bytes_ = 0;  // The payload of the requests that await a release.
 };

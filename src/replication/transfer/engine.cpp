@@ -10,16 +10,12 @@
 namespace fhv {
 namespace {
 
-// Enough sources to fill the incoming link while each of them also serves others.
-constexpr std::size_t kMaxRunningJobs = 16;
 // Of the weight of all jobs. It lets a small transfer finish early beside a huge one.
 constexpr double kMinimumWeightShare = 1.0 / 64;
 constexpr Duration kRestartIdleTime = 1s;
 constexpr Duration kMaxBackfillPause = 2s;
 constexpr Duration kMinWriteInterval = 50ms;  // Of a write rate, which one request would otherwise make arbitrary.
 constexpr Duration kPausePollInterval = 200ms;
-
-std::pair<bool, bool> get_priority(const TransferJob& job) { return {job.is_repair, job.is_catching_up}; }
 
 }  // namespace
 
@@ -47,9 +43,11 @@ Task<Status> TransferEngine::fill_gaps(TransferJob& job) {
   while (!store_.get_copy(job.volume).gaps.empty()) {
     update_remaining_bytes(job);
     job.is_deferred = should_defer(job);
-    job.is_running = may_run(job);
+    job.is_running = may_run_job(job, jobs_);
     if (!job.is_running) {
+      const Instant wait_time = get_time();
       co_await jobs_changed_.wait_for(kPausePollInterval);
+      job.queued_time += get_time() - wait_time;
       continue;
     }
     std::optional<GapFill> fill(std::in_place, *this, job);
@@ -123,26 +121,6 @@ WindowState TransferEngine::get_window_state() const {
     state.has_repair |= job->is_repair;
   }
   return state;
-}
-
-// Jobs start by priority and then in order of arrival. None waits for running jobs of a lower priority, and one
-// that is a large part of the node's work does not wait at all, since it would end last.
-bool TransferEngine::may_run(const TransferJob& job) const {
-  std::size_t preceding_count = 0;
-  std::uint64_t total_bytes = 0;
-  bool is_earlier = true;
-  for (const TransferJob* other : jobs_) {
-    is_earlier &= other != &job;
-    if (other == &job || other->is_paused || other->is_deferred) continue;
-    total_bytes += other->total_bytes;
-    if (get_priority(*other) == get_priority(job)) {
-      preceding_count += other->is_running || (is_earlier && !job.is_running);
-    } else {
-      preceding_count += get_priority(*other) > get_priority(job) && !job.is_running;
-    }
-  }
-  if (job.is_paused || job.is_deferred) return false;
-  return preceding_count < kMaxRunningJobs || job.total_bytes > total_bytes / kMaxRunningJobs;
 }
 
 void TransferEngine::update_remaining_bytes(TransferJob& job) const {

@@ -38,6 +38,7 @@ struct TransferJob {
   Generation generation = 0;
   std::vector<JobSource> sources;  // In order of preference.
   bool is_repair = false;
+  bool is_backfill = false;       // The repair of a member's own copy.
   bool is_catching_up = false;    // Only what was written during the first pass remains.
   std::uint64_t total_bytes = 0;  // If 0, the first source supplies it.
   bool is_paused = false;
@@ -47,6 +48,7 @@ struct TransferJob {
   bool is_deferred = false;  // See should_defer_job.
   double write_rate = 0;     // The tenants' bytes per second, or 0 if they have written too little to tell.
   Instant start_time;
+  Duration queued_time{};  // For how long it has been paused, deferred or behind other jobs.
   std::uint64_t remaining_bytes = 0;
   Instant last_progress;
   Sequence tombstones_through = 0;  // The gaps up to this sequence have received their tombstones ahead of the cursor.
@@ -83,7 +85,6 @@ class TransferEngine {
   // Yields true if it has merged the tombstones of a further gap.
   Task<bool> merge_gap_tombstones(TransferJob& job);
   bool should_defer(const TransferJob& job) const;
-  bool may_run(const TransferJob& job) const;
   void update_remaining_bytes(TransferJob& job) const;
   double compute_weight(const TransferJob& job) const;
 

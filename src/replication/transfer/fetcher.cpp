@@ -23,7 +23,7 @@ constexpr Duration kProbeLifetime = 2s;
 constexpr double kToleratedPart = 0.5;
 constexpr double kMaxLateness = 6;
 constexpr int kJitterSampleCount = 16;
-constexpr double kMaxJitterRoundTrips = 0.5;
+constexpr int kMaxJitterRoundTrips = 2;
 
 // One outlier at most doubles the average, and the first prompt reply ends a run of them.
 void update_average(Duration& average, Duration sample) {
@@ -202,14 +202,14 @@ Duration Fetcher::measure_delay(PathDelay& path_delay, const TransitTimes& times
 }
 
 // Jitter that exceeds the target would close the window on an idle link. It affects both directions, so the outbound
-// delay estimates it. That includes the source's own queue too, hence the bound.
+// delay estimates it. That includes the source's own queue too, hence the bound, which trades the links' use against
+// the tenants' latency where all hosts send and receive at once (journal/decisions/where-the-time-goes.md).
 void Fetcher::record_probe(Path& path, const TransitTimes& times) {
   const Duration inbound_delay = measure_delay(path.probes, times);
   const Duration base_round_trip = path.probes.get_base_round_trip();
   const Duration outbound_delay = times.outbound + times.inbound - base_round_trip - inbound_delay;
   jitter_ += (outbound_delay - jitter_) / kJitterSampleCount;
-  queue_delay_ =
-      inbound_delay - std::min(jitter_, std::chrono::duration_cast<Duration>(base_round_trip * kMaxJitterRoundTrips));
+  queue_delay_ = inbound_delay - std::min(jitter_, least_round_trip_ * kMaxJitterRoundTrips);
 }
 
 void Fetcher::record_latency(Path& path, const PullWindow::Request& request, Duration latency, bool is_overdue) {

@@ -14,7 +14,31 @@ double get_write_density(const TransferJob& job) { return job.write_rate / stati
 
 bool is_deferrable(const TransferJob& job) { return job.write_rate > 0 && !job.is_repair && !job.is_catching_up; }
 
+// Enough sources to fill the incoming link while each of them also serves others.
+constexpr std::size_t kMaxRunningJobs = 16;
+
+std::pair<bool, bool> get_priority(const TransferJob& job) { return {job.is_repair, job.is_catching_up}; }
+
 }  // namespace
+
+bool may_run_job(const TransferJob& job, const std::list<TransferJob*>& jobs) {
+  std::size_t preceding_count = 0;
+  std::uint64_t total_bytes = 0;
+  bool is_earlier = true;
+  for (const TransferJob* other : jobs) {
+    is_earlier &= other != &job;
+    if (other == &job || other->is_paused || other->is_deferred) continue;
+    total_bytes += other->total_bytes;
+    if (job.is_backfill && !other->is_backfill) continue;
+    if (get_priority(*other) == get_priority(job)) {
+      preceding_count += other->is_running || (is_earlier && !job.is_running);
+    } else {
+      preceding_count += get_priority(*other) > get_priority(job) && !job.is_running;
+    }
+  }
+  if (job.is_paused || job.is_deferred) return false;
+  return preceding_count < kMaxRunningJobs || job.total_bytes > total_bytes / kMaxRunningJobs;
+}
 
 bool should_defer_job(const TransferJob& job, const std::list<TransferJob*>& jobs, std::uint64_t transfer_rate,
                       Instant now) {

@@ -8,6 +8,12 @@ namespace fhv {
 
 struct TransferJob;
 
+// Jobs start by priority and then in order of arrival. None waits for running jobs of a lower priority, and one
+// that is a large part of the node's work does not wait at all, since it would end last.
+// A backfill waits only for other backfills, since a node can have hundreds of returns of redundant volumes ahead of
+// it. `jobs` includes `job`.
+bool may_run_job(const TransferJob& job, const std::list<TransferJob*>& jobs);
+
 // A finished move adds its volume's writes to the destination's link, and so slows every later one. If the writes of a
 // node's jobs are a notable part of `transfer_rate`, the volumes with the most writes per byte therefore go last: a job
 // is deferred while less busy ones have more bytes left than it and the busier ones. `jobs` includes `job`.

@@ -29,6 +29,8 @@ constexpr double kMaximumStep = 0.5;
 // (3 ms) at 35 Mbit/s, and 300 kB (0.24 ms) at 10 Gbit/s.
 constexpr double kFragmentFactor = 3;
 constexpr double kFragmentExponent = 0.55;
+// Beyond 10 Gbit/s, CPUs are scarcer than the link, so the size doubles between these bytes per second.
+constexpr double kDoublingStartRate = 1.25e9, kDoublingEndRate = 1.5e9;
 constexpr double kMinimumFragmentBytes = 1300;
 constexpr double kMaximumWindowBytes = 64 * kMiB;
 constexpr double kMaximumScale = 4;
@@ -41,7 +43,9 @@ Duration to_duration(double seconds) { return std::chrono::duration_cast<Duratio
 }  // namespace
 
 double PullWindow::get_fragment_size() const {
-  return kFragmentFactor * std::pow(rate_ + sibling_rate_, kFragmentExponent);
+  const double rate = rate_ + sibling_rate_;
+  const double doubled_part = std::clamp((rate - kDoublingStartRate) / (kDoublingEndRate - kDoublingStartRate), 0., 1.);
+  return kFragmentFactor * std::pow(rate, kFragmentExponent) * (1 + doubled_part);
 }
 
 double PullWindow::get_fragment_seconds() const { return get_fragment_size() / (rate_ + sibling_rate_); }

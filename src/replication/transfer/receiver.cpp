@@ -46,7 +46,7 @@ class Receiver::Lane {
 
   std::uint64_t get_pending_bytes() const { return pending_bytes_; }
   std::uint64_t get_rate() const { return rate_; }
-  // The recent fraction of the time in which the thread had work.
+  // The thread's recent load; see compute_thread_load.
   double get_load() const { return load_; }
 
  private:
@@ -56,7 +56,6 @@ class Receiver::Lane {
     PullWindow window;
     Fetcher fetcher;
     Instant load_time;
-    Duration runnable_time{};  // At load_time.
     TaskScope scope;
   };
 
@@ -74,9 +73,8 @@ class Receiver::Lane {
   void measure_load() {
     const Instant now = get_time();
     if (now < state_->load_time + kLoadInterval) return;
-    const Duration runnable_time = replier_.get_runnable_time();
-    load_ = std::chrono::duration<double>(runnable_time - std::exchange(state_->runnable_time, runnable_time)) /
-            (now - std::exchange(state_->load_time, now));
+    state_->load_time = now;
+    load_ = replier_.measure_load(now);
   }
 
   std::unique_ptr<TransportThread> thread_;
@@ -120,8 +118,7 @@ Receiver::Lane* Receiver::choose_lane() {
   return std::ranges::min_element(lanes_ | std::views::take(active_count_), {}, &Lane::get_pending_bytes)->get();
 }
 
-// On a host without spare CPUs every lane seems saturated. The nodes then share the CPUs as they share the link, so the
-// one with a huge volume does not end last.
+// The nodes of a host share its lanes as they share the link, so the one with a huge volume does not end last.
 void Receiver::adjust_lane_count() {
   static const std::size_t host_count = std::min(count_available_cpus() / kCpusPerLane, kMaxLaneCount);
   const std::size_t max_count =

@@ -29,11 +29,11 @@ void index_blob(Bucket& bucket, BlobId id, BlobRecord& blob, std::string_view ke
   bucket.get_transaction().put_value(make_transient_key(key, id), {});
 }
 
-// No split moves a part, so small ones too need a data shard once the range is full of blobs.
+// No split moves a part, so small ones too need a data shard once the range is full of blobs or of snapshots.
 bool is_excess_small_part(Bucket& bucket, const StageBlob& command) {
   const VolumeProperties& properties = bucket.get_transaction().get_properties();
   return command.upload != 0 && command.size != 0 && command.size <= kMaxRootOnlySize && !properties.is_kept_whole &&
-         get_fixed_bytes(bucket) >= get_shard_size(properties);
+         (get_fixed_bytes(bucket) >= get_shard_size(properties) || needs_evacuation(bucket.get_transaction()));
 }
 
 Handled<std::optional<ShardBlob>> find_shard_blob(Bucket& bucket, const StageBlob& command) {
@@ -234,7 +234,10 @@ Handled<BlobReply> handle_command(Bucket& bucket, StageBlob& command) {
   store_leased_blob(bucket, id, blob, bucket.get_time_ms() + kLeaseMs);
   if (shard_blob) bucket.store(make_location_key(*range), LocationRecord{.blob = *shard_blob, .length = command.size});
   if (shard_blob && !command.assigned) change_shard_usage(bucket, shard_blob->shard, command.size, 0);
-  return BlobReply{id, shard_blob};
+  // The root's count of a shard's blobs omits those that only snapshots hold.
+  const bool needs_size_check =
+      shard_blob && !command.may_overfill && bucket.get_transaction().get_snapshot_bytes() != 0;
+  return BlobReply{id, shard_blob, needs_size_check ? get_shard_size(bucket.get_transaction().get_properties()) : 0};
 }
 
 Handled<WriteChunk::Reply> handle_command(Bucket& bucket, WriteChunk& command) {

@@ -251,7 +251,8 @@ Handled<std::optional<ShardSegment>> attach_or_redirect(Bucket& bucket, const Ex
 // Turns the first `max_count` locations that end within `range` into releases, and returns their number.
 std::size_t release_locations(Bucket& bucket, const ExtentRange& range, std::size_t max_count);
 Handled<BlobReply> handle_command(Bucket& bucket, AssignShard& command);
-Handled<NoReply> handle_command(Bucket& bucket, ReportShardUsage& command);
+Handled<ReportShardUsage::Reply> handle_command(Bucket& bucket, ReportShardUsage& command);
+Handled<ListRetainingShards::Reply> handle_command(Bucket& bucket, ListRetainingShards& command);
 Handled<Releases> handle_command(Bucket& bucket, ListReleases& command);
 Handled<NoReply> handle_command(Bucket& bucket, ConfirmReleases& command);
 Handled<ListShardBlobs::Reply> handle_command(Bucket& bucket, ListShardBlobs& command);
@@ -291,6 +292,12 @@ Handled<AdmitCreation::Reply> handle_command(Bucket& bucket, AdmitCreation& comm
 std::uint64_t get_fixed_bytes(Bucket& bucket);
 // The movable bytes at which a range splits.
 std::uint64_t get_split_size(Bucket& bucket);
+// The allocated bytes of the head and of all snapshots.
+std::uint64_t get_total_bytes(const Transaction& transaction);
+// As in RangeStatus.
+bool needs_evacuation(const Transaction& transaction);
+// True if the range has to move keys before it should take more data.
+bool is_overfull(Bucket& bucket);
 RangeStatus describe_range(Bucket& bucket);
 // Returns the lowest key in [start, end) that has an object, a noncurrent version or a delete marker.
 std::optional<std::string> find_first_key(Bucket& bucket, std::string_view start, std::string_view end);
@@ -307,6 +314,8 @@ Handled<RangeStatus> handle_command(Bucket& bucket, RecordProgress& command);
 // slices.cpp
 // True if the records of `key` here are a copy of another range's, or may become one.
 bool is_in_transit(Bucket& bucket, std::string_view key);
+// Returns nullopt unless `key` is below the keys of a range that has given slices away.
+std::optional<SliceHint> find_slice_hint(Bucket& bucket, std::string_view key);
 Handled<RangeStatus> handle_command(Bucket& bucket, DetachSlice& command);
 Handled<ReadSlice::Reply> handle_command(Bucket& bucket, ReadSlice& command);
 Handled<RangeStatus> handle_command(Bucket& bucket, PinSlice& command);

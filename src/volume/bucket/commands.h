@@ -194,6 +194,7 @@ struct BucketInfo {
   std::optional<std::uint64_t> lifecycle_delay_ms;  // Until ApplyLifecycle has work, if the bucket has rules.
   std::uint64_t last_restore = 0;                   // Of the receiver, for FreeShardBlobs.
   std::uint64_t agreed_unix_ms = 0;  // The receiver's wall clock and retention clock have both reached it.
+  std::uint64_t snapshot_bytes = 0;  // What only the snapshots of a data shard hold.
 };
 
 // The totals of a split bucket are the sums of its ranges' replies, modulo 2^64. A data shard reports what it holds.
@@ -397,7 +398,7 @@ std::string get_first_listed_key(const ListEntries& command);
 struct BlobReply {
   BlobId blob = 0;
   std::optional<ShardBlob> shard_blob;
-  std::uint64_t shard_size = 0;   // From AssignShard, for OpenShardBlob.
+  std::uint64_t shard_size = 0;   // For OpenShardBlob.
   bool needs_assignment = false;  // Nothing was staged. The caller runs AssignShard, and sets may_overfill.
 };
 
@@ -425,12 +426,25 @@ struct AssignShard {
   std::vector<std::uint32_t> avoided_shards;
 };
 
-// Tells the root of a split bucket what a data shard holds, since the range shards do not report their blobs to it.
+// Tells the root what a data shard holds. It learns of neither snapshots nor the blobs of range shards otherwise.
 struct ReportShardUsage {
   static constexpr bool kIsMutation = true;
-  using Reply = NoReply;
+  struct Reply {
+    bool has_room = false;
+  };
   std::uint32_t shard = 0;
   std::uint64_t used_bytes = 0;
+  std::uint64_t snapshot_bytes = 0;
+};
+
+// Yields, from one page of the data shards, those that only their snapshots filled at their last report.
+struct ListRetainingShards {
+  static constexpr bool kIsMutation = false;
+  struct Reply {
+    std::vector<std::uint32_t> shards;
+    std::uint32_t next_shard = 0;  // 0 at the end.
+  };
+  std::uint32_t first_shard = 0;
 };
 
 // Writes the request's data, of at most kChunkSize bytes, to a staged blob.
@@ -693,7 +707,7 @@ struct OpenShardBlob {
   using Reply = NoReply;
   ShardBlobId id;
   std::uint64_t size = 0;
-  std::uint64_t shard_size = 0;  // Unless 0, a shard that holds this much answers `shards_full`.
+  std::uint64_t shard_size = 0;  // Unless 0, a shard that holds this much, with snapshots, answers `shards_full`.
 };
 
 // Writes the request's data to a blob that is open.
@@ -751,7 +765,7 @@ struct Command {
                UpdateTenantQuota, AssignShard, ReportShardUsage, DescribeRange, FindLastKey, DetachSlice, ReadSlice,
                PinSlice, AttachSlice, FinishSlice, TrimRange, FenceRange, SetBounds, PublishRange, ListRanges,
                RecordProgress, PutSetting, GetSettings, ReadSettings, ApplySettings, BeginClosing, CancelClosing,
-               FindBounds, SetVersioning, UpdateObject, ApplyLifecycle>
+               FindBounds, SetVersioning, UpdateObject, ApplyLifecycle, ListRetainingShards>
       operation;
   bool supports_shards = true;  // Only an owner of release 0.4 reads it.
   // From GetSettings, or the default for a bucket that never had a named setting. Any other makes the command fail with
@@ -782,9 +796,9 @@ std::optional<std::string> find_routing_key(const Operation& operation) {
 // These serve no tenant's request, so they take no access key and are exempt from the bucket's limits.
 template <typename Operation>
 constexpr bool kManagesRanges =
-    kIsOneOf<Operation, ReportShardUsage, DescribeRange, FindLastKey, DetachSlice, ReadSlice, PinSlice, AttachSlice,
-             FinishSlice, TrimRange, FenceRange, SetBounds, PublishRange, ListRanges, RecordProgress, ReadSettings,
-             ApplySettings, CancelClosing>;
+    kIsOneOf<Operation, ReportShardUsage, ListRetainingShards, DescribeRange, FindLastKey, DetachSlice, ReadSlice,
+             PinSlice, AttachSlice, FinishSlice, TrimRange, FenceRange, SetBounds, PublishRange, ListRanges,
+             RecordProgress, ReadSettings, ApplySettings, CancelClosing>;
 
 // These neither read nor write objects or blobs, so they reclaim nothing, and can run during a restore.
 template <typename Operation>
@@ -801,8 +815,9 @@ struct CommandResult {
   Reply reply;
   // The time until ReclaimSpace may have work. Set by mutations, quota refusals and GetBucket, if anything will expire.
   std::optional<std::uint64_t> reclaim_delay_ms;
-  bool has_releases = false;        // ListReleases has work. Set by the same commands.
-  std::uint64_t missing_bytes = 0;  // With `allowance_exhausted`: what the command would add to the used bytes.
+  bool has_releases = false;            // ListReleases has work. Set by the same commands.
+  std::uint64_t missing_bytes = 0;      // With `allowance_exhausted`: what the command would add to the used bytes.
+  std::optional<SliceHint> slice_hint;  // With `wrong_range`, from a range that has given slices away.
 };
 
 }  // namespace fhv::bucket

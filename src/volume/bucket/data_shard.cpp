@@ -14,9 +14,9 @@ Handled<NoReply> handle_command(Bucket& bucket, OpenShardBlob& command) {
   const std::string key = make_shard_blob_key(command.id);
   if (bucket.load<ShardBlobRecord>(key)) return {};
   if (command.id <= bucket.get_state().highest_freed_id) return std::unexpected(Outcome::blob_expired);
-  if (command.shard_size != 0 && get_held_bytes(bucket) >= command.shard_size)
-    return std::unexpected(Outcome::shards_full);
   Transaction& transaction = bucket.get_transaction();
+  if (command.shard_size != 0 && get_held_bytes(bucket) + transaction.get_snapshot_bytes() >= command.shard_size)
+    return std::unexpected(Outcome::shards_full);
   if (transaction.get_free_bytes() < command.size) {
     return bucket.fail(make_error(ErrorCode::no_space, "a copy of shard '{}' has {} bytes free, but the blob has {}",
                                   get_display_name(transaction.get_properties()), transaction.get_free_bytes(),

@@ -10,7 +10,9 @@ constexpr std::uint64_t kUnconfirmedReclaimDelayMs = 2000;
 Handled<BucketInfo> handle_command(Bucket& bucket, GetBucket&) {
   const StateRecord& state = bucket.get_state();
   if (is_data_shard(bucket.get_transaction().get_properties()))
-    return BucketInfo{.used_bytes = get_held_bytes(bucket), .last_restore = state.last_restore};
+    return BucketInfo{.used_bytes = get_held_bytes(bucket),
+                      .last_restore = state.last_restore,
+                      .snapshot_bytes = bucket.get_transaction().get_snapshot_bytes()};
   const SplitState split = state.split.value_or(SplitState{});
   const Generation loss_generation = bucket.get_transaction().get_loss_generation();
   return BucketInfo{state.object_count + split.departed_object_count,
@@ -41,7 +43,8 @@ bool accepts_command(const VolumeProperties& properties) {
   if (kIsOneOf<Operation, BeginClosing>) return has_range_shards(properties);
   if (!has_parent(properties)) return !kIsOneOf<Operation, ApplySettings>;
   return !kIsOneOf<Operation, PutKey, SetTenantQuota, RequestAllowance, AdmitCreation, AssignShard, ReportShardUsage,
-                   PublishRange, PutSetting, SetVersioning, GetSettings, ReadSettings, CancelClosing>;
+                   ListRetainingShards, PublishRange, PutSetting, SetVersioning, GetSettings, ReadSettings,
+                   CancelClosing>;
 }
 
 template <typename Operation>
@@ -98,6 +101,8 @@ Result<Bytes> execute_operation(Bucket& bucket, const Command& command, Operatio
   } else {
     result.outcome = handled.error();
     result.missing_bytes = bucket.get_missing_bytes();
+    if (const auto key = result.outcome == Outcome::wrong_range ? find_routing_key(operation) : std::nullopt)
+      result.slice_hint = find_slice_hint(bucket, *key);
   }
   if (handled && Operation::kIsMutation) {
     if (!kIsOneOf<Operation, ReclaimSpace, ApplyLifecycle> && bucket.has_grown() &&

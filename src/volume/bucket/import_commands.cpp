@@ -138,7 +138,7 @@ Handled<BlobId> handle_import(Bucket& bucket, ImportVersions& command) {
     blob = std::max(blob, used_blob);
   }
   // No split runs during an import, and puts must not wait for all the splits that it has made necessary.
-  if (describe_range(bucket).fill_percent >= 100) bucket.get_state().is_paced = false;
+  if (is_overfull(bucket)) bucket.get_state().is_paced = false;
   return blob;
 }
 

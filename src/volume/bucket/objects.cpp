@@ -17,15 +17,28 @@ bool may_have_been_deleted(Bucket& bucket, std::string_view key) {
          bucket.get_transaction().has_tombstone(make_key(Table::objects, key));
 }
 
-// Paces the writers of a range whose split lags, well before it has twice the shard size.
-Handled<void> check_fill(Bucket& bucket, const PutObject& command) {
-  const VolumeProperties& properties = bucket.get_transaction().get_properties();
-  const StateRecord& state = bucket.get_state();
-  if (!command.may_wait || !state.is_paced || properties.is_kept_whole ||
-      (state.movable_bytes < get_split_size(bucket) + get_shard_size(properties) / 4 &&
-       state.object_count < get_split_object_count(get_shard_size(properties)) / 4 * 5))
+bool does_split_lag(Bucket& bucket) {
+  const std::uint64_t shard_size = get_shard_size(bucket.get_transaction().get_properties());
+  return bucket.get_state().movable_bytes >= get_split_size(bucket) + shard_size / 4 ||
+         bucket.get_state().object_count >= get_split_object_count(shard_size) / 4 * 5;
+}
+
+// A slice frees nothing that a snapshot holds. So each byte that leaves admits an eighth of a byte, and the writers do
+// not wait for the whole evacuation.
+bool does_evacuation_lag(Bucket& bucket) {
+  const Transaction& transaction = bucket.get_transaction();
+  return needs_evacuation(transaction) &&
+         get_total_bytes(transaction) + bucket.get_state().movable_bytes.value_or(0) / 8 >=
+             get_shard_size(transaction.get_properties()) / 4 * 7;
+}
+
+// Paces the writers of a range whose slices lag, well before its shard has twice the shard size.
+Handled<void> check_fill(Bucket& bucket, const PutObject& command, bool grows_head) {
+  if (!command.may_wait || !bucket.get_state().is_paced || bucket.get_transaction().get_properties().is_kept_whole)
     return {};
-  return std::unexpected(Outcome::range_full);
+  if ((grows_head && does_split_lag(bucket)) || does_evacuation_lag(bucket))
+    return std::unexpected(Outcome::range_full);
+  return {};
 }
 
 std::uint64_t get_next_second(std::uint64_t time_ms) { return (time_ms / 1000 + 1) * 1000; }
@@ -192,7 +205,7 @@ void charge_record(Bucket& bucket, std::string_view row_key, const ObjectInfo& i
   state.object_count += 1;
   state.used_bytes += get_charge(key, info);
   if (state.movable_bytes) {
-    state.is_paced = state.is_paced || describe_range(bucket).fill_percent < 100;
+    state.is_paced = state.is_paced || !is_overfull(bucket);
     *state.movable_bytes += get_movable_bytes(key, info);
   }
   if (Recount* recount = find_recount(bucket, row_key)) {
@@ -286,7 +299,7 @@ Handled<StoredReply> handle_command(Bucket& bucket, PutObject& command) {
   const std::uint64_t charge = get_charge(data.size(), command.key, command.attributes);
   const std::uint64_t freed_bytes = get_replaced_charge(bucket, command.key, *replaced);
   FHV_TRY(return, bucket.check_quota(charge, freed_bytes));
-  if (freed_bytes == 0 || (*replaced)->info.size < data.size()) FHV_TRY(return, check_fill(bucket, command));
+  FHV_TRY(return, check_fill(bucket, command, freed_bytes == 0 || (*replaced)->info.size < data.size()));
   ObjectRecord record{.info = {.attributes = std::move(command.attributes), .size = data.size()}};
   if (data.size() <= kMaxInlineSize) {
     record.inline_data = data;

@@ -68,6 +68,9 @@ struct RangeStatus {
   bool has_unpublished_settings = false;
   bool is_metered = false;    // The range shards need allowances.
   bool needs_recall = false;  // Their allowances may not fit the quota.
+  // The following are of any range.
+  bool needs_evacuation = false;  // Its snapshots fill its shard, so it gives all keys away and takes none.
+  bool is_reusable = false;       // Its snapshots and pinned blobs leave room for the slices of a split.
 
   bool is_confirmed() const { return state.loss_generation == loss_generation; }
   bool serves_key(std::string_view key) const { return is_confirmed() && state.bounds.contains(key); }
@@ -80,6 +83,12 @@ struct RangeStatus {
     return is_confirmed() && !state.is_fenced() && state.outgoing.is_empty() && state.incoming.is_empty() &&
            state.stale.empty() && !closing_attempt && !is_closed;
   }
+};
+
+// The keys just below `start` have left the range for `recipient`.
+struct SliceHint {
+  std::string start;
+  std::uint32_t recipient = 0;
 };
 
 struct DescribeRange {

@@ -70,6 +70,23 @@ std::uint64_t get_split_size(Bucket& bucket) {
   return shard_size - std::min(get_fixed_bytes(bucket), shard_size / 2);
 }
 
+std::uint64_t get_total_bytes(const Transaction& transaction) {
+  return transaction.get_allocated_bytes() + transaction.get_snapshot_bytes();
+}
+
+// The lower limit spares a range that is full of fixed bytes, or of the versions of one key, a copy per snapshot.
+bool needs_evacuation(const Transaction& transaction) {
+  const std::uint64_t snapshot_bytes = transaction.get_snapshot_bytes();
+  if (snapshot_bytes == 0 || transaction.get_properties().is_kept_whole) return false;
+  const std::uint64_t shard_size = get_shard_size(transaction.get_properties());
+  return snapshot_bytes >= shard_size / 8 && get_total_bytes(transaction) >= shard_size + shard_size / 2;
+}
+
+bool is_overfull(Bucket& bucket) {
+  const RangeStatus status = describe_range(bucket);
+  return status.fill_percent >= 100 || status.needs_evacuation;
+}
+
 RangeStatus describe_range(Bucket& bucket) {
   const Transaction& transaction = bucket.get_transaction();
   const VolumeProperties& properties = transaction.get_properties();
@@ -87,7 +104,9 @@ RangeStatus describe_range(Bucket& bucket) {
       .needs_recount = needs_recount(bucket),
       .has_space = transaction.get_free_bytes() >= std::min(get_shard_size(properties) / 2, kGiB),
       .closing_attempt = split.closing_attempt,
-      .is_closed = state.is_closed || bucket.get_range().is_deleted};
+      .is_closed = state.is_closed || bucket.get_range().is_deleted,
+      .needs_evacuation = needs_evacuation(transaction),
+      .is_reusable = get_total_bytes(transaction) < get_shard_size(properties) / 2};
   if (!has_range_shards(properties)) return status;
   status.is_closing_abandoned = split.closing_attempt && now_ms >= split.closing_ms + kClosingTimeoutMs;
   status.has_unpublished_settings = split.published_settings_epoch < get_settings_epoch(bucket);

@@ -27,13 +27,33 @@ bool punch_tail(Bucket& bucket, ExtentRange& range, std::int64_t& budget) {
   return range.length == 0;
 }
 
-// Deletes PartRecords of an ended upload, and punches the parts that its object does not use. `cursor` is the first
-// part number that may remain. Returns true if none does.
-bool delete_parts(Bucket& bucket, BlobId upload, std::uint64_t& cursor, std::int64_t& budget) {
+// The offsets of the parts that the object of `upload` consists of.
+std::unordered_set<std::uint64_t> load_used_offsets(Bucket& bucket, BlobId upload) {
   std::unordered_set<std::uint64_t> used_offsets;
   if (const auto manifest = bucket.load<ManifestRecord>(make_key(Table::manifests, upload))) {
     for (const Segment& segment : manifest->segments) used_offsets.insert(segment.offset);
   }
+  return used_offsets;
+}
+
+// True if the part at `range` is pinned and has no location here, so that only FreeShardBlobs may free it (R23).
+bool has_left_in_slice(Bucket& bucket, const ExtentRange& range) {
+  Transaction& transaction = bucket.get_transaction();
+  return transaction.get_value(make_shard_blob_key({range.object, range.offset})) &&
+         !transaction.get_value(make_location_key(range));
+}
+
+// An accepted loss can omit the mutation that deleted a record of the part at `range`, and keep its upload's
+// completion.
+bool is_used_part(Bucket& bucket, const ExtentRange& range) {
+  return bucket.get_transaction().get_loss_generation() != 0 &&
+         (load_used_offsets(bucket, range.object).contains(range.offset) || has_left_in_slice(bucket, range));
+}
+
+// Deletes PartRecords of an ended upload, and punches the parts that its object does not use. `cursor` is the first
+// part number that may remain. Returns true if none does.
+bool delete_parts(Bucket& bucket, BlobId upload, std::uint64_t& cursor, std::int64_t& budget) {
+  const std::unordered_set<std::uint64_t> used_offsets = load_used_offsets(bucket, upload);
   const std::size_t max_count = budget / kRecordCost + 1;
   const std::vector<KeyValue> parts = bucket.get_transaction().scan_keys(
       make_key(Table::parts, upload, cursor), get_prefix_end(make_key(Table::parts, upload)), max_count);
@@ -43,7 +63,9 @@ bool delete_parts(Bucket& bucket, BlobId upload, std::uint64_t& cursor, std::int
     cursor = record->part.number;
     Segment& segment = record->part.segment;
     ExtentRange range{upload, segment.offset, segment.length};
-    if (!used_offsets.contains(segment.offset) && !punch_tail(bucket, range, budget)) {
+    const bool is_used = used_offsets.contains(segment.offset) ||
+                         (bucket.get_transaction().get_loss_generation() != 0 && has_left_in_slice(bucket, range));
+    if (!is_used && !punch_tail(bucket, range, budget)) {
       segment.length = range.length;
       bucket.store(stored.key, *record);
       return false;
@@ -67,6 +89,7 @@ void reclaim_blob(Bucket& bucket, BlobId id, BlobRecord& blob, std::int64_t& bud
   }
   bucket.set_retained_bytes(blob, 0);
   unindex_blob(bucket, id, blob);
+  if (blob.state == State::staged && is_used_part(bucket, blob.range)) blob.range.length = 0;
   if (blob.state == State::upload) abort_upload(bucket, id, blob);
   if (blob.state == State::retired) bucket.get_transaction().delete_key(make_key(Table::manifests, id));
   if (blob.state != State::part_index) blob.state = State::dead;
@@ -85,6 +108,9 @@ void reclaim_blob(Bucket& bucket, BlobId id, BlobRecord& blob, std::int64_t& bud
 }  // namespace
 
 void reclaim_expired_blobs(Bucket& bucket) {
+  // After an accepted loss, an object can refer to a blob that still has an expiration, until the recount reaches it.
+  const Generation loss_generation = bucket.get_transaction().get_loss_generation();
+  if (loss_generation != 0 && bucket.get_state().counted_generation != loss_generation) return;
   const std::uint64_t now_ms = bucket.get_time_ms();
   std::uint64_t& next_expiry_ms = bucket.get_state().next_expiry_ms;
   std::int64_t budget = kStepBudget;

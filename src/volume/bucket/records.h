@@ -176,7 +176,7 @@ struct StateRecord {
   std::uint64_t deleted_unix_ms = 0;  // The latest time at which a deleted object was modified or copied.
   // The sum of get_movable_bytes. An owner of release 0.4 drops it, like the following fields.
   std::optional<std::uint64_t> movable_bytes;
-  bool is_paced = false;  // It has been below the size at which it splits, unlike a large bucket of release 0.4.
+  bool is_paced = false;  // It has had no need to move keys, unlike a large bucket of release 0.4.
   SettingsEpoch settings_epoch;
   std::optional<SplitState> split;
   std::optional<FeatureState> features;
@@ -253,6 +253,7 @@ struct LocationRecord {
 struct ShardUsageRecord {
   std::uint8_t version = kFormatVersion;
   std::uint64_t assigned_bytes = 0;  // From StageBlob to ConfirmReleases.
+  bool is_reported_full = false;     // With its snapshots, by the latest ReportShardUsage.
 };
 
 struct ShardBlobRecord {

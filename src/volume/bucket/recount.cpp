@@ -1,6 +1,7 @@
 // Counts a bucket's totals again, in bounded steps. An accepted loss can omit a mutation and keep later totals that
 // include it, and an owner before release 0.4 returns only a part of an object's charge. One before release 0.5 does
-// not count the movable bytes. The count also ends each upload of which a loss has kept only one record.
+// not count the movable bytes. The count also ends each upload of which a loss has kept only one record, and
+// makes the expirations agree with the blobs and objects.
 
 #include "ownership/shards.h"
 #include "volume/bucket/bucket.h"
@@ -10,17 +11,40 @@ namespace {
 
 constexpr std::size_t kMaxRecordsPerStep = 256;
 
-// No listing shows an upload without its row, and it can lack its expiration too.
+// No listing shows an upload without its row, and it can lack its expiration too. No trimming finds a blob without its
+// row.
 void count_record(Bucket& bucket, Recount& recount, std::string_view key, BlobRecord& blob) {
   const BlobId id = parse_number(key.substr(1));
-  if (blob.state != BlobRecord::State::upload ||
-      bucket.get_transaction().get_value(make_upload_key(blob.object_key, id))) {
-    recount.used_bytes += blob.charged_bytes;
-  } else if (bucket.serves_key(blob.object_key)) {
+  const bool is_upload = blob.state == BlobRecord::State::upload;
+  const std::string row_key =
+      is_upload ? make_upload_key(blob.object_key, id) : make_transient_key(blob.object_key, id);
+  const bool lacks_row = (is_upload || !blob.object_key.empty()) && !bucket.get_transaction().get_value(row_key);
+  if (lacks_row && !bucket.serves_key(blob.object_key)) {
+    bucket.set_retained_bytes(blob, 0);
+    erase_blob(bucket, id, blob);  // Another range can refer to its bytes (R23).
+  } else if (lacks_row && is_upload) {
     abort_upload(bucket, id, blob);
   } else {
-    erase_blob(bucket, id, blob);  // Another range can refer to its parts (R23).
+    recount.used_bytes += blob.charged_bytes;
   }
+}
+
+// The rows of Table::expirations have no value.
+struct Expiration {};
+
+void check_expiration(Bucket& bucket, std::string_view key) {
+  const auto blob = bucket.load<BlobRecord>(make_key(Table::blobs, key.substr(key.size() - sizeof(BlobId))));
+  if (!blob || blob->expiry_ms != parse_number(key.substr(1))) bucket.get_transaction().delete_key(std::string(key));
+}
+
+// A loss can omit a publication and keep a later write of the object's row, or omit a deletion and keep a later write
+// of the retired blob. That blob must not expire.
+void keep_referenced_blob(Bucket& bucket, const ObjectInfo& info) {
+  if (!has_blob_record(info) || bucket.get_transaction().get_loss_generation() == 0) return;
+  auto blob = bucket.load<BlobRecord>(make_key(Table::blobs, info.blob));
+  if (!blob || (blob->state != BlobRecord::State::staged && blob->state != BlobRecord::State::retired)) return;
+  blob->is_fenced = false;
+  release_blob(bucket, info.blob, *blob, BlobRecord::State::published, 0);
 }
 
 // A row without its upload would be listed for ever.
@@ -29,7 +53,8 @@ void count_record(Bucket& bucket, Recount&, std::string_view key, UploadRecord&)
     bucket.delete_named_key(std::string(key));
 }
 
-void count_record(Bucket&, Recount& recount, std::string_view key, ObjectRecord& object) {
+void count_record(Bucket& bucket, Recount& recount, std::string_view key, ObjectRecord& object) {
+  keep_referenced_blob(bucket, object.info);
   recount.object_count += 1;
   recount.used_bytes += get_charge(get_object_key(key), object.info);
   *recount.movable_bytes += get_movable_bytes(get_object_key(key), object.info);
@@ -43,7 +68,11 @@ bool count_table(Bucket& bucket, Recount& recount, Table table) {
   const std::vector<KeyValue> rows =
       bucket.get_transaction().scan_keys(std::max(recount.cursor, make_key(table)), end, kMaxRecordsPerStep);
   for (const KeyValue& row : rows) {
-    if (auto record = bucket.parse<Record>(row.value)) count_record(bucket, recount, row.key, *record);
+    if constexpr (std::is_same_v<Record, Expiration>) {
+      check_expiration(bucket, row.key);
+    } else if (auto record = bucket.parse<Record>(row.value)) {
+      count_record(bucket, recount, row.key, *record);
+    }
   }
   recount.cursor = rows.size() < kMaxRecordsPerStep ? end : rows.back().key + '\0';
   return recount.cursor == end;
@@ -73,6 +102,7 @@ void advance_recount(Bucket& bucket) {
     state.recount = Recount{.loss_generation = loss_generation, .movable_bytes = 0};
   Recount& recount = *state.recount;
   if (!count_table<BlobRecord>(bucket, recount, Table::blobs) ||
+      !count_table<Expiration>(bucket, recount, Table::expirations) ||
       !count_table<ObjectRecord>(bucket, recount, Table::objects) ||
       !count_table<UploadRecord>(bucket, recount, Table::uploads) ||
       !count_table<ObjectRecord>(bucket, recount, Table::versions))
@@ -82,6 +112,8 @@ void advance_recount(Bucket& bucket) {
   state.movable_bytes = recount.movable_bytes;
   state.counted_generation = loss_generation;
   state.recount.reset();
+  // A loss can omit the deletion of an expiration and keep a later next_expiry_ms. No object's blob has one by now.
+  state.next_expiry_ms = 1;
 }
 
 }  // namespace fhv::bucket

@@ -116,7 +116,7 @@ void replace_named_settings(Bucket& bucket, std::vector<Setting> settings, bool 
   set_grant_suspension(bucket, suspends_grants);
 }
 
-// No bucket is closed while it has a snapshot, so an attempt that one shows has been cancelled.
+// An attempt that a snapshot shows concerns only the current content.
 bool is_closing(Bucket& bucket) {
   const std::optional<SplitState>& split = bucket.get_state().split;
   return split && split->closing_attempt && !bucket.get_transaction().is_snapshot_selected();
@@ -208,7 +208,7 @@ Handled<ApplySettings::Reply> handle_command(Bucket& bucket, ApplySettings& comm
 }
 
 Handled<SettingsEpoch> handle_command(Bucket& bucket, BeginClosing&) {
-  if (snapshot::has_snapshots(bucket.get_transaction())) return std::unexpected(Outcome::has_snapshots);
+  if (snapshot::has_retained_snapshot(bucket.get_transaction())) return std::unexpected(Outcome::has_snapshots);
   SplitState& split = bucket.get_split_state();
   if (!split.closing_attempt) {
     split.closing_attempt = raise_settings_epoch(bucket);
@@ -234,7 +234,7 @@ Handled<NoReply> handle_command(Bucket& bucket, CloseBucket& command) {
   if (!bucket.get_state().is_closed) {
     // An accepted loss can leave object_count wrong in either direction.
     if (!is_range_empty(bucket)) return std::unexpected(Outcome::bucket_not_empty);
-    if (snapshot::has_snapshots(bucket.get_transaction())) return std::unexpected(Outcome::has_snapshots);
+    if (snapshot::has_retained_snapshot(bucket.get_transaction())) return std::unexpected(Outcome::has_snapshots);
     if (is_split(bucket.get_transaction().get_properties()) &&
         (bucket.get_split_state().closing_attempt != command.attempt || is_repair_pending(bucket) ||
          bucket.get_range().version.epoch > command.attempt))

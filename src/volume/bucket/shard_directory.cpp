@@ -51,20 +51,33 @@ Handled<std::uint32_t> draw_shard(Bucket& bucket, const AssignShard& command) {
   return is_avoided(shard) ? 0 : shard;
 }
 
+ShardUsageRecord load_usage(Bucket& bucket, std::uint32_t shard) {
+  return bucket.load<ShardUsageRecord>(make_key(Table::shard_usage, shard)).value_or(ShardUsageRecord{});
+}
+
+bool has_room(Bucket& bucket, const ShardUsageRecord& usage) {
+  return !usage.is_reported_full && usage.assigned_bytes < get_shard_size(bucket.get_transaction().get_properties());
+}
+
+void replace_usage(Bucket& bucket, std::uint32_t shard, const ShardUsageRecord& previous,
+                   const ShardUsageRecord& usage) {
+  bucket.get_state().shard_bytes += usage.assigned_bytes - previous.assigned_bytes;
+  bucket.store(make_key(Table::shard_usage, shard), usage);
+  // An accepted loss can leave a full shard in the table.
+  if (!has_room(bucket, usage)) {
+    bucket.get_transaction().delete_key(make_key(Table::available_shards, shard));
+  } else if (!has_room(bucket, previous)) {
+    bucket.get_transaction().put_value(make_key(Table::available_shards, shard), {});
+  }
+}
+
 }  // namespace
 
 void change_shard_usage(Bucket& bucket, std::uint32_t shard, std::uint64_t added_bytes, std::uint64_t freed_bytes) {
-  Transaction& transaction = bucket.get_transaction();
-  const std::uint64_t shard_size = get_shard_size(transaction.get_properties());
-  auto usage = bucket.load<ShardUsageRecord>(make_key(Table::shard_usage, shard)).value_or(ShardUsageRecord{});
-  const bool had_room = usage.assigned_bytes < shard_size;
-  freed_bytes = std::min(freed_bytes, usage.assigned_bytes);
-  usage.assigned_bytes += added_bytes - freed_bytes;
-  bucket.get_state().shard_bytes += added_bytes - freed_bytes;
-  bucket.store(make_key(Table::shard_usage, shard), usage);
-  const bool has_room = usage.assigned_bytes < shard_size;
-  if (!has_room && (had_room || added_bytes != 0)) transaction.delete_key(make_key(Table::available_shards, shard));
-  if (has_room && !had_room) transaction.put_value(make_key(Table::available_shards, shard), {});
+  const ShardUsageRecord previous = load_usage(bucket, shard);
+  ShardUsageRecord usage = previous;
+  usage.assigned_bytes += added_bytes - std::min(freed_bytes, usage.assigned_bytes);
+  replace_usage(bucket, shard, previous, usage);
 }
 
 bool needs_data_shard(Bucket& bucket, std::uint64_t size) {
@@ -74,7 +87,7 @@ bool needs_data_shard(Bucket& bucket, std::uint64_t size) {
   // The allocated bytes omit reservations, and the difference is too low while releases are pending.
   const StateRecord& state = bucket.get_state();
   const std::uint64_t reserved_bytes = state.used_bytes - std::min(state.used_bytes, state.shard_bytes);
-  return std::max(reserved_bytes, bucket.get_transaction().get_allocated_bytes()) >= get_shard_size(properties);
+  return std::max(reserved_bytes, get_total_bytes(bucket.get_transaction())) >= get_shard_size(properties);
 }
 
 Handled<std::optional<ShardBlob>> choose_shard(Bucket& bucket, const AssignShard& command) {
@@ -94,11 +107,31 @@ Handled<BlobReply> handle_command(Bucket& bucket, AssignShard& command) {
                    .shard_size = command.may_overfill ? 0 : get_shard_size(bucket.get_transaction().get_properties())};
 }
 
-Handled<NoReply> handle_command(Bucket& bucket, ReportShardUsage& command) {
-  if (!has_shard_type(bucket.get_transaction().get_properties(), command.shard, ShardType::data))
+Handled<ReportShardUsage::Reply> handle_command(Bucket& bucket, ReportShardUsage& command) {
+  const VolumeProperties& properties = bucket.get_transaction().get_properties();
+  if (!has_shard_type(properties, command.shard, ShardType::data))
     return bucket.reject("shard {} is not a data shard", command.shard);
-  change_shard_usage(bucket, command.shard, command.used_bytes, UINT64_MAX);
-  return {};
+  const ShardUsageRecord previous = load_usage(bucket, command.shard);
+  const ShardUsageRecord usage{
+      .assigned_bytes = is_split(properties) ? command.used_bytes : previous.assigned_bytes,
+      .is_reported_full = command.used_bytes + command.snapshot_bytes >= get_shard_size(properties)};
+  replace_usage(bucket, command.shard, previous, usage);
+  return ReportShardUsage::Reply{has_room(bucket, usage)};
+}
+
+Handled<ListRetainingShards::Reply> handle_command(Bucket& bucket, ListRetainingShards& command) {
+  Transaction& transaction = bucket.get_transaction();
+  const std::vector<KeyValue> rows = transaction.scan_keys(make_key(Table::shard_usage, command.first_shard),
+                                                           get_prefix_end(make_key(Table::shard_usage)), kMaxPageSize);
+  ListRetainingShards::Reply reply;
+  for (const KeyValue& row : rows) {
+    const auto shard = static_cast<std::uint32_t>(parse_number(std::string_view(row.key).substr(1)));
+    const ShardUsageRecord usage = bucket.parse<ShardUsageRecord>(row.value).value_or(ShardUsageRecord{});
+    if (usage.is_reported_full && usage.assigned_bytes < get_shard_size(transaction.get_properties()))
+      reply.shards.push_back(shard);
+    if (rows.size() == kMaxPageSize) reply.next_shard = shard + 1;
+  }
+  return reply;
 }
 
 Handled<std::optional<ShardSegment>> attach_or_redirect(Bucket& bucket, const ExtentRange& range) {

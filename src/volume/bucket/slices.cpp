@@ -108,8 +108,9 @@ bool receive_page(Bucket& bucket, const AttachSlice& command) {
   if (!command.is_first) status.state.incoming = {};
   // The index entries of a record take about as much as it does.
   const std::uint64_t needed_bytes = 2 * command.records.size() + command.data.size();
-  if (!status.is_idle() || !can_join(status.state.bounds, command.slice.bounds) ||
-      get_settings_epoch(bucket) == SettingsEpoch() || bucket.get_transaction().get_free_bytes() < needed_bytes)
+  if (!status.is_idle() || (command.is_first && status.needs_evacuation) ||
+      !can_join(status.state.bounds, command.slice.bounds) || get_settings_epoch(bucket) == SettingsEpoch() ||
+      bucket.get_transaction().get_free_bytes() < needed_bytes)
     return false;
   const Result<SliceRecords> page = decode<SliceRecords>(command.records);
   bool is_imported = false;
@@ -155,6 +156,14 @@ bool is_in_transit(Bucket& bucket, std::string_view key) {
   const RangeState& range = bucket.get_range();
   return range.outgoing.contains(key) || range.incoming.contains(key) ||
          std::ranges::any_of(range.stale, [&](const KeyBounds& bounds) { return bounds.contains(key); });
+}
+
+std::optional<SliceHint> find_slice_hint(Bucket& bucket, std::string_view key) {
+  const RangeState& range = bucket.get_range();
+  // The outgoing slice is included, since it arrives about as soon as the caller's next request.
+  const std::string& start = range.bounds.is_empty() ? range.outgoing.end : range.bounds.start;
+  if (range.recipient == 0 || key >= start) return std::nullopt;
+  return SliceHint{start, range.recipient};
 }
 
 Handled<RangeStatus> handle_command(Bucket& bucket, DetachSlice& command) {

@@ -31,7 +31,7 @@ void restore_totals(StateRecord& state, const StateRecord& source) {
   state.counted_generation = source.counted_generation;
   state.recount = source.recount;
   state.movable_bytes = source.movable_bytes;
-  state.is_paced = source.is_paced;
+  state.is_paced = false;  // Puts must not wait for all the slices that the restore has made necessary.
   if (!state.split) return;
   const SplitState split = source.split.value_or(SplitState{});
   state.split->departed_bytes = split.departed_bytes;
@@ -76,7 +76,7 @@ void fence_blob(Bucket& bucket, BlobId id, BlobRecord blob, std::uint64_t restor
 
 }  // namespace
 
-Status check_snapshot_creation(Transaction& transaction) {
+Status check_not_closing(Transaction& transaction) {
   bool is_closed = false;
   bool has_closing_attempt = false;
   FHV_TRY(return, run_on_bucket(transaction, [&](Bucket& bucket) {

@@ -8,7 +8,7 @@
 namespace fhv::bucket {
 
 // Fails if the bucket is being deleted. For a root.
-Status check_snapshot_creation(Transaction& transaction);
+Status check_not_closing(Transaction& transaction);
 // Fails with `busy` while the shard's bounds await their repair after an accepted loss.
 Status check_bounds_confirmed(Transaction& transaction);
 // For a root. An accepted loss can remove the setting of object lock, and leave locked versions.

@@ -1,5 +1,6 @@
 #include "volume/file/data_shard.h"
 
+#include "base/codec.h"
 #include "base/try.h"
 #include "ownership/shards.h"
 #include "store/remote_extent.h"
@@ -11,6 +12,17 @@ static_assert(kMaxShardCount * kShardOffsetLimit <= kRemoteAddressLimit);
 
 constexpr std::uint64_t kBlobObject = 0;
 constexpr std::size_t kMaxListedRangeCount = 8192;
+// Its value is the encoded id of the shard whose tree may read the blobs. It is copied with them.
+constexpr std::string_view kHolderKey = "h";
+
+bool has_inherited_blobs(Transaction& transaction) {
+  const std::optional<Bytes> holder = transaction.get_value(kHolderKey);
+  return holder && decode<VolumeId>(*holder) != transaction.get_volume_id();
+}
+
+void adopt_blobs(Transaction& transaction) {
+  transaction.put_value(std::string(kHolderKey), encode(transaction.get_volume_id()));
+}
 
 std::uint64_t get_next_offset(const Transaction& transaction) { return transaction.get_sequence() * kMaxBlobSize; }
 
@@ -40,7 +52,8 @@ std::string make_blob_end_key(std::uint32_t shard_index) {
 
 Result<DataShardStatus> run_command(Transaction& transaction, const DescribeDataShard& command) {
   return DataShardStatus{transaction.get_sequence() - 1, transaction.get_allocated_bytes(),
-                         transaction.get_free_bytes(), has_unused_addresses(transaction, command.min_offset)};
+                         transaction.get_free_bytes(), has_unused_addresses(transaction, command.min_offset),
+                         has_inherited_blobs(transaction)};
 }
 
 Result<std::uint64_t> run_command(Transaction& transaction, const AppendBlob& command, const Bytes& data) {
@@ -50,12 +63,17 @@ Result<std::uint64_t> run_command(Transaction& transaction, const AppendBlob& co
     return make_error(ErrorCode::no_space, "data shard '{}' has no unused address at sequence {}",
                       get_display_name(transaction.get_properties()), transaction.get_sequence());
   }
+  if (!transaction.get_value(kHolderKey)) adopt_blobs(transaction);
   transaction.write_extent(kBlobObject, get_next_offset(transaction), data);
   return get_next_offset(transaction);
 }
 
 Result<bool> run_command(Transaction& transaction, const ReadBlobRanges& command) {
   FHV_TRY(return, check_ranges(command.ranges));
+  if (has_inherited_blobs(transaction)) {
+    return make_error(ErrorCode::busy, "data shard '{}' awaits the first sweep of its clone",
+                      get_display_name(transaction.get_properties()));
+  }
   for (const auto& [offset, length] : command.ranges) {
     const std::vector<ExtentRange> allocated = transaction.list_extents({kBlobObject, offset, length}, 1);
     if (allocated.empty() || allocated.front().length != length) return false;
@@ -81,6 +99,7 @@ Result<std::uint64_t> run_command(Transaction& transaction, const FreeBlobRanges
     transaction.punch_extent({kBlobObject, offset, length});
     byte_count += length;
   }
+  if (command.adopts_inherited_blobs) adopt_blobs(transaction);
   return byte_count;
 }
 

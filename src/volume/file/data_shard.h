@@ -3,6 +3,9 @@
 // A file tree's data shards (R29, R30). One holds blobs: immutable runs of bytes that the root's remote extents refer
 // to by address. An address is never used again, and a range of a blob is freed by punching it.
 //
+// A clone's data shard starts with all blobs of its source's, also those that the clone's snapshot does not refer to.
+// It serves none of these inherited blobs until the clone's first sweep has freed the latter.
+//
 // The commands are alternatives of snapshot::Command, and part of the wire format: append only.
 
 #include "volume/snapshot/access.h"
@@ -44,6 +47,7 @@ struct DataShardStatus {
   std::uint64_t allocated_bytes = 0;
   std::uint64_t free_bytes = 0;  // Of its copies' nodes.
   bool has_unused_addresses = false;
+  bool has_inherited_blobs = false;
 };
 
 // `min_offset` is the value of the root's make_blob_end_key. A shard that has lost writes could reuse those addresses.
@@ -61,6 +65,7 @@ struct AppendBlob {
 };
 
 // IoReply::data has one element per range, unless the reply is false: a byte of them is then freed or lost.
+// Fails with `busy` while the shard has inherited blobs.
 struct ReadBlobRanges {
   static constexpr snapshot::Access kAccess = snapshot::Access::tenant_read;
   using Reply = bool;
@@ -78,6 +83,7 @@ struct FreeBlobRanges {
   static constexpr snapshot::Access kAccess = snapshot::Access::administrator_write;
   using Reply = std::uint64_t;  // The sum of the lengths.
   std::vector<BlobRange> ranges;
+  bool adopts_inherited_blobs = false;  // The root refers to all that remains of them.
 };
 
 // Precondition: is_data_shard holds for the transaction's volume.

@@ -87,8 +87,11 @@ Status check_creation(const Transaction& transaction, const Catalog& catalog, co
 Result<EmptyReply> run_command(Transaction& transaction, const Create& command) {
   FHV_TRY_VALUE(return, catalog, run_command(transaction, List{}));
   FHV_TRY(return, check_creation(transaction, catalog, command.name, command.id));
-  if (is_bucket(transaction)) FHV_TRY(return, bucket::check_snapshot_creation(transaction));
-  const SnapshotInfo snapshot{.name = command.name, .id = command.id, .created_unix_ms = get_unix_ms(transaction)};
+  if (is_bucket(transaction)) FHV_TRY(return, bucket::check_not_closing(transaction));
+  const SnapshotInfo snapshot{.name = command.name,
+                              .id = command.id,
+                              .created_unix_ms = get_unix_ms(transaction),
+                              .is_backup_base = command.is_backup_base};
   transaction.put_value(make_key(KeyType::name, command.name), encode(snapshot));
   // The record also makes the next owner look for incomplete snapshots.
   return store_catalog_state(transaction, catalog.state);
@@ -143,6 +146,8 @@ Result<CutNumber> begin_catalog_restore(Transaction& transaction, Catalog& catal
     FHV_TRY(return, load_cut_sequence(transaction, source.cut));
   }
   CatalogState& state = catalog.state;
+  // DeleteBucket would erase the objects that return.
+  if (!state.restore && is_bucket(transaction)) FHV_TRY(return, bucket::check_not_closing(transaction));
   // A writer can have opened the disk since the caller's check, and a caller before version 0.4 makes none.
   if (!state.restore && transaction.get_properties().kind == VolumeKind::block) {
     FHV_TRY(return, block::check_no_writers(transaction));

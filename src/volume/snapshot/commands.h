@@ -28,6 +28,9 @@ struct SnapshotInfo {
   std::uint64_t size_bytes = 0;
   std::uint32_t shard_count = 0;  // A shard with a higher index was added later, and has no cut.
   std::uint64_t created_unix_ms = 0;
+  // `fhv backup run` keeps it only as the base of its next increment, so it is deleted with the volume. No import or
+  // clone passes this on.
+  bool is_backup_base = false;
 };
 
 inline bool is_complete(const SnapshotInfo& snapshot) { return snapshot.cut != 0; }
@@ -109,6 +112,7 @@ struct Create {
   using Reply = EmptyReply;
   std::string name;
   SnapshotId id;
+  bool is_backup_base = false;  // As in SnapshotInfo.
 };
 
 // Fails with `not_found` unless the snapshot with `name` has `id`, as do the other commands with both.

@@ -35,7 +35,7 @@ void list_changed_rows(Transaction& transaction, const ListObjectChanges& comman
       changes.next = std::move(operation.key);
       break;
     }
-    Bytes earlier = transaction.get_value(operation.key).value_or(Bytes());
+    Bytes earlier = transaction.get_replaced_value(operation.key).value_or(Bytes());
     byte_count += earlier.size();
     if (earlier != operation.data)
       changes.rows.push_back({std::move(operation.key), std::move(earlier), std::move(operation.data)});

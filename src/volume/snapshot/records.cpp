@@ -15,8 +15,9 @@ std::string make_cut_key(CutNumber cut) {
   return make_key(KeyType::cut, {reinterpret_cast<const char*>(&big_endian), sizeof big_endian});
 }
 
-bool has_snapshots(Transaction& transaction) {
-  return !transaction.scan_keys(make_key(KeyType::name), make_key(KeyType::name, "\xff"), 1).empty();
+bool has_retained_snapshot(Transaction& transaction) {
+  const auto snapshots = list_records<SnapshotInfo>(transaction, KeyType::name);
+  return !snapshots || !std::ranges::all_of(*snapshots, &SnapshotInfo::is_backup_base);
 }
 
 Result<bool> is_locked_by_import(Transaction& transaction, CutNumber number) {
@@ -41,11 +42,15 @@ Result<std::optional<Sequence>> find_cut_sequence(Store& store, VolumeId volume,
   return record.sequence;
 }
 
-Result<std::optional<std::string>> find_any_snapshot_name(Store& store, VolumeId volume) {
+Result<std::vector<SnapshotInfo>> list_stored_snapshots(Store& store, VolumeId volume) {
   const std::string prefix = make_key(KeyType::name);
-  FHV_TRY_VALUE(return, rows, store.scan_keys(volume, prefix, prefix + '\xff', 1));
-  if (rows.empty()) return std::nullopt;
-  return rows.front().key.substr(prefix.size());
+  FHV_TRY_VALUE(return, rows, store.scan_keys(volume, prefix, prefix + '\xff', SIZE_MAX));
+  std::vector<SnapshotInfo> snapshots;
+  for (const KeyValue& row : rows) {
+    FHV_TRY_VALUE(return, snapshot, decode<SnapshotInfo>(row.value));
+    snapshots.push_back(std::move(snapshot));
+  }
+  return snapshots;
 }
 
 Result<bool> may_have_pending_work(Store& store, VolumeId volume) {

@@ -68,8 +68,8 @@ Result<std::vector<Record>> list_records(Transaction& transaction, KeyType type)
   return records;
 }
 
-// For a root. It includes those that are being created.
-bool has_snapshots(Transaction& transaction);
+// For a root. True if it has a snapshot, possibly an incomplete one, that is no backup's base or is unreadable.
+bool has_retained_snapshot(Transaction& transaction);
 Result<bool> is_locked_by_import(Transaction& transaction, CutNumber number);
 // Fails with `not_found` if the shard lacks `cut`. The number of the import that has locked it gives kHead.
 Result<Sequence> load_cut_sequence(Transaction& transaction, CutNumber cut);
@@ -78,8 +78,8 @@ Result<Sequence> load_cut_sequence(Transaction& transaction, CutNumber cut);
 
 // Returns nullopt from the mutation on that drops the cut.
 Result<std::optional<Sequence>> find_cut_sequence(Store& store, VolumeId volume, CutNumber cut);
-// Returns the name of one of a root's snapshots.
-Result<std::optional<std::string>> find_any_snapshot_name(Store& store, VolumeId volume);
+// Returns a root's snapshots by name.
+Result<std::vector<SnapshotInfo>> list_stored_snapshots(Store& store, VolumeId volume);
 // False if the volume has never had a snapshot, and is not being restored.
 Result<bool> may_have_pending_work(Store& store, VolumeId volume);
 

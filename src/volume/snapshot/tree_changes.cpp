@@ -13,13 +13,13 @@ bool is_record(const Operation& operation) {
   return operation.type == Operation::Type::put_key || operation.type == Operation::Type::delete_key;
 }
 
-// Compares `operation` with the selected snapshot. Written ranges count as different.
+// Compares `operation` with the selected snapshot, which precedes it. Written ranges count as different.
 bool is_equal_to_snapshot(Transaction& transaction, const Operation& operation) {
   if (operation.type == Operation::Type::punch_extent)
     return transaction.list_extents({operation.object, operation.offset, operation.length}, 1).empty();
   if (!is_record(operation)) return false;
   const auto value = operation.type == Operation::Type::put_key ? std::optional(operation.data) : std::nullopt;
-  return file::is_equal_record(operation.key, value, transaction.get_value(operation.key));
+  return file::is_equal_record(operation.key, value, transaction.get_replaced_value(operation.key));
 }
 
 // Hides where the bytes are stored, and joins adjacent ranges.

@@ -22,42 +22,68 @@ def make_objects(value):
     return {**make_files(value), **fillers}
 
 
+class BucketAccess:
+    """Repeats each function until no request of it fails. `key_arguments` are those of `fhv key create`."""
+
+    def __init__(self, workload, *key_arguments):
+        self.workload, self.key_arguments = workload, key_arguments
+        self.key = workload.cluster.run_json("key", "create", *key_arguments)
+        self.clients = {}  # By the retry timeout and the access key.
+
+    def try_function(self, function, retry_timeout=RETRY_TIMEOUTS[-1]):
+        """Returns a list with the result of `function`, which gets a boto3 client, or None."""
+        if (identity := (retry_timeout, self.key["access_key"])) not in self.clients:
+            self.clients[identity] = self.workload.get_endpoint("bucket", retry_timeout).create_client(self.key)
+        try:
+            return [function(self.clients[identity])]
+        except BucketClient.error_types as error:
+            if any(code in str(error) for code in ENDED_KEY_CODES):  # --all-operations rotates cluster.secret.
+                result = self.workload.cluster.run("key", "create", *self.key_arguments, "--json", expected_status=None)
+                self.key = json.loads(result.stdout) if result.returncode == 0 else self.key
+            return None
+
+    def call_function(self, function):
+        return wait_until(lambda: self.try_function(function), f"access to {self.key_arguments}",
+                          RECOVERY_TIMEOUT_SECONDS)[0]
+
+    def write_objects(self, name, objects):
+        def write_all(client):
+            for key in set(list_keys(client, name)) - set(objects):
+                client.delete_object(Bucket=name, Key=key)
+            for key, data in objects.items():
+                client.put_object(Bucket=name, Key=key, Body=data)
+
+        self.call_function(write_all)
+
+    def read_objects(self, name):
+        return self.call_function(lambda client: read_objects(client, name))
+
+
+def list_keys(client, name):
+    return [entry["Key"] for entry in client.list_objects_v2(Bucket=name).get("Contents", [])]
+
+
+def read_objects(client, name):
+    return {key: client.get_object(Bucket=name, Key=key)["Body"].read() for key in list_keys(client, name)}
+
+
+def create_snapshots(access, name):
+    """Returns the objects of each snapshot of the existing bucket `name`, by the snapshot's name."""
+    snapshots = {value: make_objects(value) for value in (1, 2, 3)}
+    for value, objects in snapshots.items():
+        access.write_objects(name, objects)
+        repeat_until_success(access.workload.cluster, "snapshot", "create", f"{name}@{value}")
+    return snapshots
+
+
 class BucketRestoreCycle:
     def __init__(self, workload):
         self.workload, self.name = workload, f"restored-bucket{workload.seed}"
         self.generator = random.Random(f"{workload.seed}/bucket_restores")
         create_volumes(workload.cluster, [{"name": self.name, "kind": "bucket", "shard_size": SPLIT_SHARD_SIZE}])
         workload.transient_names.add(self.name)
-        self.key = workload.cluster.run_json("key", "create", "--volume", self.name)
-        self.snapshots = {value: make_objects(value) for value in (1, 2, 3)}
-        for value, objects in self.snapshots.items():
-            self.use_bucket(lambda client: self.write_objects(client, objects))
-            repeat_until_success(workload.cluster, "snapshot", "create", f"{self.name}@{value}")
-
-    def use_bucket(self, function):
-        def try_function():
-            try:
-                return [function(self.workload.get_endpoint("bucket", RETRY_TIMEOUTS[-1]).create_client(self.key))]
-            except BucketClient.error_types as error:
-                if any(code in str(error) for code in ENDED_KEY_CODES):  # --all-operations rotates cluster.secret.
-                    result = self.workload.cluster.run("key", "create", "--volume", self.name, "--json",
-                                                       expected_status=None)
-                    self.key = json.loads(result.stdout) if result.returncode == 0 else self.key
-                return None
-
-        return wait_until(try_function, f"access to {self.name}", RECOVERY_TIMEOUT_SECONDS)[0]
-
-    def list_keys(self, client):
-        return [entry["Key"] for entry in client.list_objects_v2(Bucket=self.name).get("Contents", [])]
-
-    def write_objects(self, client, objects):
-        for key in set(self.list_keys(client)) - set(objects):
-            client.delete_object(Bucket=self.name, Key=key)
-        for key, data in objects.items():
-            client.put_object(Bucket=self.name, Key=key, Body=data)
-
-    def read_objects(self, client):
-        return {key: client.get_object(Bucket=self.name, Key=key)["Body"].read() for key in self.list_keys(client)}
+        self.access = BucketAccess(workload, "--volume", self.name)
+        self.snapshots = create_snapshots(self.access, self.name)
 
     def run_restores(self):
         """No client probes meanwhile, since a restore waits until the requests have stopped."""
@@ -67,9 +93,9 @@ class BucketRestoreCycle:
             arguments = ["snapshot", "restore", f"{self.name}@{value}"]
             is_done = commands.run_command("bucket_restore", arguments, probe=lambda: None)
             possible_values = {value} if is_done else possible_values | {value}
-            objects = self.use_bucket(self.read_objects)
+            objects = self.access.read_objects(self.name)
             # The request of a command that did not succeed can arrive between two gets.
-            while not is_done and objects != (later_objects := self.use_bucket(self.read_objects)):
+            while not is_done and objects != (later_objects := self.access.read_objects(self.name)):
                 objects = later_objects
             self.workload.history.add_event(
                 "restore", start, time.monotonic(), volume=self.name, possible_values=sorted(possible_values),

@@ -8,6 +8,7 @@ import threading
 import time
 
 from fault_suite.heavy_load import add_load_options, create_workload, start_load
+from fault_suite.history import DESTRUCTIVE_FAULTS
 from fault_suite.machines import CLIENTS, FULL_LINK_RATE, Machines, start_orchestrator
 from fault_suite.workload import RETRY_TIMEOUTS, list_volume_specs, log_progress, repeat_until_success, restart_server
 
@@ -15,8 +16,6 @@ GRACE = "3s"
 # The other members must restore I/O while one of these persists.
 MASKED_FAULTS = ("kill", "freeze", "isolate", "drop_inbound", "drop_outbound", "cut_link", "power_loss", "failed_fsync",
                  "hung_disk", "cut_clients")
-# These destroy a copy, so every volume must have two before and after.
-DESTRUCTIVE_FAULTS = ("old_disk", "empty_disk", "retire", "retire_frozen")
 # These last SLOW_FAULT_SECONDS longer, in which the orchestrator can mark the host and its copies leave it.
 SLOW_FAULTS = ("slow_disk", "slow_link", "slow_cpu")
 FAULTS = (*MASKED_FAULTS, *DESTRUCTIVE_FAULTS, "full_disk", "split", "double_power_loss", "total_power_loss",
@@ -223,7 +222,10 @@ class Campaign:
             time.sleep(seconds)
 
     def run_fault(self, fault):
-        """Half of the faults occur while the cluster still recovers from the previous one."""
+        """Half of the faults occur while the cluster still recovers from the previous one.
+
+        Every volume has two copies before and after one that destroys a copy.
+        """
         names = self.generator.sample(self.machines.names, len(self.machines.names))
         seconds = self.generator.choice(FAULT_SECONDS) + (SLOW_FAULT_SECONDS if fault in SLOW_FAULTS else 0)
         starts_redundant = self.generator.random() < 0.5 or fault in DESTRUCTIVE_FAULTS

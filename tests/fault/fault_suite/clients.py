@@ -258,7 +258,8 @@ class BucketClient(Client):
             request.headers[name] = value
 
     def classify_error(self, error, _is_sent):
-        if isinstance(error, botocore.exceptions.ClientError):
+        # A copy that fails after 12 s has the status 200, and boto3 then omits its error code.
+        if isinstance(error, botocore.exceptions.ClientError) and "Error" in error.response:
             return self.OUTCOMES.get(error.response["Error"]["Code"], FAILED)
         return UNKNOWN
 

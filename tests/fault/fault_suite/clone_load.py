@@ -98,7 +98,7 @@ class ImportCycle:
         for base, value in itertools.pairwise([None, *source.values]):
             with self.stream_paths[value].open("wb") as stream:
                 self.workload.cluster.run("snapshot", "export", f"{source.name}@{value}",
-                                          *(["--since", base] if base else []), stdout=stream)
+                                          *(["--since", base] if base is not None else []), stdout=stream)
 
     def read_disk(self, name, possible_values, retries):
         return self.source.read_disk("import", name, possible_values, retries)

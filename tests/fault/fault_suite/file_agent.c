@@ -1,8 +1,9 @@
-// Makes file system calls for the recorder, on a FUSE mount or on an NFS mount inside a guest. A page fault or a lock
+// Makes file system calls for the recorder, on a FUSE mount or inside a guest. A page fault or a lock
 // would block or kill the recorder's own process.
 //
 // Usage: file_agent ADDRESS PORT
 // A request is the line "COMMAND SIZE PATH SECOND_PATH", followed by SIZE bytes if COMMAND starts with "write".
+// For a direct read or write, a number in place of SECOND_PATH is the offset.
 // Its reply is the line "ERRNO SIZE", followed by SIZE bytes.
 
 #define _GNU_SOURCE
@@ -46,16 +47,16 @@ static int enter_mount(const char* path) {
   return status.f_type == FUSE_SUPER_MAGIC || status.f_type == NFS_SUPER_MAGIC ? 0 : fail_with(ENOTCONN);
 }
 
-static int read_file(const char* path, size_t size, int flags) {
+static int read_file(const char* path, size_t size, off_t offset, int flags) {
   if ((descriptor = open(path, O_RDONLY | flags)) < 0) return -1;
-  const ssize_t count = read(descriptor, buffer, size);
+  const ssize_t count = pread(descriptor, buffer, size, offset);
   reply_size = count;
   return count;
 }
 
-static int write_file(const char* path, size_t size, int flags) {
+static int write_file(const char* path, size_t size, off_t offset, int flags) {
   if ((descriptor = open(path, O_WRONLY | O_CREAT | flags, 0644)) < 0) return -1;
-  const ssize_t count = write(descriptor, buffer, size);
+  const ssize_t count = pwrite(descriptor, buffer, size, offset);
   return count < 0 || (size_t)count == size ? count : fail_with(EMSGSIZE);
 }
 
@@ -99,11 +100,11 @@ static int close_descriptor(int* number) {
 
 static int execute_command(const char* command, size_t size, const char* path, const char* second_path) {
   if (strcmp(command, "enter") == 0) return enter_mount(path);
-  if (strcmp(command, "read") == 0) return read_file(path, size, 0);
-  if (strcmp(command, "read_direct") == 0) return read_file(path, size, O_DIRECT);
+  if (strcmp(command, "read") == 0) return read_file(path, size, 0, 0);
+  if (strcmp(command, "read_direct") == 0) return read_file(path, size, atoll(second_path), O_DIRECT);
   if (strcmp(command, "read_mapped") == 0) return access_mapping(path, size, 0);
-  if (strcmp(command, "write") == 0) return write_file(path, size, 0);
-  if (strcmp(command, "write_direct") == 0) return write_file(path, size, O_DIRECT);
+  if (strcmp(command, "write") == 0) return write_file(path, size, 0, 0);
+  if (strcmp(command, "write_direct") == 0) return write_file(path, size, atoll(second_path), O_DIRECT);
   if (strcmp(command, "write_mapped") == 0) return access_mapping(path, size, 1);
   if (strcmp(command, "create") == 0) return descriptor = open(path, O_WRONLY | O_CREAT | O_EXCL, 0644);
   if (strcmp(command, "mkdir") == 0) return mkdir(path, 0755);

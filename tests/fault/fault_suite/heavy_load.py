@@ -8,14 +8,22 @@ import time
 import nbd
 
 from fault_suite.abandoning_tenant import AbandoningBlockTenant
+from fault_suite.audited_commands import AuditedCommands
+from fault_suite.bucket_imports import BucketImportCycle
 from fault_suite.bucket_snapshots import BucketSnapshotCycle
 from fault_suite.bucket_space import check_bucket_space
 from fault_suite.clients import BlockClient, FileClient, get_offset, get_size
 from fault_suite.clone_load import start_clone_load
+from fault_suite.csi_load import CsiLoad
+from fault_suite.expiring_objects import DAY_MILLISECONDS, ExpiringObjects
 from fault_suite.extended_load import ExtendedLoad
 from fault_suite.history import FAILED, OK, REFUSED, UNKNOWN, Operation
+from fault_suite.limited_tenants import LimitedTenants
+from fault_suite.mapped_tenant import start_mapped_tenants
 from fault_suite.metered_tenant import MeteredTenant
 from fault_suite.operator_load import start_operators
+from fault_suite.policy_load import start_policy_loads
+from fault_suite.quota_tenant import QuotaTenant
 from fault_suite.sharded_disks import list_sharded_specs
 from fault_suite.snapshot_load import start_snapshot_load
 from fault_suite.standby_load import start_standby_load
@@ -50,6 +58,14 @@ def add_load_options(parser):
     parser.add_argument("--vhost", action="store_true", help="add a vhost-user-blk client of each disk")
     parser.add_argument("--tenant", action="store_true", help="add a tenant that is billed, suspended and resumed")
     parser.add_argument("--object-lock", action="store_true", help="add locked versions to the --versioned-buckets")
+    parser.add_argument("--bucket-imports", action="store_true", help="import full and incremental streams of a bucket")
+    parser.add_argument("--policies", action="store_true", help="replace each bucket's policy, and probe its grants")
+    parser.add_argument("--lifecycle", action="store_true", help="overwrite objects while lifecycle rules expire them")
+    parser.add_argument("--quotas", action="store_true", help="add a tenant that keeps its total quota full")
+    parser.add_argument("--rate-limits", action="store_true", help="add volumes whose clients exceed their IOPS limit")
+    parser.add_argument("--audit-log", action="store_true", help="compare the audit log with the commands that ran")
+    parser.add_argument("--map", action="store_true", help="add a client of each disk through `fhv map` in a guest")
+    parser.add_argument("--csi", action="store_true", help="create, mount, clone and delete trees with the CSI driver")
     parser.add_argument("--bucket-shard-size", help="give the buckets shards of this size, such as 2M, and values of "
                         "up to 3 MB; at the end, wait until the shards hold no more than the objects")
     parser.add_argument("--tree-shard-size", help="give the file trees shards of this size, such as 256K; at the end, "
@@ -160,6 +176,8 @@ def drain_racks(workload, options, erase_nodes):
 
 
 def create_workload(cluster, specs, options, history, key_count, interval):
+    if options.lifecycle:
+        cluster.environment["FHV_TEST_LIFECYCLE_DAY_MS"] = str(DAY_MILLISECONDS)
     idle_specs = list_volume_specs(options.idle_volumes, ["block"], f"idle{options.seed}")
     bucket_specs = [spec for spec in specs if spec["kind"] == "bucket" and options.bucket_shard_size]
     for spec in bucket_specs:
@@ -193,6 +211,22 @@ def start_load(workload, options, operator_count, defers_snapshots=False, erase_
         start_locked_version_loads(workload)
     if options.vhost:
         start_vhost_tenants(workload)
+    if options.map:
+        start_mapped_tenants(workload)
+    if options.csi:
+        workload.start_thread(CsiLoad(workload).run_cycles)
+    if options.bucket_imports:
+        workload.start_thread(BucketImportCycle(workload).run_imports)
+    if options.policies:
+        start_policy_loads(workload)
+    if options.lifecycle:
+        ExpiringObjects(workload).start()
+    if options.quotas:
+        QuotaTenant(workload).start()
+    if options.rate_limits:
+        LimitedTenants(workload).start()
+    if options.audit_log:
+        workload.start_thread(AuditedCommands(workload).run_commands)
     if options.all_operations or options.linux_nfs:
         ExtendedLoad(workload, options.linux_nfs).start()
     if not defers_snapshots:

@@ -8,6 +8,8 @@ EMPTY = ""  # The value of a trimmed range, a truncated file or a deleted object
 LOG_KEY, NAMES_KEY = "log", "names"
 CHAIN_KEY = "chain"  # Also the prefix of other keys whose mutations are swaps.
 CLAIM_PREFIX = "claim-"  # Of keys that start EMPTY, and whose mutations are swaps that expect EMPTY.
+DESTRUCTIVE_FAULTS = ("old_disk", "empty_disk", "retire", "retire_frozen")  # Each destroys one node's data.
+DEVICE_CLIENT = "device"  # It uses a kernel device of `fhv map`.
 FLEET = "fleet"  # The kind and the volume of the operations that create, delete and list volumes.
 
 

@@ -27,7 +27,7 @@ class ProbedCommands:
             probe()
         killer.cancel()
         assert command.poll() is not None, f"{arguments} has not ended after {COMMAND_TIMEOUT_SECONDS} s"
-        _, errors = command.communicate()
+        _, errors = command.communicate(timeout=COMMAND_TIMEOUT_SECONDS)
         if command.returncode == 0:
             self.last_seconds = min(time.monotonic() - start, 0.5)
         outcome = "done" if command.returncode == 0 else "killed" if command.returncode < 0 else "not_done"

@@ -1,11 +1,11 @@
 """Rotates cluster.secret and revokes S3 keys while the tenants run, and sends a put with each key that has ended."""
 
-import itertools
 import json
 import time
 
 from fault_suite.clients import BucketClient
 from fault_suite.history import REFUSED
+from fault_suite.metered_tenant import SuspendedBucketClient
 from fault_suite.workload import RECOVERY_TIMEOUT_SECONDS, RETRY_TIMEOUTS
 from harness import wait_until
 
@@ -15,12 +15,17 @@ PAUSE_SECONDS = 10
 
 class EndedKeyClient(BucketClient):
     OUTCOMES = {**BucketClient.OUTCOMES,
-                **dict.fromkeys(["AccessDenied", "InvalidAccessKeyId", "SignatureDoesNotMatch", "AccountProblem"],
-                                REFUSED)}
+                **dict.fromkeys(["AccessDenied", "InvalidAccessKeyId", "SignatureDoesNotMatch"], REFUSED)}
+
+
+class SuspendedEndedKeyClient(EndedKeyClient):
+    """check_suspensions reports this refusal outside a suspension."""
+
+    OUTCOMES = {**EndedKeyClient.OUTCOMES, "AccountProblem": REFUSED}
 
 
 class SecretRotation:
-    """`clients` maps each bucket's name to all of its BucketClients, of which every second one and the last retry."""
+    """`clients` maps each bucket's name to all of its BucketClients, of which the last one retries."""
 
     def __init__(self, workload, clients):
         self.workload, self.clients = workload, clients
@@ -37,15 +42,18 @@ class SecretRotation:
         """Returns a boto3 client with the previous key, and that key's id."""
         key = json.loads(self.repeat_command("key", "create", "--volume", name).stdout)
         previous_key, self.workload.access_keys[name] = self.workload.access_keys[name], key
-        for client, retry_timeout in zip(reversed(self.clients[name]), itertools.cycle(reversed(RETRY_TIMEOUTS))):
-            endpoint = self.workload.get_endpoint("bucket", retry_timeout)
+        endpoints = [self.workload.get_endpoint("bucket", retry_timeout) for retry_timeout in RETRY_TIMEOUTS]
+        for client in self.clients[name]:
+            [endpoint] = [endpoint for endpoint in endpoints if endpoint.url == client.s3_client.meta.endpoint_url]
             previous_client = client.replace_s3_client(endpoint.create_client(key))
         return previous_client, previous_key["access_key"]
 
     def send_forbidden_put(self, name, s3_client, event_type):
         """The put is in the history too, so its value must never be visible if it is refused."""
         self.probe_count += 1
-        put = EndedKeyClient(self.workload.history, f"ended{self.probe_count}", name, s3_client).write("0")
+        is_metered = isinstance(self.clients[name][-1], SuspendedBucketClient)
+        client_type = SuspendedEndedKeyClient if is_metered else EndedKeyClient
+        put = client_type(self.workload.history, f"ended{self.probe_count}", name, s3_client).write("0")
         self.workload.history.add_event(event_type, put.start, put.end, volume=name, outcome=put.outcome)
 
     def run_step(self, step):

@@ -131,7 +131,7 @@ class RestoreCycle:
         create_volumes(workload.cluster, [{"name": self.name, "kind": "block", "size": self.size,
                                            "shard_size": RESTORED_SHARD_SIZE}])
         workload.transient_names.add(self.name)
-        self.values = [1, 2, 3]
+        self.values = [1, 0, 2, 3]  # Zeros deallocate, so one increment has only punches.
         for value in self.values:
             self.use_disk(lambda handle: handle.pwrite(bytes([value]) * self.size, 0), self.name,
                           workload.get_endpoint("block", RETRY_TIMEOUTS[-1]))

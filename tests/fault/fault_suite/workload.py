@@ -99,12 +99,6 @@ def is_redundant(volume):
                           for shard in list_shards(volume))
 
 
-def is_stranded_claim(volume):
-    """No scan lists the claim of a killed creator, so two successive faults can destroy two of its members before it is
-    freed. It has never served, and stays unknown until an operator retires both."""
-    return volume["generation"] == 0 and len(volume["needed_nodes"]) == 2
-
-
 class Workload:
     """Creates and fills the volumes of `specs`. Keys are 512 bytes to 64 KiB, and large keys up to 3 MB.
 
@@ -340,8 +334,8 @@ class Workload:
 
         def list_pending():
             volumes = self.scan_volumes()
-            pending_names[:] = [name for name in pending_names if not is_redundant(volumes.get(name))
-                                and (name in self.clients or name in volumes and not is_stranded_claim(volumes[name]))]
+            pending_names[:] = [name for name in pending_names
+                                if (name in volumes or name in self.clients) and not is_redundant(volumes.get(name))]
             return pending_names
 
         self.wait_for_volumes(list_pending, "two complete copies and a witness of every volume")

@@ -18,6 +18,30 @@ class BucketLoss : public BucketTest {
     const auto result = execute(std::move(read));
     return !result && result.error().code == ErrorCode::corrupt;
   }
+  std::vector<KeyValue> list_tables(std::initializer_list<Table> tables) {
+    std::vector<KeyValue> rows;
+    for (const Table table : tables)
+      std::ranges::copy(bucket_.list_rows(make_key(table), get_prefix_end(make_key(table))), std::back_inserter(rows));
+    return rows;
+  }
+  std::vector<KeyValue> list_blob_rows() {
+    return list_tables({Table::blobs, Table::expirations, Table::transient_blobs});
+  }
+  // Undoes the later changes of `rows` in an accepted loss, which keeps the latest StateRecord.
+  void revert_rows(const std::vector<KeyValue>& rows) {
+    for (const KeyValue& row : rows)
+      bucket_.apply_operation({.type = Operation::Type::put_key, .key = row.key, .data = row.value});
+    Configuration& configuration = bucket_.edit_configuration();
+    configuration.reported_loss.accepted_generation = ++configuration.generation;
+  }
+  // Also reclaims all that expires within a day.
+  void revert_and_reclaim(const std::vector<KeyValue>& rows) {
+    revert_rows(rows);
+    reclaim_after(0);
+    reclaim_after(kDayMs);
+  }
+
+  static constexpr std::uint64_t kDayMs = 86'400'000;
 };
 
 TEST_F(BucketLoss, RootRefusesToReadAHole) {
@@ -134,6 +158,84 @@ TEST_F(BucketLoss, RecountRemovesTheRowOfAnUploadWhoseAbortIsLost) {
   configuration.reported_loss.accepted_generation = ++configuration.generation;
   reclaim_after(0);
   EXPECT_TRUE(execute_ok(ListEntries{.lists_uploads = true}).reply.entries.empty());
+}
+
+TEST_F(BucketLoss, BlobWhoseReclamationIsLostIsFreed) {
+  stage_blob(2 * kChunkSize, 'a');
+  const std::vector<KeyValue> staged_rows = list_blob_rows();
+  reclaim_after(kDayMs);
+  expect_empty();
+  revert_and_reclaim(staged_rows);
+  expect_empty();
+}
+
+TEST_F(BucketLoss, RecountRemovesAnExpirationWithoutABlob) {
+  const BlobId upload = execute_ok(CreateUpload{"key"}).reply.blob;
+  const std::vector<KeyValue> expirations = list_tables({Table::expirations});
+  execute_ok(AbortUpload{"key", upload});
+  revert_and_reclaim(expirations);
+  expect_empty();
+}
+
+TEST_F(BucketLoss, ObjectKeepsABlobWhosePublicationIsLost) {
+  const BlobId blob = stage_blob(2 * kChunkSize, 'a');
+  const std::vector<KeyValue> staged_rows = list_blob_rows();
+  execute_ok(PutObject{.key = "key", .blob = blob});
+  reclaim_after(kDayMs);
+  revert_and_reclaim(staged_rows);
+  EXPECT_TRUE(read_object({"key"}) == std::string(2 * kChunkSize, 'a'));
+  EXPECT_EQ(execute_ok(GetBucket{}).reply.used_bytes, 2 * kChunkSize);
+}
+
+TEST_F(BucketLoss, ObjectKeepsABlobThatExpiresBeforeTheRecountReachesIt) {
+  for (int index = 0; index < 1000; ++index) execute_ok(PutObject{std::to_string(index)});
+  const BlobId blob = stage_blob(2 * kChunkSize, 'a');
+  const std::vector<KeyValue> staged_rows = list_blob_rows();
+  execute_ok(PutObject{.key = "key", .blob = blob});
+  revert_rows(staged_rows);
+  reclaim_after(kDayMs);
+  EXPECT_TRUE(read_object({"key"}) == std::string(2 * kChunkSize, 'a'));
+}
+
+TEST_F(BucketLoss, ObjectKeepsABlobWhoseRetirementIsKept) {
+  execute_ok(PutObject{.key = "key", .blob = stage_blob(2 * kChunkSize, 'a')});
+  const std::vector<KeyValue> objects = list_tables({Table::objects});
+  execute_ok(DeleteObjects{{"key"}});
+  revert_and_reclaim(objects);
+  EXPECT_TRUE(read_object({"key"}) == std::string(2 * kChunkSize, 'a'));
+}
+
+TEST_F(BucketLoss, ObjectKeepsAPartWhosePutPartIsLost) {
+  const BlobId upload = execute_ok(CreateUpload{"key"}).reply.blob;
+  const BlobId part = stage_blob(100, 'a', upload);
+  std::vector<KeyValue> staged_rows = list_blob_rows();
+  std::erase_if(staged_rows, [&](const KeyValue& row) { return !row.key.ends_with(format_number(part)); });
+  execute_ok(PutPart{"key", upload, part, 1});
+  execute_ok(CompleteUpload{"key", upload, 1, {{0, 100}}});
+  revert_and_reclaim(staged_rows);
+  EXPECT_EQ(read_object({"key"}), std::string(100, 'a'));
+  EXPECT_TRUE(list_tables({Table::expirations, Table::transient_blobs}).empty());
+}
+
+TEST_F(BucketLoss, PinnedPartOutlivesAPartRecordWhoseDeletionIsLost) {
+  const BlobId upload = execute_ok(CreateUpload{"key"}).reply.blob;
+  put_part(upload, 1, 100, 'a');
+  std::vector<KeyValue> rows = list_tables({Table::parts});
+  execute_ok(CompleteUpload{"key", upload, 1, {{0, 100}}});
+  // The object leaves in a slice.
+  for (const KeyValue& row : list_tables({Table::blobs, Table::manifests, Table::objects}))
+    bucket_.apply_operation({.type = Operation::Type::delete_key, .key = row.key});
+  rows.push_back({make_shard_blob_key({upload, 0}), encode(ShardBlobRecord{.range = {upload, 0, 100}})});
+  const BlobRecord index{.state = BlobRecord::State::part_index, .range = {upload}, .expiry_ms = 1};
+  rows.push_back({make_key(Table::blobs, upload + 1), encode(index)});
+  rows.push_back({make_key(Table::expirations, index.expiry_ms, upload + 1), {}});
+  revert_and_reclaim(rows);
+  EXPECT_TRUE(list_tables({Table::blobs, Table::parts}).empty());
+  // Reads the pinned extent through a blob record.
+  const BlobRecord blob{.state = BlobRecord::State::published, .range = {upload, 0, 100}};
+  bucket_.apply_operation(
+      {.type = Operation::Type::put_key, .key = make_key(Table::blobs, upload), .data = encode(blob)});
+  EXPECT_FALSE(is_corrupt(ReadChunk{upload, {0, 100}}));
 }
 
 TEST_F(BucketLoss, RecountReturnsTheQuotaThatAnEarlierReleaseHasKept) {

@@ -386,5 +386,14 @@ TEST_F(BucketSnapshot, BucketWithASnapshotCannotBeClosedAndAClosedOneGetsNone) {
   EXPECT_EQ(refused.error().message, "bucket 'data' is being deleted");
 }
 
+TEST_F(BucketSnapshot, BaseOfABackupDoesNotPreventClosingAndCannotBeRestoredAfterIt) {
+  const snapshot::SnapshotPath path{"data", "base"};
+  ASSERT_TRUE(caller->run_task(snapshot::create_snapshot(get_transport(), path, {}, /*is_backup_base=*/true)));
+  EXPECT_EQ(execute(0, CloseBucket{}).outcome, Outcome::ok);
+  EXPECT_EQ(caller->run_task(snapshot::begin_restore(get_transport(), path)).error().message,
+            "bucket 'data' is being deleted");
+  EXPECT_TRUE(caller->run_task(delete_volume(get_transport(), "data", "test")));
+}
+
 }  // namespace
 }  // namespace fhv::bucket

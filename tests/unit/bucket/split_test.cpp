@@ -112,6 +112,23 @@ TEST_F(BucketSplit, DonorDoesNotEndABlobInTransit) {
   EXPECT_EQ(execute_ok(ReadShardChunk{location.blob.id, location.segment}).data, make_data(kMaxRootOnlySize, 'k'));
 }
 
+TEST_F(BucketSplit, RecountDoesNotFreeADepartedBlobThatLacksItsRow) {
+  const BlobId blob = stage_local_blob();
+  const AttachSlice page = detach_slice("b");
+  EXPECT_EQ(execute_on_shard(page).reply.verdict, Verdict::accepted);
+  EXPECT_EQ(execute_on_shard(PutObject{.key = "key", .blob = blob}).outcome, Outcome::ok);
+  bucket_.apply_operation({.type = Operation::Type::delete_key, .key = make_transient_key("key", blob)});
+  execute_ok(FinishSlice{page.slice.version, true});
+  const std::string state_key = make_key(Table::state);
+  auto state = decode<StateRecord>(bucket_.list_rows(state_key, get_prefix_end(state_key)).at(0).value).value();
+  state.counted_generation.reset();
+  bucket_.apply_operation({.key = state_key, .data = encode(state)});
+  reclaim_after(2 * kLeaseMs);
+  EXPECT_TRUE(execute_ok(ListReleases{}).reply.ids.empty());
+  const ShardSegment location = execute_on_shard(GetObject{"key"}).reply.redirect.value();
+  EXPECT_EQ(execute_ok(ReadShardChunk{location.blob.id, location.segment}).data, make_data(kMaxRootOnlySize, 'k'));
+}
+
 TEST_F(BucketSplit, PutsWaitOnceTheObjectsExceedTheSplitCountByAQuarter) {
   execute_ok(PutObject{"first"});
   const std::string state_key = make_key(Table::state);

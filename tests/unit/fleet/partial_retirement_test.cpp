@@ -1,6 +1,9 @@
 // Members that never return, while further nodes are unresponsive (R21), and claims that lose a member.
 
+#include "fleet/tenant_scope.h"
+#include "io/timeouts.h"
 #include "lost_disk_fixture.h"
+#include "protocol/claim_messages.h"
 
 namespace fhv {
 namespace {
@@ -125,6 +128,40 @@ TEST_P(AbandonedClaim, FreesItsNameAfterAnErasedMemberAndAPowerLoss) {
   const Status created = caller->run_task(create_volume(get_transport(), make_spec("claimed"), "test"));
 
   EXPECT_TRUE(created) << created.error().message;
+}
+
+// Otherwise an operator takes the fleet for redundant, and the next lost disk leaves the claim without a majority.
+TEST_P(AbandonedClaim, IsListedFromTheLossOfAMemberUntilItsCancellation) {
+  const auto is_listed = [&] {
+    const FleetView view = scan();
+    return std::ranges::any_of(list_tenant_volumes(view, ""), [&](const ShardSet& set) {
+      return set.get_root().configuration.volume == claim.volume && set.get_worst_state() == VolumeState::degraded;
+    });
+  };
+  EXPECT_FALSE(is_listed());
+  const Member erased = get_member(claim, GetParam());
+  stop_node(erased);
+  EXPECT_TRUE(is_listed());
+  restart_with_disk(erased, {});
+  EXPECT_TRUE(is_listed());
+
+  cluster->simulator.run_for(2 * kCreatorTimeout);
+  EXPECT_FALSE(is_listed());
+  std::erase(members, erased);
+  restart_with_disk(members.front(), {});
+  const Status created = caller->run_task(create_volume(get_transport(), make_spec("claimed"), "test"));
+  EXPECT_TRUE(created) << created.error().message;
+}
+
+TEST_P(AbandonedClaim, SurvivesTheLossOfAMemberWhileItIsRenewed) {
+  const Member erased = get_member(claim, GetParam());
+  restart_with_disk(erased, {});
+  for (Duration age{}; age < 3 * kCreatorTimeout; age += kClaimRenewalInterval) {
+    for (const Member& copy : {claim.owner, claim.mirror})
+      ASSERT_TRUE(caller->call_node(copy.name, RenewClaimsRequest{{claim.volume}}));
+    cluster->simulator.run_for(kClaimRenewalInterval);
+  }
+  EXPECT_EQ(scan().volumes.at(claim.volume).configuration.generation, 0);
 }
 
 INSTANTIATE_TEST_SUITE_P(, AbandonedClaim, testing::Values(Role::owner, Role::mirror, Role::witness));

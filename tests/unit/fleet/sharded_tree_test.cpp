@@ -6,6 +6,7 @@
 #include "client/data_shard_client.h"
 #include "client/file_client.h"
 #include "client/snapshot_client.h"
+#include "fleet/clones.h"
 #include "fleet/shards.h"
 #include "support/function_filter.h"
 #include "support/tree_space.h"
@@ -180,6 +181,42 @@ TEST_F(ShardedTree, ShardRefusesABlobBelowTheRootsLastAddressAndAnyFileCommand) 
   EXPECT_EQ(caller->run_task(root->execute(append)).error().code, ErrorCode::invalid_argument);
   const Bytes request = encode(FileRequest{.command = GetUsage{}});
   EXPECT_EQ(caller->run_task(shard->execute({request})).error().code, ErrorCode::invalid_argument);
+}
+
+TEST_F(ShardedTree, CloneNeverServesBytesThatItsSourceGotAfterTheSnapshot) {
+  create_tree();
+  write_blocks(0, 20);
+  const std::string snapshot_content = expected;
+  ASSERT_TRUE(caller->run_task(snapshot::execute_command(*root, snapshot::Create{"s", {1}})));
+  cluster->simulator.run_for(1s);
+  write_blocks(20, 20);
+  cluster->simulator.run_for(10s);
+  bool is_sweep_blocked = true;
+  filter.is_rejected = [&](const ReceivedCall& call) { return is_sweep_blocked && has_command<FreeBlobRanges>(call); };
+  const std::vector<CloneSpec> specs(1, CloneSpec{{{.name = "clone"}}});
+  ASSERT_TRUE(caller->run_task(create_clones(get_transport(), {"tree", "s"}, specs, "test")).front());
+  const ProcessContext context(caller->get_process());
+  const std::unique_ptr<Client> reader = create_client(get_transport(), {100ms});
+  const std::shared_ptr<VolumeClient> clone = caller->run_task(reader->open_volume("clone")).value();
+  // Returns the highest write count in the blobs that the clone's data shards serve.
+  const auto find_latest_write = [&] {
+    char latest_write = 0;
+    for (std::uint32_t index = 1; index < count_shards(clone->get_configuration().properties); ++index) {
+      VolumeClient& shard = *caller->run_task(open_data_shard(*clone, index)).value();
+      const auto ranges = caller->run_task(snapshot::execute_command(shard, ListBlobRanges{})).value();
+      for (const BlobRange& range : ranges) {
+        const auto reply = caller->run_task(shard.execute(snapshot::make_call(ReadBlobRanges{{range}})));
+        if (reply) latest_write = std::max(latest_write, std::ranges::max(reply->data.at(0).view()));
+      }
+    }
+    return latest_write;
+  };
+  EXPECT_LE(find_latest_write(), 20);
+  is_sweep_blocked = false;
+  cluster->simulator.run_for(2min);
+  EXPECT_EQ(find_latest_write(), 20);
+  const auto read = caller->run_task(FileClient(clone).execute({}, Read{inode, 0, kMaxTransferSize}));
+  EXPECT_TRUE(read.value().data.view() == snapshot_content);
 }
 
 }  // namespace

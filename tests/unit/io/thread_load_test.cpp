@@ -7,6 +7,11 @@ namespace {
 
 constexpr Instant kNow = Instant() + 1h;
 
+TEST(ThreadLoads, WaitsForScarceCpusDoNotMakeAThreadSaturated) {
+  EXPECT_DOUBLE_EQ(compute_thread_load(17ms, 3ms, 20ms), 1);
+  EXPECT_DOUBLE_EQ(compute_thread_load(8ms, 12ms, 20ms), 0.5);
+}
+
 TEST(ThreadLoads, ChoosesTheFirstThreadWithSpareTime) {
   struct TestCase {
     const char* name;

@@ -100,6 +100,28 @@ TEST_F(DiskChecks, OneOldDataDiskHealsWithoutAnOperator) {
   EXPECT_TRUE(has_expected_data());
 }
 
+// No node knows that the write is committed: the witness has not heard of it, and the owner has restarted.
+TEST_F(DiskChecks, OldMirrorAwaitsTheWriteThatItsCatchUpHasReported) {
+  save_disks({"n1"});
+  filter.is_rejected = [](const ReceivedCall& call) { return call.server_name == "n2"; };
+  ASSERT_TRUE(write_new_data());
+  save_disks({"n0"});  // As after a power loss, with the write but without its application.
+  stop_and_restore_disks(&SimulatedHost::replace_disk);
+  filter.is_rejected = [](const ReceivedCall& call) {
+    const bool is_catch_up = call.method == std::to_underlying(Method::exchange) &&
+                             decode<ExchangeRequest>(call.body).value().action == Action::catch_up;
+    return call.client_name == "n0" || (call.server_name == "n0" && !is_catch_up);
+  };
+  for (const char* name : {"n0", "n1"}) start_node(name);
+  run_for(1s);
+  stop_node("n0");
+  filter.is_rejected = nullptr;
+  EXPECT_FALSE(has_expected_data());  // Its request starts a failover.
+  run_for(1min);
+  start_node("n0");
+  EXPECT_TRUE(has_expected_data());
+}
+
 TEST_F(DiskChecks, RevertedKeeperDoesNotRepeatARollbackThatHasHealed) {
   const std::string keeper_name = list_keepers("n0").back();
   save_disks({"n0"});

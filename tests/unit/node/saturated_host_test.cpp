@@ -49,6 +49,13 @@ TEST_F(SaturatedHost, MayBeSilentForLonger) {
   EXPECT_FALSE(fails_over_within(1min));
 }
 
+// tests/known_bugs runs this as an expected failure.
+TEST_F(SaturatedHost, DISABLED_MayBeSilentForFiveSeconds) {
+  saturate_host("n1");
+  freeze_host("n1");
+  EXPECT_FALSE(fails_over_within(5s));
+}
+
 TEST_F(SaturatedHost, FailsOverIfItStaysSilent) {
   saturate_host("n1");
   freeze_host("n1");

@@ -11,10 +11,10 @@ class SenderBalanceTest : public PlannerTest {
 
   // Places volumes of log-normal size at random, which is what growth after their placement amounts to.
   static FakeFleet make_grown_fleet(std::size_t node_count, std::size_t rack_count, std::size_t volume_count,
-                                    std::uint64_t max_bytes) {
+                                    std::uint64_t max_bytes, double log_mean = 16) {
     FakeFleet fleet(node_count, rack_count);
     std::mt19937_64 random(1);
-    std::lognormal_distribution<double> size_distribution(16, 1.5);
+    std::lognormal_distribution<double> size_distribution(log_mean, 1.5);
     while (volume_count > 0) {
       const std::size_t owner = random() % node_count, mirror = random() % node_count, witness = random() % node_count;
       if (std::set({owner % rack_count, mirror % rack_count, witness % rack_count}).size() < 3) continue;
@@ -79,6 +79,24 @@ class SenderBalanceTest : public PlannerTest {
     input.draining_nodes.clear();
     return longest_seconds / longest_roofline;
   }
+
+  // Returns the most that one host sends when another fails, over the roofline of the fullest host's repair.
+  static double get_repair_ratio(FakeFleet& fleet) {
+    std::map<std::set<std::string>, double> shared_bytes;
+    std::map<std::string, double> host_bytes;
+    double most_shared_bytes = 0, roofline_bytes = 0;
+    for (const FleetView view = fleet.scan(); const auto& [id, volume] : view.volumes) {
+      const auto byte_count = static_cast<double>(volume.allocated_bytes);
+      const std::set names{volume.configuration.owner.name, volume.configuration.mirror.name};
+      most_shared_bytes = std::max(most_shared_bytes, shared_bytes[names] += byte_count);
+      for (const std::string& name : names) {
+        host_bytes[name] += byte_count;
+        roofline_bytes =
+            std::max({roofline_bytes, byte_count, host_bytes[name] / static_cast<double>(fleet.nodes.size() - 1)});
+      }
+    }
+    return most_shared_bytes / roofline_bytes;
+  }
 };
 
 TEST_F(SenderBalanceTest, BringsEveryDrainNearItsRooflineAndEnds) {
@@ -100,6 +118,30 @@ TEST_F(SenderBalanceTest, BringsEveryDrainNearItsRooflineAndEnds) {
     EXPECT_LT(ratio_after, 1.15);
     EXPECT_LT(moved_share, 0.3);
   }
+}
+
+TEST_F(SenderBalanceTest, BringsEveryRepairWithinOneAndAHalfRooflinesAndEnds) {
+  FakeFleet fleet = make_grown_fleet(30, 6, 3000, 4 * kGiB, /*log_mean=*/20);
+  const double ratio_before = get_repair_ratio(fleet);
+  const double moved_share = balance_fleet(fleet);
+  const double ratio_after = get_repair_ratio(fleet);
+  fmt::print("ratio {:.2f} before and {:.2f} after moving {:.3f} of the bytes\n", ratio_before, ratio_after,
+             moved_share);
+  EXPECT_GT(ratio_before, 2);
+  EXPECT_LT(ratio_after, 1.5);
+  EXPECT_LT(moved_share, 0.2);
+}
+
+TEST_F(SenderBalanceTest, AbortsItsMoveIfARepairNeedsTheLinkOfEitherCopy) {
+  FakeFleet fleet(7, 7);
+  add_move(fleet, fleet.add_volume(0, 1, 2, kGiB), "n3").plan.initiator = kSenderBalanceInitiator;
+  const Configuration repaired = fleet.add_volume(1, 4, 5, kGiB);
+  set_unresponsive(fleet, 5, 3s);
+  EXPECT_TRUE(make_balance_plan(fleet).actions.empty());
+  fleet.get_record(4, repaired).is_complete = false;
+  fleet.get_record(4, repaired).allocated_bytes = 0;
+  EXPECT_EQ(list_descriptions(make_balance_plan(fleet)),
+            Descriptions{"abort move 0000000000000001 to n3, which would delay a repair"});
 }
 
 TEST_F(SenderBalanceTest, LeavesEvenSmallAndSkippedPopulationsAlone) {

@@ -115,6 +115,32 @@ TEST_F(PlannerTest, AbortsMoveToDeadDestinationButNeverSlowMove) {
             Descriptions{"abort move 0000000000000001 to n3, which is unreachable"});
 }
 
+TEST_F(PlannerTest, DrainAvoidsTheHostOfAnUnrelatedBackfill) {
+  FakeFleet fleet(6, 6);
+  const Configuration repaired = fleet.add_volume(4, 1, 5, kGiB);
+  fleet.get_record(1, repaired).is_complete = false;
+  fleet.get_record(1, repaired).allocated_bytes = 0;
+  for (int count = 0; count < 12; ++count) fleet.add_volume(0, 2, 3, kMiB);
+  input.draining_nodes = {"n0"};
+  const Plan plan = make_drain_plan(fleet);
+  ASSERT_EQ(plan.actions.size(), 12);
+  for (const PlannedAction& action : plan.actions) EXPECT_NE(action.node_name, "n1");
+}
+
+TEST_F(PlannerTest, AbortsMoveIntoTheRackOfANewMirrorOnceTheDisplacedNodeIsOverdue) {
+  FakeFleet fleet(8, 4);
+  Configuration failed_over = fleet.make_successor(fleet.add_volume(0, 1, 2, kGiB), 0, 2, 1);
+  failed_over.displacement = Displacement{.node = failed_over.witness.id, .role = Role::mirror};
+  fleet.store_records(failed_over, kGiB);
+  add_move(fleet, failed_over, "n6");
+  const auto supervise_move = [&](Planner& planner) { planner.supervise_move(view.volumes.begin()->second); };
+  set_unresponsive(fleet, 1, 1s);
+  EXPECT_TRUE(make_plan(fleet, supervise_move).actions.empty());
+  set_unresponsive(fleet, 1, 10s);
+  EXPECT_EQ(list_descriptions(make_plan(fleet, supervise_move)),
+            Descriptions{"abort move 0000000000000001 to n6, which now shares a rack with the other copy"});
+}
+
 TEST_F(PlannerTest, DrainMovesOwnerDuringBackfillAndAvoidsTheBackfillsHost) {
   FakeFleet fleet(5, 5);
   const Configuration first = fleet.add_volume(0, 1, 2, kGiB);
@@ -196,6 +222,9 @@ TEST_F(PlannerTest, DrainKeepsACopiedPartThroughABriefOrAnnouncedOutageOfItsDest
     set_unresponsive(fleet, 3, unresponsive_duration);
     return !make_drain_plan(fleet).actions.empty();
   };
+  EXPECT_FALSE(is_aborted_after(4s));
+  EXPECT_TRUE(is_aborted_after(6s));
+  input.crashed_nodes = {"n3"};
   EXPECT_FALSE(is_aborted_after(9s));
   EXPECT_TRUE(is_aborted_after(11s));
   input.maintenance_nodes = {"n3"};

@@ -2,6 +2,8 @@
 
 #include <nlohmann/json.hpp>
 
+#include "fleet/erasure.h"
+#include "fleet/name_index_builder.h"
 #include "orchestrator/dashboard_data.h"
 #include "simulated_fleet.h"
 
@@ -63,6 +65,33 @@ TEST_F(RackDrainState, StaysDrainedWhileItIsSwitchedOffUntilACancellation) {
 
   EXPECT_FALSE(caller->run_task(cancel_existing_drain(get_transport(), get_rack("r0"), "rack r0")));
   EXPECT_EQ(get_api_state({"n0", "n4"}), "none");
+}
+
+Task<Status> rebuild_index_after(Transport& transport, NodeTable nodes, Duration delay) {
+  co_await sleep_for(delay);
+  const auto roster =
+      co_await update_name_index(transport, std::move(nodes), {.scanned_entries = std::vector<NameEntry>()});
+  co_return roster ? Status() : std::unexpected(roster.error());
+}
+
+Task<DrainState> inspect_during_rebuild(Transport& transport, std::vector<NodeEntry> rack, NodeTable nodes,
+                                        Duration delay) {
+  TaskScope scope;
+  const Future<Status> rebuilt = start_task(scope, rebuild_index_after(transport, std::move(nodes), delay));
+  const Result<DrainStatus> status = co_await inspect_drain(transport, rack, get_node_names(rack));
+  EXPECT_TRUE(co_await rebuilt);
+  co_return status.value().state;
+}
+
+TEST_F(RackDrainState, StaysDrainedDuringARebuildOfTheNameIndex) {
+  ASSERT_TRUE(caller->run_task(create_volume(get_transport(), make_spec("disk"), "test")));
+  run_drain(get_rack("r0"));
+  cluster->get_host("n4").crash(false);
+  for (Duration delay = 0us; delay < 10ms; delay += 250us) {
+    const DrainState state =
+        caller->run_task(inspect_during_rebuild(get_transport(), get_rack("r0"), scan().nodes, delay));
+    EXPECT_EQ(get_state_name(state), "drained") << delay.count();
+  }
 }
 
 TEST_F(RackDrainState, CancellationEndsTheScope) {

@@ -91,6 +91,16 @@ TEST_F(RedirectTest, RelievesASlowHostAfterTheOthersHaveFinished) {
   EXPECT_EQ(list_aborts(), std::multiset<std::string>{"n10"});
 }
 
+TEST_F(RedirectTest, GivesMostlyCopiedMovesOfTheLastHostToIdleOnesAfterItsBudgetIsUsed) {
+  for (auto& [name, rates] : input.link_rates) rates = {.peak_transfer = 4e6};
+  input.link_rates["n10"] = {.transfer = 2e6, .is_measured = true};
+  for (MoveStatus* move : moves) move->copied_bytes = move->plan.destination_name == "n10" ? 70 * kMiB : kGiB;
+  budget = {.limit_bytes = 1000 * kMiB, .discarded_bytes = 1000 * kMiB};
+  EXPECT_GE(list_aborts().count("n10"), 4);
+  for (int pass = 0; pass < 10; ++pass) list_aborts();
+  EXPECT_TRUE(list_aborts().empty());
+}
+
 TEST_F(RedirectTest, MovesLargeVolumeOffHostWithLargeBackfillToHostWithSmallMoves) {
   for (std::size_t node_index = 10; node_index < 14; ++node_index) replace_moves(node_index, 900 * kMiB);
   const Configuration backfilled_volume = fleet.add_volume(1, 10, 11, 900 * kMiB);

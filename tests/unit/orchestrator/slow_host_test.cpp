@@ -37,6 +37,15 @@ class SlowHost : public SimulatedFleet {
   void set_sync_latency(const std::string& name, Duration latency) {
     cluster->get_host(name).get_store().set_sync_latency(latency);
   }
+  void starve_process(Duration duration) {
+    SimulatedProcess& process = cluster->get_host("n1").get_process();
+    for (int index = 0; index < duration / 200ms; ++index) {
+      process.freeze(/*stops_clock=*/false);
+      run_for(190ms);
+      process.resume();
+      run_for(10ms);
+    }
+  }
   NodeStatus get_status(const std::string& name) {
     return caller->call_node(name, GetNodeRequest{}, {.timeout = 1min}).value();
   }
@@ -109,14 +118,24 @@ TEST_F(SlowHost, SlowLinkStaysMarkedWithoutTraffic) {
 }
 
 TEST_F(SlowHost, StarvedProcessIsAvoided) {
-  SimulatedProcess& process = cluster->get_host("n1").get_process();
-  for (int index = 0; index < 50; ++index) {
-    process.freeze(/*stops_clock=*/false);
-    run_for(190ms);
-    process.resume();
-    run_for(10ms);
-  }
+  starve_process(10s);
   expect_avoided("cpu");
+}
+
+TEST_F(SlowHost, StarvedProcessKeepsAnIdleVolumeUntilItsFirstRequestOrForAMinute) {
+  for (const char* name : {"idle", "owned", "mirrored"}) {
+    const bool is_owner = std::string_view(name) != "mirrored";
+    const VolumeSpec spec{make_spec(name).properties, is_owner ? "n1" : "n2", is_owner ? "n2" : "n1"};
+    ASSERT_TRUE(caller->run_task(create_volume(get_transport(), spec, "test")));
+  }
+  starve_process(10s);
+  ASSERT_EQ(format_marks(), "n1 cpu;");
+  EXPECT_EQ(count_copies("n1"), 3);
+  for (const char* name : {"owned", "mirrored"}) tenants->spawn(write_repeatedly(name, 4 * kKiB, 1h));
+  starve_process(5s);
+  EXPECT_EQ(count_copies("n1"), 1);
+  starve_process(60s);
+  EXPECT_EQ(count_copies("n1"), 0);
 }
 
 TEST_F(SlowHost, HealthyPeriodDoublesWithEachRelapse) {

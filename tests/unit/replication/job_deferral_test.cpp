@@ -51,5 +51,17 @@ TEST_F(JobDeferralTest, NoJobWaitsForAPausedLimitedOrStalledOne) {
   EXPECT_FALSE(is_deferred(busy_));
 }
 
+TEST(JobOrder, BackfillWaitsForBackfillsButNotForEarlierReturns) {
+  std::vector<TransferJob> earlier_jobs(100, {.is_repair = true, .total_bytes = kMiB});
+  std::list<TransferJob*> jobs;
+  for (TransferJob& job : earlier_jobs) jobs.push_back(&job);
+  TransferJob backfill{.is_repair = true, .is_backfill = true, .total_bytes = kMiB};
+  jobs.push_back(&backfill);
+  EXPECT_TRUE(may_run_job(backfill, jobs));
+  EXPECT_FALSE(may_run_job(earlier_jobs.back(), jobs));
+  for (TransferJob& job : earlier_jobs) job.is_backfill = true;
+  EXPECT_FALSE(may_run_job(backfill, jobs));
+}
+
 }  // namespace
 }  // namespace fhv

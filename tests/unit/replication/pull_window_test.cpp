@@ -217,6 +217,13 @@ TEST_F(PullWindowTest, JitterAboveTheTargetDoesNotCloseTheWindow) {
   EXPECT_GT(measure_utilization(2s), 0.8);
 }
 
+TEST_F(PullWindowTest, JitterAboveTheRoundTripDoesNotCloseTheWindow) {
+  create_nodes(400 * kMegabit, 2ms, 4, 8ms);
+  start_all_flows();
+  simulator_.run_for(2s);
+  EXPECT_GT(measure_utilization(5s), 0.75);
+}
+
 TEST_F(PullWindowTest, FillsTheLinkWithoutDatagrams) {
   create_nodes(1000 * kMegabit, 200us, 2, 50us, false);
   start_tenant(100, 1ms);

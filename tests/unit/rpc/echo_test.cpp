@@ -72,6 +72,14 @@ TEST_F(EchoTest, OnlyANodeCanAnnounceSaturation) {
   EXPECT_EQ(senders, std::vector{NodeId{2}});
 }
 
+TEST_F(EchoTest, ServerAnswersATenant) {
+  ASSERT_TRUE(issue_credential(directory_, {.name = "tenant", .volumes = {"disk"}}, root_ / "tenant"));
+  const std::unique_ptr<Transport> tenant = open_transport(root_ / "tenant").value();
+  const Future<Done> answered;
+  tenant->send_echo_request("n0", answered);
+  EXPECT_TRUE(is_answered_before_valid_request(answered));
+}
+
 TEST_F(EchoTest, ServerIgnoresAnotherCluster) {
   const std::filesystem::path foreign_directory = root_ / "foreign";
   ASSERT_TRUE(create_credentials(foreign_directory) && save_inventory(foreign_directory, inventory_));

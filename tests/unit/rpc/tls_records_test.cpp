@@ -27,16 +27,16 @@ std::string draw_text(std::size_t size) {
 
 TEST(AesGcm, ImplementationsAgreeAndRejectEveryChangedInput) {
   const AesGcm::Key key{9, 8, 7};
-  const std::unique_ptr<AesGcm> ciphers[] = {create_portable_aes_gcm(key), create_aes_gcm(key)};
+  const std::vector<std::unique_ptr<AesGcm>> ciphers = create_all_aes_gcms(key);
   for (std::size_t size = 1; size <= 16 * kKiB + 1; size += size < 2048 ? 1 : 59) {
     const AesGcm::Nonce nonce{static_cast<std::uint8_t>(size), 5};
     const std::string plaintext = draw_text(size);
-    std::array<std::string, 2> sealed;
-    for (std::size_t index = 0; index < 2; ++index) {
+    std::vector<std::string> sealed(ciphers.size());
+    for (std::size_t index = 0; index < ciphers.size(); ++index) {
       sealed[index].resize(size + AesGcm::kTagSize);
       ciphers[index]->encrypt(nonce, "header", plaintext, sealed[index].data(), &sealed[index][size]);
+      ASSERT_EQ(sealed[index], sealed[0]) << size << " " << index;
     }
-    ASSERT_EQ(sealed[0], sealed[1]) << size;
     for (const auto& cipher : ciphers) {
       std::string output(size, '\0');
       const auto decrypt_text = [&](const std::string& input, std::string_view header) {

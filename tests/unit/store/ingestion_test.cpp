@@ -20,11 +20,13 @@ TEST_F(CrashWorker, DISABLED_IngestsTables) {
   if (!is_consistent || number < history_->commit_count || !keys.take_status()) std::_Exit(kWrongState);
   for (int count = 0; count < kCommitCount; ++count) {
     keys.delete_key(std::to_string(number++));
-    keys.put_value(std::to_string(number), std::string(number % 3 != 0 ? kMiB : 1, 'v'));
+    const bool is_large = number % 3 != 0;
+    keys.put_value(std::to_string(number), std::string(is_large ? kMiB : 1, 'v'));
     for (store::Table* table : {&extents, &keys}) table->put_value("number", std::to_string(number));
     history_->is_committing = true;
     const store::WriteBuffers buffers{extents.freeze(), keys.freeze()};
-    const Status status = database->commit(buffers);
+    Status status = database->commit(buffers);
+    if (!is_large && !status && status.error().code == ErrorCode::no_space) status = database->commit(buffers);
     ASSERT_TRUE(status) << status.error().message;
     history_->commit_count = number;
     history_->is_committing = false;
@@ -120,6 +122,20 @@ TEST_F(CrashTest, CommitFlushesIfItsTableMeetsAFullDisk) {
   EXPECT_GT(failure_count, 0);
   file_system_.lose_power(KeptState::nothing);
   EXPECT_EQ(run_worker("IngestsTables", fail_table), EXIT_SUCCESS) << read_worker_log();
+}
+
+// The third commit is small, so it is the first that flushes.
+TEST_F(CrashTest, LargeCommitSucceedsAfterAFlushHasMetAFullDisk) {
+  bool has_failed = false;
+  const auto fail_flush = [&](const Request& request) -> Response {
+    const bool is_flush =
+        history_.commit_count == 2 && request.name.ends_with(".sst") && request.kind == Request::Kind::write;
+    return {is_flush && !std::exchange(has_failed, true) ? ENOSPC : 0};
+  };
+  ASSERT_EQ(run_worker("IngestsTables", fail_flush), EXIT_SUCCESS) << read_worker_log();
+  EXPECT_TRUE(has_failed);
+  file_system_.lose_power(KeptState::nothing);
+  EXPECT_EQ(run_worker("IngestsTables", fail_flush), EXIT_SUCCESS) << read_worker_log();
 }
 
 }  // namespace

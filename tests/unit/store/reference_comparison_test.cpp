@@ -32,6 +32,20 @@ class ReferenceComparisonTest : public RandomWorkloadTest, public testing::WithP
     const std::size_t max_count = draw_below(40);
     ASSERT_TRUE(encode(store_->scan_keys(volume, key, end, max_count).value()) ==
                 encode(reference_->scan_keys(volume, key, end, max_count).value()));
+    if (volume.snapshot != kHead) compare_changed_keys(volume);
+  }
+
+  // As an increment reads them.
+  void compare_changed_keys(ContentView base) {
+    const ChangeRange range{.after = base.snapshot, .end = {Address::Space::extents}, .is_flattened = true};
+    ASSERT_TRUE(collect_changes(*store_, base.volume, range, 1000) ==
+                collect_changes(*reference_, base.volume, range, kMiB));
+    ContentView replaced = base;
+    replaced.is_key_replaced = true;
+    const ChangeBatch batch = store_->list_changes(base.volume, range, kMiB).value();
+    for (const auto& [stamp, operation] : batch.changes)
+      ASSERT_TRUE(store_->get_value(replaced, operation.key).value() ==
+                  reference_->get_value(base, operation.key).value());
   }
 
   void compare_extents(ContentView volume) {

@@ -51,12 +51,16 @@ class SourceTransport final : public Transport {
 
 class StoredChecksum : public DiskStoreTest {
  protected:
-  StoredChecksum() {
-    // Garbage collection splits an extent that crosses the end of a segment, and the parts have no checksum.
-    options_.segment_bytes = 4 * kMiB;
+  // `garbage_size` dead bytes follow each write. By default no extent crosses the end of a segment.
+  explicit StoredChecksum(std::uint64_t segment_bytes = 4 * kMiB, std::uint64_t garbage_size = 0) {
+    options_.segment_bytes = segment_bytes;
     open_store();
-    for (std::uint64_t index = 0; index < kWriteCount; ++index)
+    for (std::uint64_t index = 0; index < kWriteCount; ++index) {
       commit({make_write(index * kWriteSize, content_.slice(index * kWriteSize, kWriteSize))});
+      if (garbage_size == 0) continue;
+      commit({make_write(kGiB, make_random_bytes(garbage_size))});
+      commit({make_punch({0, kGiB, garbage_size})});
+    }
     commit({make_write(kWriteSize + 100, make_random_bytes(10))});
     sync_store();
   }
@@ -175,6 +179,29 @@ TEST_F(StoredChecksum, LaterWritesOfTheSourceHideNoDifferenceBesideThem) {
     store_->append(kVolume, {next, {make_write(content_.size() - 50, make_random_bytes(10))}});
     EXPECT_EQ(compare_copies(), !is_altered);
     store_->truncate(kVolume, next - 1);
+  }
+}
+
+// Garbage collection splits an extent that crosses the end of a segment, and the parts have no checksum.
+class CollectedChecksum : public StoredChecksum {
+ protected:
+  CollectedChecksum() : StoredChecksum(256 * kKiB, 230 * kKiB) {}
+};
+
+TEST_F(CollectedChecksum, SplitExtentsAreEqualAndShowEveryChangedByte) {
+  ASSERT_TRUE(wait_until([&] { return count_checksummed_bytes(kVolume) < (kWriteCount - 1) * kWriteSize; }));
+  EXPECT_GT(count_checksummed_bytes(kVolume), 0);
+  copy_volume();
+  EXPECT_TRUE(compare_copies());
+  for (std::uint64_t offset = 9; offset < content_.size(); offset += kWriteSize / 4) {
+    store_->drop(kSeed);
+    copy_volume([&](std::vector<Change>& changes) {
+      for (auto& [stamp, operation] : changes) {
+        if (offset >= operation.offset && offset - operation.offset < operation.data.size())
+          operation.data.mutable_data()[offset - operation.offset] ^= 1;
+      }
+    });
+    EXPECT_FALSE(compare_copies()) << offset;
   }
 }
 
