@@ -204,7 +204,7 @@ CASES = {
         dataclasses.replace(make("write", "b", 6, 7, REFUSED), detail="EPERM")]),
     "locked version stays": (None, [make_locked_deletion(REFUSED)]),
     "locked version is deleted": ("P1", [make_locked_deletion(OK)]),
-    "device repeats a write after a crash": (None, [*REPEATED_WRITE, make_device_crash(3)]),
+    "device repeats a write after a crash": ("P1/P3", [*REPEATED_WRITE, make_device_crash(3)]),
     "device repeats a write without a crash": ("P1/P3", [*REPEATED_WRITE, make_device_crash(20)]),
     "device repeats a write after its end": ("P1/P3", [*REPEATED_WRITE, make_device_crash(3),
                                                        make("write", "c", 11, 12, kind="block")]),

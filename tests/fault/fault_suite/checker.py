@@ -7,8 +7,8 @@ import math
 import operator
 import zlib
 
-from fault_suite.history import (CHAIN_KEY, CLAIM_PREFIX, CONFLICT, DEVICE_CLIENT, EMPTY, FAILED, FLEET, LOG_KEY,
-                                 NAMES_KEY, OK, REFUSED, UNKNOWN, Operation)
+from fault_suite.history import (CHAIN_KEY, CLAIM_PREFIX, CONFLICT, EMPTY, FAILED, FLEET, LOG_KEY, NAMES_KEY, OK,
+                                 REFUSED, UNKNOWN, Operation)
 from fault_suite.name_checker import check_names
 from fault_suite.setting_checker import (check_audit_log, check_expirations, check_policies, check_quotas,
                                          check_rate_limits)
@@ -246,24 +246,12 @@ def check_stale_verbs(events):
             yield f"P2: not refused: {event}"
 
 
-def omit_reads_of_first_attempts(history):
-    """The kernel resends a write whose `fhv map` server has crashed, so it can take effect twice before it ends."""
-    crashes = history.list_events("device_server_crash")
-    end_times = {(write.volume, write.value): write.end for write in history.operations
-                 if write.client == DEVICE_CLIENT and not write.is_read()
-                 and any(crash["volume"] == write.volume and crash["start"] < write.end and write.start < crash["end"]
-                         for crash in crashes)}
-    return [operation for operation in history.operations if not (
-        operation.kind == "block" and operation.is_read()
-        and operation.start < end_times.get((operation.volume, operation.value), -math.inf))]
-
-
 def check_history(history):
     """Returns the list of violations."""
     violations = [f"P3: undocumented answer: {operation}" for operation in history.operations
                   if operation.outcome == FAILED]
     deadlines = compute_deadlines(history.operations)
-    for operations in group_by(omit_reads_of_first_attempts(history), "volume", "key").values():
+    for operations in group_by(history.operations, "volume", "key").values():
         violations += check_key(operations, deadlines)
     violations += check_scans(history.list_events("scan"))
     violations += check_detachments(history)
