@@ -7,7 +7,7 @@ endif()
 if(NOT DEFINED CMAKE_C_COMPILER)
   set(CMAKE_C_COMPILER clang-19)
 endif()
-project(fhv VERSION 0.5.0 LANGUAGES C CXX)
+project(fhv VERSION 0.6.0 LANGUAGES C CXX)
 
 include(cmake/settings.cmake)
 include(cmake/profile.cmake)

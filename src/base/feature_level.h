@@ -13,8 +13,9 @@ enum class FeatureLevel : std::uint8_t {
   snapshots,       // Version 0.3.0.
   strict_fencing,  // Version 0.4.0.
   release_0_5,
+  release_0_6,
 };
-inline constexpr FeatureLevel kFeatureLevel = FeatureLevel::release_0_5;
+inline constexpr FeatureLevel kFeatureLevel = FeatureLevel::release_0_6;
 // Both ends of a connection refuse a program below this level.
 inline constexpr FeatureLevel kMinFeatureLevel = FeatureLevel::strict_fencing;
 
