@@ -38,7 +38,7 @@ static void delay_request(void) {
 }
 
 ssize_t preadv2(int descriptor, const struct iovec* vectors, int count, off_t offset, int flags) {
-  delay_request();
+  if ((flags & RWF_NOWAIT) == 0) delay_request();  // Such a read never waits for the disk.
   return next_preadv2(descriptor, vectors, count, offset, flags);
 }
 

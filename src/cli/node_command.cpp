@@ -15,6 +15,7 @@
 #include "io/thread_load.h"
 #include "node/node.h"
 #include "rpc/credential.h"
+#include "store/blocking_read.h"
 #include "store/disk_store.h"
 
 namespace fhv {
@@ -151,6 +152,8 @@ Task<Status> run_node(const Arguments& arguments, Transport& transport) {
   NodeOptions options = get_node_options(arguments);
   options.get_probe_stall = [&disk_probe] { return disk_probe.get_stall(); };
   options.get_cpu_time = get_thread_cpu_time;
+  options.consume_cpu_time = consume_thread_cpu_time;
+  options.get_disk_wait_time = store::BlockingRead::get_total_time;
   // Peers on the same host share its CPUs, and no network lies between them.
   if (const auto local = co_await look_up_address(address); local && !local->front().is_local())
     options.measure_saturation = is_host_saturated;

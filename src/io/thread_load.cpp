@@ -49,6 +49,11 @@ Duration get_thread_cpu_time() {
   return 1s * run_time.tv_sec + 1ns * run_time.tv_nsec;
 }
 
+void consume_thread_cpu_time(Duration duration) {
+  const Duration end_time = get_thread_cpu_time() + duration;
+  while (get_thread_cpu_time() < end_time) continue;
+}
+
 double compute_thread_load(Duration run_time, Duration wait_time, Duration elapsed) {
   return (run_time + std::min(wait_time * 1.0, run_time * kMaxWaitPerRunTime)) / elapsed;
 }

@@ -33,6 +33,8 @@ class ThreadLoads {
 };
 
 Duration get_thread_cpu_time();
+// Returns once the calling thread has run for `duration`.
+void consume_thread_cpu_time(Duration duration);
 
 // The load of a thread that has run and has waited for a CPU for these times. Long waits count only in part: CPUs are
 // then scarce, and a further thread would add switches and delay tenants, but carry nothing more.

@@ -42,6 +42,10 @@ struct NodeOptions {
   // Returns the text of credential.toml, for a host that joins.
   std::function<Result<std::string>()> read_credential_file = [] { return std::string(); };
   std::function<Duration()> get_cpu_time;  // Of the calling thread. Without it, the node's work takes no time.
+  // Keeps the calling thread busy for that much CPU time. Without it, a marked node is sampled without a CPU load.
+  std::function<void(Duration)> consume_cpu_time;
+  // The total time for which the calling thread has been blocked in reads of the store's index.
+  std::function<Duration()> get_disk_wait_time;
 };
 
 // A storage node on the current scheduler. It does all its I/O through `store` and `transport`, which must outlive it.

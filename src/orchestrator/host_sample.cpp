@@ -25,6 +25,7 @@ constexpr double kMinLossShare = 0.02;
 constexpr double kMinQueueSeconds = 0.001;
 // With a longer round trip, a full queue can be the cause of a loss.
 constexpr double kMaxLossRoundTripSeconds = 0.002;
+constexpr double kRetransmissionSeconds = 0.2;  // Linux's least timeout.
 // A node whose event loop is blocked for longer withholds its echoes.
 constexpr std::uint64_t kMaxEchoLoopDelayUs = 200'000;
 
@@ -45,6 +46,7 @@ double get_cpu_share(const HealthSample& node) { return get_time_share(node, nod
 double get_sync_seconds(const HealthSample& node) {
   return static_cast<double>(node.sync_latency_us.value_or(0)) / 1e6;
 }
+double get_loop_delay_seconds(const HealthSample& node) { return static_cast<double>(node.max_loop_delay_us) / 1e6; }
 double get_work_rate(const HealthSample& node) { return static_cast<double>(node.work_rate); }
 
 template <typename Projection>
@@ -104,6 +106,35 @@ std::string describe_packet_loss(const HostSample& host, std::span<const HostSam
   }
   return fmt::format("{:.0f}% of the echo requests are lost, against {:.0f}% on its peers", 100 * host.echo->loss_share,
                      100 * peer_share);
+}
+
+std::optional<SlowNode> find_cpu_shortage(const NodeSample& node, const HostSample& host,
+                                          std::span<const HostSample> peers) {
+  const double share = get_starved_share(node.health), peer_share = compute_node_median(peers, get_starved_share);
+  const bool is_outlier = share >= kSlownessFactor * peer_share || kSlownessFactor * (1 - share) <= 1 - peer_share;
+  if (share < kMinStarvedShare || !is_outlier || is_cpu_busy(host, peers)) return std::nullopt;
+  return SlowNode{node.name, SlowCause::cpu,
+                  fmt::format("it waits for a CPU {:.0f}% of the time, against {:.0f}% on its peers", 100 * share,
+                              100 * peer_share),
+                  share >= kMinGrossStarvedShare && node.health.max_loop_delay_us >= kMinGrossLoopDelayUs,
+                  get_loop_delay_seconds(node.health)};
+}
+
+std::optional<SlowNode> find_slow_disk(const NodeSample& node, const HostSample& host,
+                                       std::span<const HostSample> peers) {
+  const double peer_seconds = compute_node_median(peers, get_sync_seconds);
+  double seconds = get_sync_seconds(node.health);
+  if (const double starved_share = get_starved_share(node.health); starved_share >= kMinStarvedShare) {
+    // Only the time in which the node had a CPU counts, and only if no single wait for a CPU explains it.
+    seconds *= 1 - starved_share;
+    if (seconds < get_loop_delay_seconds(node.health)) return std::nullopt;
+  }
+  if (seconds < std::max(kMinSyncSeconds, kSlownessFactor * peer_seconds) || is_disk_busy(node, peers))
+    return std::nullopt;
+  return SlowNode{
+      node.name, SlowCause::disk,
+      fmt::format("a durable write takes {:.1f} ms, against {:.1f} ms on its peers", 1e3 * seconds, 1e3 * peer_seconds),
+      has_free_cpu(host) && seconds >= std::max(kMinGrossSyncSeconds, kGrossSlownessFactor * peer_seconds), seconds};
 }
 
 Task<std::optional<EchoSample>> sample_echoes(Transport& transport, std::string node_name) {
@@ -186,32 +217,16 @@ Task<std::optional<double>> measure_burst_rate(Transport& transport, std::string
 }
 
 std::vector<SlowNode> find_slow_nodes(const HostSample& host, std::span<const HostSample> peers) {
-  const double peer_starved_share = compute_node_median(peers, get_starved_share);
-  const double peer_sync_seconds = compute_node_median(peers, get_sync_seconds);
   const std::string packet_loss = describe_packet_loss(host, peers);
   std::vector<SlowNode> slow_nodes;
   for (const NodeSample& node : host.nodes) {
-    const double starved_share = get_starved_share(node.health), sync_seconds = get_sync_seconds(node.health);
-    if (starved_share >= kMinStarvedShare) {
-      // Such a node cannot time its disk.
-      const bool is_outlier = starved_share >= kSlownessFactor * peer_starved_share ||
-                              kSlownessFactor * (1 - starved_share) <= 1 - peer_starved_share;
-      if (!is_outlier || is_cpu_busy(host, peers)) continue;
-      slow_nodes.push_back(
-          {node.name, SlowCause::cpu,
-           fmt::format("it waits for a CPU {:.0f}% of the time, against {:.0f}% on its peers", 100 * starved_share,
-                       100 * peer_starved_share),
-           starved_share >= kMinGrossStarvedShare && node.health.max_loop_delay_us >= kMinGrossLoopDelayUs});
-    } else if (sync_seconds >= std::max(kMinSyncSeconds, kSlownessFactor * peer_sync_seconds) &&
-               !is_disk_busy(node, peers)) {
-      slow_nodes.push_back({node.name, SlowCause::disk,
-                            fmt::format("a durable write takes {:.1f} ms, against {:.1f} ms on its peers",
-                                        1e3 * sync_seconds, 1e3 * peer_sync_seconds),
-                            has_free_cpu(host) && sync_seconds >= std::max(kMinGrossSyncSeconds,
-                                                                           kGrossSlownessFactor * peer_sync_seconds)});
-    } else if (!packet_loss.empty()) {
-      slow_nodes.push_back({node.name, SlowCause::packet_loss, packet_loss, /*is_gross=*/true});
+    std::vector<SlowNode> findings;
+    for (const auto find_cause : {find_slow_disk, find_cpu_shortage}) {
+      if (std::optional<SlowNode> finding = find_cause(node, host, peers)) findings.push_back(std::move(*finding));
     }
+    if (!packet_loss.empty())
+      findings.push_back({node.name, SlowCause::packet_loss, packet_loss, /*is_gross=*/true, kRetransmissionSeconds});
+    if (!findings.empty()) slow_nodes.push_back(std::ranges::max(findings, {}, &SlowNode::delay_seconds));
   }
   return slow_nodes;
 }
@@ -222,10 +237,8 @@ bool has_free_cpu(const HostSample& host) {
 }
 
 bool has_link_queue(const HostSample& host, std::span<const HostSample> peers) {
-  const auto get_seconds = [](const HostSample& sample) {
-    return sample.echo.value_or(EchoSample()).round_trip_seconds;
-  };
-  return get_seconds(host) >= std::max(kMinQueueSeconds, kSlownessFactor * compute_host_median(peers, get_seconds));
+  const double peer_seconds = compute_host_median(peers, &HostSample::get_round_trip_seconds);
+  return host.get_round_trip_seconds() >= std::max(kMinQueueSeconds, kSlownessFactor * peer_seconds);
 }
 
 }  // namespace fhv

@@ -26,6 +26,8 @@ struct HostSample {
 
   // Bytes per second, in the busier direction.
   double get_traffic_rate() const;
+  // 0 without an echo.
+  double get_round_trip_seconds() const { return echo.value_or(EchoSample()).round_trip_seconds; }
 };
 
 // Of SlowNode::is_gross.
@@ -34,8 +36,9 @@ inline constexpr int kGrossSlownessFactor = 10;
 struct SlowNode {
   std::string name;
   SlowCause cause = SlowCause::none;
-  std::string evidence;   // For the log.
-  bool is_gross = false;  // So far from the peers that no contention for the host explains it.
+  std::string evidence;      // For the log.
+  bool is_gross = false;     // So far from the peers that no contention for the host explains it.
+  double delay_seconds = 0;  // What this cause can add to one request, by the measurement itself.
 };
 
 // Takes about a second. `node_names` are on one host, and not empty. Yields nullopt if one of them does not
@@ -46,7 +49,8 @@ Task<std::optional<HostSample>> sample_host(Transport& transport, std::vector<st
 Task<std::optional<double>> measure_burst_rate(Transport& transport, std::string node_name);
 
 // The nodes of `host` that are slow by their CPU, their disk or packet loss, unless their own load explains that.
-// Without `peers`, these rules compare the host with an ideal one.
+// A node with several causes has the one with the longest delay. Without `peers`, these rules compare the host with an
+// ideal one.
 std::vector<SlowNode> find_slow_nodes(const HostSample& host, std::span<const HostSample> peers);
 // False if a node waits for a CPU often enough to distort the measurements of a disk or a link.
 bool has_free_cpu(const HostSample& host);

@@ -21,7 +21,8 @@ constexpr int kSlowRoundCount = 4;
 constexpr Duration kMinSlowDuration = 4s;
 constexpr int kMaxOtherRoundCount = 2;
 // A mark leaves the host's volumes with one complete copy for a while, and contention for a host mostly passes within
-// seconds. So a finding that is not gross must last, unless the host's requests take kHarmfulLatency.
+// seconds. So a finding that is not gross must last, unless it explains that the host's requests take
+// kHarmfulLatency. They also do on the partners of a slow host, and on a host that is slow for another cause.
 constexpr Duration kHarmfulLatency = 50ms;
 constexpr Duration kMinStreakDuration = 1min, kMaxStreakGap = 20s, kStreakExaminationPause = 5s;
 // The failovers and returns of several hosts load the others unevenly.
@@ -40,6 +41,12 @@ constexpr std::uint32_t kMaxHealthyPeriodDoublings = 10;
 
 Duration get_healthy_period(const Slowness& slowness) {
   return kInitialHealthyPeriod * (1 << std::min(slowness.relapse_count, kMaxHealthyPeriodDoublings));
+}
+
+bool explains_harm(const SlowNode& node, Duration request_latency) {
+  // The measurement of a link is a rate, and its tenants' queue can have any length.
+  const std::chrono::duration<double> max_latency(kGrossSlownessFactor * node.delay_seconds);
+  return request_latency >= kHarmfulLatency && (node.cause == SlowCause::link || request_latency <= max_latency);
 }
 
 bool can_sample_node(const NodeHealth& health) {
@@ -162,18 +169,18 @@ Task<> SlowHostDetector::examine_host(std::string host_name) {
     int mild_round_count = 0;
     Duration duration{};
   };
-  std::map<std::string, Tally> tallies;  // Of the slow rounds, by unmarked node.
+  std::map<std::pair<std::string, SlowCause>, Tally> tallies;  // By node and cause, unless the node has that mark.
   std::vector<SlowNode> confirmed_nodes;
   for (int other_round_count = 0; confirmed_nodes.empty() && other_round_count < kMaxOtherRoundCount;) {
     const Instant start_time = get_time();
     const Findings findings = co_await run_round(host_name, !tallies.empty());
     bool is_slow_round = false;
     for (const SlowNode& node : findings.value_or(std::vector<SlowNode>())) {
-      if (get_slowness(node.name).cause != SlowCause::none) continue;
+      if (get_slowness(node.name).cause == node.cause) continue;
       is_slow_round = true;
-      Tally& tally = tallies[node.name];
+      Tally& tally = tallies[{node.name, node.cause}];
       tally.duration += get_time() - start_time;
-      const bool is_harmful = hosts_.contains(host_name) && hosts_.at(host_name).request_latency >= kHarmfulLatency;
+      const bool is_harmful = hosts_.contains(host_name) && explains_harm(node, hosts_.at(host_name).request_latency);
       tally.mild_round_count += node.is_gross || is_harmful ? 0 : 1;
       if (++tally.round_count >= (tally.duration >= kMinSlowDuration ? 2 : kSlowRoundCount))
         confirmed_nodes.push_back(node);
@@ -186,7 +193,7 @@ Task<> SlowHostDetector::examine_host(std::string host_name) {
     if (std::ranges::count(confirmed_nodes, name, &SlowNode::name) == 0) streaks_.erase(name);
   }
   const std::size_t postponed_count = std::erase_if(confirmed_nodes, [&](const SlowNode& node) {
-    const Tally& tally = tallies.at(node.name);
+    const Tally& tally = tallies.at({node.name, node.cause});
     return 3 * tally.mild_round_count > tally.round_count && !extend_streak(node);
   });
   if (postponed_count > 0) pause = kStreakExaminationPause;
@@ -222,8 +229,14 @@ Task<SlowHostDetector::Findings> SlowHostDetector::run_round(std::string host_na
     if (peers.size() < kMinPeerCount) co_return std::nullopt;
   }
   std::vector<SlowNode> slow_nodes = find_slow_nodes(*host, peers);
-  if (!slow_nodes.empty() || !(has_link_mark || has_link_queue(*host, peers))) co_return slow_nodes;
-  co_return co_await check_link_rate(*host, has_link_mark ? kMaxLinkRateAge : kMaxLinkRateAgeForMark);
+  const auto outweighs_link = [&](const SlowNode& node) {
+    return node.delay_seconds >= host->get_round_trip_seconds();
+  };
+  if (std::ranges::any_of(slow_nodes, outweighs_link) || !(has_link_mark || has_link_queue(*host, peers)))
+    co_return slow_nodes;
+  const Findings link_findings =
+      co_await check_link_rate(*host, has_link_mark ? kMaxLinkRateAge : kMaxLinkRateAgeForMark);
+  co_return slow_nodes.empty() || (link_findings && !link_findings->empty()) ? link_findings : slow_nodes;
 }
 
 // A link's rate is at least its traffic plus the rate of a burst beside that, so a busy link does not count as slow.
@@ -248,7 +261,8 @@ Task<SlowHostDetector::Findings> SlowHostDetector::check_link_rate(const HostSam
   const std::string evidence =
       fmt::format("its link carries {:.0f} Mbit/s, against {:.0f} Mbit/s on its peers", rate * 8e-6, peer_rate * 8e-6);
   const bool is_gross = has_free_cpu(host) && kGrossSlownessFactor * rate < peer_rate;
-  for (const NodeSample& node : host.nodes) slow_nodes.push_back({node.name, SlowCause::link, evidence, is_gross});
+  for (const NodeSample& node : host.nodes)
+    slow_nodes.push_back({node.name, SlowCause::link, evidence, is_gross, host.get_round_trip_seconds()});
   co_return slow_nodes;
 }
 

@@ -64,7 +64,7 @@ class SlowHostDetector {
   std::map<std::string, Instant> next_examination_times_;  // By host. Instant::max() during an examination.
   std::map<std::string, Instant> mark_times_;              // By host, while the statuses may not show the mark yet.
   std::map<std::string, Instant> recovery_times_;          // By marked node: since then, it has been healthy.
-  std::map<std::string, Streak> streaks_;                  // By unmarked node.
+  std::map<std::string, Streak> streaks_;                  // By node.
   Reference<std::vector<HostSample>> peer_samples_;
   Reference<double> peer_link_rate_;
   TaskScope tasks_;

@@ -12,7 +12,7 @@ struct HealthSample {
   // The median time of a small durable write, without the event loop's delays. Absent if the disk is full.
   std::optional<std::uint64_t> sync_latency_us;
   std::uint64_t cpu_time_us = 0;        // In which the event loop ran.
-  std::uint64_t starved_time_us = 0;    // In which it had a due timer and did not run.
+  std::uint64_t starved_time_us = 0;    // In which it had a due timer, and neither ran nor read the index.
   std::uint64_t max_loop_delay_us = 0;  // The longest delay of a timer, for any cause.
   // Per second, of tenants and transfers together.
   std::uint64_t sent_byte_rate = 0;

@@ -8,6 +8,7 @@
 
 #include "base/metrics.h"
 #include "base/try.h"
+#include "store/blocking_read.h"
 #include "store/parity_file.h"
 #include "store/read_mode.h"
 
@@ -46,7 +47,10 @@ bool admit_blocking_read() {
 IOStatus read_slice(const ParityFile& file, std::uint64_t offset, std::span<char> scratch, Slice& result) {
   const bool is_blocking = ScopedReadMode::get_current() == ReadMode::blocking;
   Result<std::size_t> size = is_blocking ? file.read_data(offset, scratch) : file.read_cached_data(offset, scratch);
-  if (!size && size.error().code == ErrorCode::busy && admit_blocking_read()) size = file.read_data(offset, scratch);
+  if (!size && size.error().code == ErrorCode::busy && admit_blocking_read()) {
+    const BlockingRead timer;
+    size = file.read_data(offset, scratch);
+  }
   result = {scratch.data(), size.value_or(0)};
   return convert_result(size);
 }
@@ -224,6 +228,7 @@ class ParityFileSystem final : public rocksdb::FileSystemWrapper {
   IOStatus NewRandomAccessFile(const std::string& path, const FileOptions&,
                                std::unique_ptr<rocksdb::FSRandomAccessFile>* result, IODebugContext*) override {
     if (!admit_blocking_read()) return IOStatus::IOError("the table is not open", path);
+    const BlockingRead timer;
     return wrap_file<RandomAccessFile>(ParityFile::open(path), *result);
   }
   IOStatus NewWritableFile(const std::string& path, const FileOptions&,

@@ -10,12 +10,22 @@ namespace {
 constexpr Duration kMinPeriod = 1s;
 constexpr Duration kSampleDuration = 1s;
 constexpr Duration kTimerInterval = 10ms;
-constexpr Duration kSyncInterval = 200ms;
+constexpr std::uint64_t kMinSyncRate = 5, kMaxSyncRate = 1000;
+constexpr double kMaxAddedCpuShare = 0.5;
+// A starved node would use more CPU time than it gets, and is assumed to need at most this multiple.
+constexpr double kMaxCpuDemandFactor = 2;
 constexpr int kLoopPassesPerSync = 4;
 constexpr std::uint64_t kBytesPerWorkUnit = 64 * kKiB;
 constexpr double kUsualRateWeight = 0.2;  // Of one period.
 constexpr Duration kVerdictTimeout = 10s;
 constexpr Duration kMinVerdictInterval = 10min;
+
+double estimate_cpu_demand(const HealthSample& sample) {
+  const auto duration_us = static_cast<double>(sample.duration_us);
+  const double unstarved_us =
+      std::max(duration_us - static_cast<double>(sample.starved_time_us), duration_us / kMaxCpuDemandFactor);
+  return std::min(static_cast<double>(sample.cpu_time_us) / unstarved_us, kMaxAddedCpuShare);
+}
 
 }  // namespace
 
@@ -93,37 +103,46 @@ Task<bool> HealthMeter::should_await_verdict(Duration sync_latency, Duration com
   co_return true;
 }
 
-Task<> HealthMeter::collect_sync_latencies(std::vector<Duration>& latencies, Instant deadline) {
-  for (Instant time = get_time(); time < deadline; time = std::max(time + kSyncInterval, get_time())) {
+Task<> HealthMeter::collect_sync_latencies(std::vector<Duration>& latencies, Duration interval, Instant deadline) {
+  for (Instant time = get_time(); time < deadline; time = std::max(time + interval, get_time())) {
     co_await sleep_until(time);
     if (const std::optional<Duration> latency = co_await measure_sync_latency()) latencies.push_back(*latency);
   }
 }
 
 Task<Result<HealthSample>> HealthMeter::take_sample() {
-  const auto get_cpu_time = [this] { return node_.options.get_cpu_time ? node_.options.get_cpu_time() : Duration(); };
+  const NodeOptions& options = node_.options;
+  const auto get_cpu_time = [&] { return options.get_cpu_time ? options.get_cpu_time() : Duration(); };
+  const auto get_wait_time = [&] { return options.get_disk_wait_time ? options.get_disk_wait_time() : Duration(); };
+  const bool is_marked = is_slow(node_.intent);
+  const SampleLoad load = is_marked ? tenant_load_ : SampleLoad();
   const Totals start = get_totals();
   const Duration initial_cpu_time = get_cpu_time();
   std::vector<Duration> sync_latencies;
   TaskScope syncs;
-  syncs.spawn(collect_sync_latencies(sync_latencies, start.time + kSampleDuration));
+  const Duration sync_interval = Duration(1s) / std::clamp(load.sync_rate, kMinSyncRate, kMaxSyncRate);
+  syncs.spawn(collect_sync_latencies(sync_latencies, sync_interval, start.time + kSampleDuration));
   Duration starved_time{}, total_delay{}, max_delay{};
   int timer_count = 0;
-  Duration cpu_time = initial_cpu_time;
+  Duration cpu_time = initial_cpu_time, wait_time = get_wait_time();
   for (Instant time = start.time; time < start.time + kSampleDuration; ++timer_count) {
     const Instant due_time = time + kTimerInterval;
+    if (load.cpu_share > 0 && options.consume_cpu_time)
+      options.consume_cpu_time(std::chrono::duration_cast<Duration>(load.cpu_share * kTimerInterval));
     co_await sleep_until(due_time);
     time = get_time();
-    const Duration delay = std::max(time - due_time, Duration());
     const Duration previous_cpu_time = std::exchange(cpu_time, get_cpu_time());
-    starved_time += std::max(delay - (cpu_time - previous_cpu_time), Duration());
-    total_delay += delay;
-    max_delay = std::max(max_delay, delay);
+    const Duration previous_wait_time = std::exchange(wait_time, get_wait_time());
+    const Duration cpu_delay = std::max(time - due_time - (wait_time - previous_wait_time), Duration());
+    starved_time += std::max(cpu_delay - (cpu_time - previous_cpu_time), Duration());
+    total_delay += cpu_delay;
+    max_delay = std::max(max_delay, time - due_time);
   }
   HealthSample sample = measure_rates(start);
   sample.cpu_time_us = (cpu_time - initial_cpu_time) / 1us;
   sample.starved_time_us = starved_time / 1us;
   sample.max_loop_delay_us = max_delay / 1us;
+  if (!is_marked && !is_slow(node_.intent)) tenant_load_ = {estimate_cpu_demand(sample), sample.work_rate};
   co_await syncs.join();
   if (sync_latencies.empty()) co_return sample;
   std::ranges::sort(sync_latencies);

@@ -44,11 +44,17 @@ class HealthMeter {
     std::uint64_t request_count = 0;
   };
 
+  // What a sample adds to a marked node. Its tenants have left, and a host can be slow only under their load.
+  struct SampleLoad {
+    double cpu_share = 0;
+    std::uint64_t sync_rate = 0;  // Per second.
+  };
+
   Totals get_totals() const;
   HealthSample measure_rates(const Totals& start) const;
   // Yields the time of one small durable write, or nullopt if the disk is full.
   Task<std::optional<Duration>> measure_sync_latency();
-  Task<> collect_sync_latencies(std::vector<Duration>& latencies, Instant deadline);
+  Task<> collect_sync_latencies(std::vector<Duration>& latencies, Duration interval, Instant deadline);
   Task<Result<HealthSample>> take_sample();
 
   NodeContext& node_;
@@ -59,6 +65,7 @@ class HealthMeter {
   Duration recent_latency_{};
   std::string slowest_mirror_name_;
   double usual_work_rate_ = 0;
+  SampleLoad tenant_load_;  // By the last sample without a mark.
   Instant verdict_deadline_ = Instant::min();
   Duration verdict_limit_{};  // The sync latency from which handoffs wait until then.
 };

@@ -37,13 +37,13 @@ class SlowHost : public SimulatedFleet {
   void set_sync_latency(const std::string& name, Duration latency) {
     cluster->get_host(name).get_store().set_sync_latency(latency);
   }
-  void starve_process(Duration duration) {
+  void starve_process(Duration duration, Duration pause_time = 190ms, Duration run_time = 10ms) {
     SimulatedProcess& process = cluster->get_host("n1").get_process();
-    for (int index = 0; index < duration / 200ms; ++index) {
+    for (int index = 0; index < duration / (pause_time + run_time); ++index) {
       process.freeze(/*stops_clock=*/false);
-      run_for(190ms);
+      run_for(pause_time);
       process.resume();
-      run_for(10ms);
+      run_for(run_time);
     }
   }
   NodeStatus get_status(const std::string& name) {
@@ -120,6 +120,37 @@ TEST_F(SlowHost, SlowLinkStaysMarkedWithoutTraffic) {
 TEST_F(SlowHost, StarvedProcessIsAvoided) {
   starve_process(10s);
   expect_avoided("cpu");
+}
+
+TEST_F(SlowHost, ContentionForTheCpuDoesNotRenameASlowDisk) {
+  set_sync_latency("n1", 400ms);
+  starve_process(10s, 20ms, 20ms);
+  EXPECT_EQ(format_marks(), "n1 disk;");
+}
+
+TEST_F(SlowHost, MildlySlowDiskDoesNotRenameASlowLink) {
+  set_sync_latency("n1", 8ms);
+  cluster->network.set_link_rate("n1", kLinkRate / 100);
+  run_for(15s);
+  EXPECT_EQ(format_marks(), "n1 link;");
+}
+
+TEST_F(SlowHost, LatencyOfABusyLinkDoesNotHastenTheMarkOfAMildlySlowDisk) {
+  const std::string name = find_volume_on("n1");
+  for (int index = 0; index < 24; ++index) tenants->spawn(write_repeatedly(name, 128 * kKiB, 1ms));
+  set_sync_latency("n1", 8ms);
+  run_for(20s);
+  EXPECT_GT(max_latency, 200ms);
+  EXPECT_EQ(format_marks(), "");
+}
+
+TEST_F(SlowHost, MarkFollowsAChangeOfItsCause) {
+  starve_process(10s);
+  ASSERT_EQ(format_marks(), "n1 cpu;");
+  set_sync_latency("n1", 50ms);
+  run_for(15s);
+  EXPECT_EQ(format_marks(), "n1 disk;");
+  EXPECT_EQ(get_status("n1").intent.slowness.relapse_count, 0);
 }
 
 TEST_F(SlowHost, StarvedProcessKeepsAnIdleVolumeUntilItsFirstRequestOrForAMinute) {
@@ -249,6 +280,39 @@ TEST_F(SlowHost, DrainLeavesOutAnIdleDestinationWithASlowDisk) {
   EXPECT_EQ(format_marks(), "n1 disk;");
   EXPECT_EQ(count_copies("n0") + count_copies("n1"), 0);
   EXPECT_LT(max_latency, 50ms);  // No write has waited for a sync of n1.
+}
+
+// Gives n1 the clocks of a real process.
+class SlowHostWithClocks : public SlowHost {
+ protected:
+  SlowHostWithClocks() {
+    // Only the differences within a sample count, so the nodes can share the clocks.
+    node_options.get_disk_wait_time = [this] { return disk_wait_time; };
+    node_options.get_cpu_time = [] { return get_time().time_since_epoch() / 50; };
+    node_options.consume_cpu_time = [this](Duration duration) { consumed_cpu_time += duration; };
+  }
+
+  Duration disk_wait_time{}, consumed_cpu_time{};
+};
+
+TEST_F(SlowHostWithClocks, LoopThatWaitsForIndexReadsHasASlowDisk) {
+  set_sync_latency("n1", 100ms);
+  for (int index = 0; index < 100; ++index) {
+    disk_wait_time += 100ms;
+    starve_process(105ms, 100ms, 5ms);
+  }
+  EXPECT_EQ(format_marks(), "n1 disk;");
+}
+
+TEST_F(SlowHostWithClocks, HostThatIsSlowOnlyUnderLoadKeepsItsMark) {
+  starve_process(10s);
+  ASSERT_EQ(format_marks(), "n1 cpu;");
+  // A CPU quota throttles the process only after it has run.
+  for (const Instant end_time = cluster->simulator.get_time() + 1min; cluster->simulator.get_time() < end_time;) {
+    std::exchange(consumed_cpu_time, {}) > 0s ? starve_process(200ms) : run_for(10ms);
+  }
+  EXPECT_TRUE(is_slow(get_status("n1").intent));
+  EXPECT_LT(measure_time_until_cleared(), 30s);
 }
 
 }  // namespace
