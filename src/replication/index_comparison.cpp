@@ -212,10 +212,13 @@ std::unexpected<Error> make_difference_error(const RepairSource& source, const A
 
 Task<Result<Address>> repair_difference(std::vector<RepairSource>& sources, AddressRange range, DataComparison data) {
   bool is_repaired = false;
-  // If the sources differ, the data of the first one remains, since a move deletes that copy.
+  // If the sources differ, the data of the first one remains, since a move deletes that copy. The second pass makes an
+  // exception for each extent whose checksum shows which bytes were written.
   for (const RepairSource& source : sources | std::views::reverse)
     is_repaired |= (co_await repair_range(source, range)).has_value();
   if (!is_repaired) co_return make_error(ErrorCode::unreachable, "no node supplied {}", describe_address(range.start));
+  for (const RepairSource& source : sources | std::views::reverse)
+    std::ignore = co_await repair_range(source, range, RepairedData::verified);
   Error error = make_difference_error(sources.front(), range.start).error();
   for (RepairSource& source : sources) {
     Result<Comparison> comparison = co_await compare_with_source(source, range, data.after);
@@ -229,17 +232,14 @@ Task<Result<Address>> repair_difference(std::vector<RepairSource>& sources, Addr
   co_return std::unexpected(std::move(error));
 }
 
-// The first source has passed on bytes that changed after their write. Takes those of the last if they have the right
-// checksums. Otherwise nothing shows that any copy is better, and the first source's remain.
+// The first source has passed on bytes that changed after their write, unless its checksums are wrong. If no source has
+// bytes that match them, nothing shows that any copy is better, and the first source's remain.
 Task<Result<Address>> replace_altered_data(std::vector<RepairSource>& sources, AddressRange range,
                                            DataComparison data) {
   log_message(LogLevel::error, "volume {:016x}: the data on {} after {} differs from the checksums of its writes",
               sources.front().target.volume.value, sources.front().node_name, describe_address(range.start));
   count_difference();
   if (sources.size() == 1 || !data.may_repair) co_return std::move(range.end);
-  FHV_TRY(co_return, co_await repair_range(sources.back(), range));
-  FHV_TRY_VALUE(co_return, comparison, co_await compare_with_source(sources.front(), range, data.after));
-  if (comparison.is_equal()) co_return std::move(comparison.next);
   co_return co_await repair_difference(sources, std::move(range), data);
 }
 

@@ -7,17 +7,21 @@
 #include "replication/intact_changes.h"
 #include "replication/quarantine.h"
 #include "store/cached_reads.h"
+#include "store/extent.h"
+#include "store/packed_changes.h"
 
 namespace fhv {
 namespace {
 
 constexpr std::size_t kChunkBytes = 256 * kKiB;
+constexpr std::uint32_t kVerifiedChunkBytes = 4 * store::kMaxChecksummedSize;
 constexpr Duration kSpaceCheckInterval = 1s;
 constexpr CallOptions kPullOptions{Channel::data, 10s};
 
-Task<Result<ChangeBatch>> pull_chunk(const RepairSource& source, ChangeRange range) {
+Task<Result<ChangeBatch>> pull_chunk(const RepairSource& source, ChangeRange range,
+                                     std::uint32_t max_bytes = kChunkBytes) {
   PullChangesRequest request{
-      .target = source.target, .max_bytes = kChunkBytes, .accepts_lost_extents = true, .accepts_partial_key = true};
+      .target = source.target, .max_bytes = max_bytes, .accepts_lost_extents = true, .accepts_partial_key = true};
   if (source.quarantine_id) request.target.volume = source.quarantine_id;
   ChangeBatch batch;
   for (std::optional<ChangeRange> remainder = std::move(range); remainder;) {
@@ -30,6 +34,12 @@ Task<Result<ChangeBatch>> pull_chunk(const RepairSource& source, ChangeRange ran
     batch.snapshots = std::move(reply.batch.snapshots);
   }
   co_return batch;
+}
+
+bool has_verified_data(const Change& change) {
+  const Operation& operation = change.operation;
+  return operation.checksum != 0 &&
+         operation.checksum == compute_extent_checksum(compute_payload_checksum({&operation.data, 1}));
 }
 
 // Content that was deleted after `through` must not return, which its tombstone prevents only above the horizon.
@@ -79,11 +89,12 @@ RepairSource make_repair_source(Store& store, Transport& transport, const Config
   return {&store, &transport, {configuration.volume, member.id, configuration.generation}, member.name};
 }
 
-Task<Result<RepairProgress>> repair_chunk(RepairSource source, AddressRange addresses) {
+Task<Result<RepairProgress>> repair_chunk(RepairSource source, AddressRange addresses, RepairedData data) {
   const VolumeId volume = source.target.volume;
   const ChangeRange range{
       .through = source.store->get_copy(volume).applied, .start = addresses.start, .end = addresses.end};
-  Result<ChangeBatch> batch = co_await pull_chunk(source, range);
+  const bool is_verified = data == RepairedData::verified;
+  Result<ChangeBatch> batch = co_await pull_chunk(source, range, is_verified ? kVerifiedChunkBytes : kChunkBytes);
   if (!batch && batch.error().code == ErrorCode::corrupt) {
     // The source's index is damaged here, so the repair continues where the local one stops being readable.
     FHV_TRY_VALUE(co_return, local, list_intact_changes(*source.store, volume, range, kChunkBytes));
@@ -94,6 +105,13 @@ Task<Result<RepairProgress>> repair_chunk(RepairSource source, AddressRange addr
                          batch.error().message);
   }
   const bool is_source_damaged = std::erase_if(batch->changes, is_lost_extent) > 0;
+  if (is_verified) {
+    std::erase_if(batch->changes, std::not_fn(has_verified_data));
+    // The end of a chunk can divide an extent, whose parts have no checksum. The next chunk then has all of it.
+    Address overlap_start = batch->next;
+    overlap_start.offset -= std::min(overlap_start.offset, store::kMaxChecksummedSize);
+    if (batch->next < range.end && overlap_start > range.start) batch->next = std::move(overlap_start);
+  }
   if (!batch->changes.empty()) {
     log_message(LogLevel::warning, "volume {:016x}: checksum mismatch after {}; repairing from {}", volume.value,
                 describe_address(range.start), source.node_name);
@@ -103,10 +121,10 @@ Task<Result<RepairProgress>> repair_chunk(RepairSource source, AddressRange addr
   co_return RepairProgress{std::move(batch->next), is_source_damaged};
 }
 
-Task<Result<RepairProgress>> repair_range(RepairSource source, AddressRange range) {
+Task<Result<RepairProgress>> repair_range(RepairSource source, AddressRange range, RepairedData data) {
   bool is_source_damaged = false;
   while (range.start < range.end) {
-    FHV_TRY_VALUE(co_return, progress, co_await repair_chunk(source, range));
+    FHV_TRY_VALUE(co_return, progress, co_await repair_chunk(source, range, data));
     is_source_damaged |= progress.is_source_damaged;
     range.start = std::move(progress.next);
   }

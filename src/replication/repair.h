@@ -24,12 +24,19 @@ struct RepairProgress {
   bool is_source_damaged = false;  // Somewhere in the range up to `next`.
 };
 
+enum class RepairedData : std::uint8_t {
+  intact,    // Whatever the source can read.
+  verified,  // Only the extents whose bytes have the checksum of their write.
+};
+
 // Rewrites a prefix of `range` with whatever is intact at `source`. It has no effect if the local copy is dropped
 // meanwhile. Fails with `corrupt` if the indexes of both are damaged at the range's start, and with `no_space` if
 // the local node cannot store the data.
-Task<Result<RepairProgress>> repair_chunk(RepairSource source, AddressRange range);
+Task<Result<RepairProgress>> repair_chunk(RepairSource source, AddressRange range,
+                                          RepairedData data = RepairedData::intact);
 // The same for all of `range`.
-Task<Result<RepairProgress>> repair_range(RepairSource source, AddressRange range);
+Task<Result<RepairProgress>> repair_range(RepairSource source, AddressRange range,
+                                          RepairedData data = RepairedData::intact);
 
 // Yields the parts of the lose_extent `lost` that are intact at `source` with the same stamp. Since nothing else is
 // returned, the source may be outdated. Yields none if it does not hold that stamp.

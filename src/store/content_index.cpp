@@ -36,7 +36,8 @@ Extent make_extent(const Operation& operation, Sequence stamp, Position data_pos
   const ExtentRange range{operation.object, operation.offset, std::max(operation.length, get_extent_size(operation))};
   // Only a mutation's write has its bytes here, and the checksum field belongs to a change.
   if (operation.type == Operation::Type::write_extent)
-    return {range, stamp, data_position, 0, operation.data.empty() ? operation.checksum : 0};
+    return {range, stamp, data_position, 0,
+            operation.data.empty() ? filter_checksum(operation.checksum, range.length) : 0};
   if (!is_remote_extent(operation))
     return {range, stamp, operation.type == Operation::Type::lose_extent ? Extent::kLost : Extent::kTombstone};
   const auto [base, version_stamp] = decode_descriptor(operation);

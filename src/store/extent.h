@@ -19,6 +19,10 @@ inline constexpr ByteAddress kAddressLimit{~0ULL, kMaxObjectSize};
 // A write is stored as extents of at most the second size, so that a small overwrite invalidates only one checksum.
 // Below the first, a checksum would add half to the index.
 inline constexpr std::uint64_t kMinChecksummedSize = 8 * kKiB, kMaxChecksummedSize = 256 * kKiB;
+// Returns 0 for a checksum that no write has produced. Release 0.5.0 gave joined extents the checksum of the first.
+inline std::uint32_t filter_checksum(std::uint32_t checksum, std::uint64_t length) {
+  return length <= kMaxChecksummedSize ? checksum : 0;
+}
 // The checksums of those extents in order, for each write of a mutation that has at least kMinChecksummedSize bytes.
 // A last part below that size has 0. A mutation that is replayed from the log has none.
 using WriteChecksums = std::vector<std::uint32_t>;

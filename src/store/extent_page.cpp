@@ -188,7 +188,8 @@ Status decode_page(std::string_view key, std::string_view value, std::vector<Ext
     } else if (location == Location::tombstone || location == Location::lost) {
       extent.position = location == Location::lost ? Extent::kLost : Extent::kTombstone;
     }
-    extent.checksum = flags & kHasChecksum ? reader.read_fixed(sizeof extent.checksum) : 0;
+    extent.checksum =
+        filter_checksum(flags & kHasChecksum ? reader.read_fixed(sizeof extent.checksum) : 0, extent.range.length);
     extents.push_back(extent);
   }
   if (std::cmp_greater(reader.next - buffer.data(), value.size()) || extent.get_end_address() > end)

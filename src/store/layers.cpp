@@ -17,12 +17,12 @@ Extent select_older_part(const Extent& first, const Extent& second) {
   return first.stamp < second.stamp ? intersect_extents(first, second) : intersect_extents(second, first);
 }
 
-// Joins `extent` to the last of `extents` if it continues that.
+// Joins `extent` to the last of `extents` if it continues that. A checksum describes only its own extent.
 void append_extent(std::vector<Extent>& extents, const Extent& extent) {
   if (!extents.empty()) {
     Extent& last = extents.back();
     if (last.get_end_address() == extent.get_start_address() && last.stamp == extent.stamp &&
-        last.offload_stamp == extent.offload_stamp &&
+        last.offload_stamp == extent.offload_stamp && last.checksum == 0 && extent.checksum == 0 &&
         last.position + (last.has_data() ? last.range.length : 0) == extent.position) {
       last.range.length += extent.range.length;
       return;

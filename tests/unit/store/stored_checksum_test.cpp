@@ -3,6 +3,7 @@
 #include "replication/index_comparison.h"
 #include "replication/transfer/source.h"
 #include "store/packed_changes.h"
+#include "store/snapshots.h"
 #include "store_fixture.h"
 
 namespace fhv {
@@ -150,6 +151,57 @@ TEST_F(StoredChecksum, BytesThatChangedOnTheSourceAreTakenFromTheOtherCopy) {
     start = loop_.run(compare_index_chunk(sources, start)).value();
   const std::uint64_t offset = altered.operation.offset;
   EXPECT_TRUE(read_extent({0, offset, kWriteSize}, kSeed).value() == content_.slice(offset));
+}
+
+// A seed pulls from both copies, so one chunk can have right and altered extents.
+TEST_F(StoredChecksum, RepairKeepsTheExtentsThatMatchTheirChecksumsFromEachCopy) {
+  commit({make_write(content_.size(), make_random_bytes(kMiB))});
+  const std::vector<Change> written = read_changes(kVolume).changes;
+  const auto alter_extent = [&](VolumeId volume, std::size_t index) {
+    Change change = read_changes(volume).changes.at(index);
+    change.operation.data.mutable_data()[9] ^= 1;
+    wait_for_result(store_->merge(volume, {change}));
+  };
+  copy_volume();
+  store_->rename_copy(kSeed, kOtherCopy);
+  alter_extent(kVolume, 5);
+  copy_volume();
+  for (const std::size_t index : {6UZ, 9UZ, written.size() - 3, written.size() - 1}) alter_extent(kVolume, index);
+  alter_extent(kOtherCopy, 7);
+  SourceTransport other(*store_, kOtherCopy);
+  std::vector<RepairSource> sources{{store_.get(), &*source_, {kSeed}, "n1"}, {store_.get(), &other, {kSeed}, "n2"}};
+  for (Address start; start.space != Address::Space::end;)
+    start = loop_.run(compare_index_chunk(sources, start)).value();
+  for (const auto& [stamp, operation] : written) {
+    EXPECT_TRUE(read_extent({0, operation.offset, operation.data.size()}, kSeed).value() == operation.data)
+        << operation.offset;
+  }
+}
+
+TEST_F(StoredChecksum, ExtentsOfOneWriteKeepTheirChecksumsUnderASnapshot) {
+  commit({make_write(kGiB, make_random_bytes(kMiB))});
+  const Sequence snapshot = store_->get_copy(kVolume).applied + 1;
+  commit({make_snapshot_set_operation({snapshot})});
+  commit({make_write(0, make_random_bytes(1))});
+  const ChangeRange range{.through = snapshot, .start = {Address::Space::extents}, .is_flattened = true};
+  std::uint64_t checksummed_bytes = 0;
+  for (const auto& [stamp, operation] :
+       wait_for_result(store_->read_changes(kVolume, range, kMaxMutationSize)).value().changes) {
+    if (operation.checksum == 0 || operation.offset < kGiB) continue;
+    EXPECT_EQ(operation.checksum, compute_extent_checksum(compute_payload_checksum({&operation.data, 1})));
+    checksummed_bytes += operation.data.size();
+  }
+  EXPECT_EQ(checksummed_bytes, kMiB);
+}
+
+TEST_F(StoredChecksum, ChecksumOfAJoinedExtentOfRelease05IsIgnored) {
+  commit({make_write(kGiB, make_random_bytes(512 * kKiB))});
+  copy_volume([](std::vector<Change>& changes) {
+    const Bytes second_part = changes.back().operation.data;
+    changes.pop_back();
+    changes.back().operation.data = Bytes::concatenate(std::array{changes.back().operation.data, second_part});
+  });
+  EXPECT_EQ(count_checksummed_bytes(kSeed), (kWriteCount - 1) * kWriteSize);
 }
 
 TEST_F(StoredChecksum, SwappedExtentsAreADifference) {
