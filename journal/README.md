@@ -3,6 +3,8 @@
 `decisions/` has one file for each design decision: the problem, every option with its numbers, and the wrong guesses. `bugs/` has one for each bug of a
 release: how it showed, its cause, its fix and its test. An entry describes the code of its time. The [manual](../docs/README.md) describes the present.
 
+Some entries name commits that followed b8a1312f (0.5.0) and are not in the history. Their final state is 4d665263, which belongs to 0.6.0.
+
 ## Decisions
 
 ### Ownership and old disks
@@ -36,6 +38,7 @@ release: how it showed, its cause, its fix and its test. An entry describes the 
 - [The start and the end of a drain](decisions/drain-start-and-end.md)
 - [The rate at which a drain starts its role changes](decisions/drain-start-rate.md)
 - [Draining a rack in which one volume holds most of the data](decisions/huge-volume-drain.md)
+- [Where the time of a drain goes in 0.5.0, at full size](decisions/time-table-0.5.md)
 - [Where the time of a drain goes on 100 hosts](decisions/where-the-time-goes.md)
 - [Where the time of a drain goes on one machine](decisions/drain-on-one-machine.md)
 - [Interrupted seeds](decisions/interrupted-seeds.md)
