@@ -113,7 +113,7 @@ def write_sharded_bucket(cluster):
     """Returns an access key."""
     cluster.run("volume", "create", "sharded-bucket", "--kind", "bucket", "--shard-size", contents.SHARD_SIZE)
     key = cluster.run_json("key", "create", "--volume", "sharded-bucket")
-    client = S3Endpoint(cluster).create_client(key)
+    client = S3Endpoint(cluster, "--retry-timeout", "30s").create_client(key)
     for name, data in contents.SHARDED_OBJECTS.items():
         client.put_object(Bucket="sharded-bucket", Key=name, Body=data)
     assert len(cluster.get_volume("sharded-bucket")["shards"]) > 1
