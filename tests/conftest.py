@@ -16,7 +16,7 @@ pytest.register_assert_rewrite("harness")
 
 from harness import BINARY, REPOSITORY, Cluster  # noqa: E402
 
-PREVIOUS_RELEASE_COMMIT = "170f430"
+PREVIOUS_RELEASE_COMMIT = "b8a1312f"
 TEST_TIMEOUT_SECONDS = 900
 UNCAPTURED_STDERR = pytest.StashKey[int]()
 

@@ -17,7 +17,7 @@ enum class FeatureLevel : std::uint8_t {
 };
 inline constexpr FeatureLevel kFeatureLevel = FeatureLevel::release_0_6;
 // Both ends of a connection refuse a program below this level.
-inline constexpr FeatureLevel kMinFeatureLevel = FeatureLevel::strict_fencing;
+inline constexpr FeatureLevel kMinFeatureLevel = FeatureLevel::release_0_5;
 
 // A program below kFeatureLevel that has a connection to this process.
 struct OutdatedCaller {

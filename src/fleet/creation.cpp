@@ -12,6 +12,7 @@
 
 #include "base/try.h"
 #include "fleet/activation.h"
+#include "fleet/feature_level.h"
 #include "fleet/initial_content.h"
 #include "fleet/name_index_builder.h"
 #include "fleet/names.h"
@@ -132,6 +133,7 @@ std::vector<std::string> choose_record_holders(const Configuration& claim, const
 
 Result<Candidate*> find_requested_node(const NodeTable& nodes, Placement& placement, const std::string& name) {
   FHV_TRY_VALUE(return, status, nodes.get_status(name));
+  FHV_TRY(return, check_member_level(nodes, status));
   if (is_slow(status.intent))
     return make_error(ErrorCode::wrong_state, "node '{0}' is slow; 'fhv node uncordon {0}' clears that mark", name);
   if (Candidate* candidate = placement.find_candidate(name)) return candidate;

@@ -18,12 +18,21 @@ FeatureLevel get_observed_node_level(const NodeTable& nodes) {
 }  // namespace
 
 Task<> record_node_level(Transport& transport, NodeTable nodes) {
-  const FeatureLevel level = get_observed_node_level(nodes);
+  const FeatureLevel level = std::max(get_observed_node_level(nodes), get_common_node_level(nodes));
   std::vector<NodeEntry> entries;
   for (const NodeView& node : nodes) {
-    if (node.status && node.status->intent.common_node_level < level) entries.push_back(node.entry);
+    if (node.status && node.status->feature_level >= level && node.status->intent.common_node_level < level)
+      entries.push_back(node.entry);
   }
   if (!entries.empty()) co_await set_intent(transport, std::move(entries), {.common_node_level = level});
+}
+
+Status check_member_level(const NodeTable& nodes, const NodeStatus& node) {
+  if (node.feature_level >= get_common_node_level(nodes)) return {};
+  return make_error(ErrorCode::wrong_state,
+                    "node '{}' runs version {}, and gets no role in a cluster that has been upgraded beyond it: "
+                    "upgrade fhv on that node",
+                    node.node.name, get_version(node));
 }
 
 Status require_upgraded_nodes(const NodeTable& nodes, FeatureLevel level, std::string_view feature_name) {

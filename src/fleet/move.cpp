@@ -4,6 +4,7 @@
 #include <charconv>
 
 #include "base/try.h"
+#include "fleet/feature_level.h"
 #include "fleet/shards.h"
 #include "io/partial_effect.h"
 #include "protocol/client_messages.h"
@@ -51,6 +52,7 @@ Task<Result<bool>> start_move(Transport& transport, const LocatedVolume& located
                            fmt::format("node '{}' is already the {} of volume '{}'", source->name,
                                        get_role_name(find_role(configuration, source->id)), name));
   }
+  FHV_TRY(co_return, check_member_level(located.view.nodes, *destination));
   const bool is_swap = is_copy(find_role(configuration, destination->node.id));
   // The destination and the owner can both have missed a drain that other nodes store.
   if (!is_swap &&

@@ -41,6 +41,7 @@ class StorageNode final : public Node {
                  .registrar = {store, metadata.name_index, metadata.name_entries}},
         entries_(context_, std::move(metadata.entry_slots)),
         fleet_state_(context_, std::move(metadata.fleet), std::move(metadata.inventory_vote)) {
+    transport.require_node_level(context_.intent.common_node_level);
     fleet_state_.start(dispatcher_);
     context_.known_peers = std::move(metadata.node->known_peers);
     context_.root_key_ids = std::move(metadata.node->root_key_ids);
@@ -86,6 +87,7 @@ class StorageNode final : public Node {
     if (context_.is_banned(peer.node.id)) return;
     add_bans(context_, volumes_, peer.intent.banned_nodes);
     raise_enabled_feature_level(context_, peer.intent.enabled_feature_level);
+    raise_common_node_level(context_, std::min(peer.intent.common_node_level, kFeatureLevel));
     const bool is_disk_new = creation_time_ && get_time() < *creation_time_ + kNewDiskPeriod;
     if (adopt_peer_drains(context_.intent, peer.intent, context_.self.name, is_disk_new)) {
       context_.save_intent();

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <span>
+
 #include "protocol/status.h"
 #include "rpc/transport.h"
 
@@ -28,6 +30,15 @@ inline bool is_schedulable(const NodeView& node) {
   if (!node.status || node.awaits_rebalance || has_hung_disk(*node.status)) return false;
   const NodeIntent& intent = node.status->intent;
   return !intent.is_cordoned && !intent.is_draining && !intent.is_in_maintenance;
+}
+
+// Returns the highest NodeIntent::common_node_level of `nodes`. A node below it can get no role.
+inline FeatureLevel get_common_node_level(std::span<const NodeView> nodes) {
+  FeatureLevel level = FeatureLevel::base;
+  for (const NodeView& node : nodes) {
+    if (node.status) level = std::max(level, node.status->intent.common_node_level);
+  }
+  return level;
 }
 
 }  // namespace fhv

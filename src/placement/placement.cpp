@@ -86,6 +86,7 @@ Placement::Placement(std::span<const NodeView> nodes, const std::set<std::string
   for (const NodeView& node : nodes) topology_.add_node(node.entry);
   hosts_.resize(topology_.get_host_count());
   std::uint64_t total_foreground_rate = 0;
+  const FeatureLevel common_level = get_common_node_level(nodes);
   for (const NodeView& node : nodes) {
     const Location location = *topology_.find_location(node.entry.name);
     Host& host = hosts_[location.host_index];
@@ -98,7 +99,8 @@ Placement::Placement(std::span<const NodeView> nodes, const std::set<std::string
       if (const std::optional<std::size_t> rack_index = topology_.find_rack(share.rack))
         host.add_rack_share(*rack_index, {share.allocated_bytes, share.provisioned_bytes, share.copy_count});
     }
-    if (is_schedulable(node) && !excluded_nodes.contains(node.entry.name)) add_candidate(node, location);
+    if (is_schedulable(node) && node.status->feature_level >= common_level && !excluded_nodes.contains(node.entry.name))
+      add_candidate(node, location);
   }
   busy_foreground_rate_ =
       std::max(kMinBusyRate, kBusyRateFactor * total_foreground_rate / std::max(hosts_.size(), 1UL));

@@ -182,7 +182,7 @@ Task<Error> ClientConnection::exchange_frames() {
   setup_deadline_ = get_time() + kHandshakeTimeout;
   const std::shared_ptr<const Credential> credential = files_.get_credential();
   Result<Session> session = co_await start_client_session(
-      **socket, *credential, files_.requires_encryption(is_peer_local(**socket)), channel_);
+      **socket, *credential, files_.requires_encryption(is_peer_local(**socket)), files_.get_min_node_level());
   if (!session) co_return session.error();
   attempt_watch.cancel();
   gate_.record_success(node_.address);

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <atomic>
+
 #include "io/watched_file.h"
 #include "rpc/cluster.h"
 #include "rpc/credential.h"
@@ -34,6 +36,9 @@ class ClusterFiles {
   bool requires_encryption(bool is_peer_local) const {
     return inventory_.encrypt && (!is_peer_local || inventory_.encrypt_loopback);
   }
+  // As in Transport::require_node_level. The copies of this object, which other threads use, share the value.
+  FeatureLevel get_min_node_level() const { return *min_node_level_; }
+  void set_min_node_level(FeatureLevel level) { *min_node_level_ = level; }
 
  private:
   ClusterFiles(const std::filesystem::path& cluster_directory, Use use);
@@ -54,6 +59,8 @@ class ClusterFiles {
   std::shared_ptr<const Credential> credential_;
   Identity::Role initial_role_ = Identity::Role::tenant;
   bool has_started_with_root_keys_ = false;
+  std::shared_ptr<std::atomic<FeatureLevel>> min_node_level_ =
+      std::make_shared<std::atomic<FeatureLevel>>(kMinFeatureLevel);
 };
 
 }  // namespace fhv

@@ -83,32 +83,15 @@ Status check_outcome(const ClientHello& client_hello, const ServerHello& server_
 
 std::unexpected<Error> refuse_outdated_program(std::string_view program) {
   return make_error(ErrorCode::permission_denied,
-                    "{} is older than fhv 0.4, and cannot run beside 0.5: upgrade every program to 0.4 first, or stop "
-                    "them all and start 0.5",
+                    "{} is older than fhv 0.5, and cannot run beside 0.6: upgrade every program to 0.5 first, or stop "
+                    "them all and start 0.6",
                     program);
-}
-
-// The hello of a node up to version 0.4 has no level, so this calls a method that 0.4 added. The empty request cannot
-// be decoded, and has no effect.
-Task<Status> check_unstated_level(const Session& session, const Credential& credential, Channel channel) {
-  constexpr std::uint16_t kRelayRecordMethod = 45;
-  constexpr std::size_t kMaxErrorSize = 64 * kKiB;
-  ByteChain frames = make_authentication_frame(session, credential);
-  for (Bytes& part : make_frame({.channel = channel, .method = kRelayRecordMethod}, {}))
-    frames.push_back(std::move(part));
-  FHV_TRY(co_return, co_await session.get_stream().write_all(std::move(frames)));
-  BufferedReader reader(session.get_stream());
-  FHV_TRY_VALUE(co_return, response, co_await read_frame(reader, kMaxErrorSize));
-  FHV_TRY_VALUE(co_return, error, decode<Error>(response.body.view()));
-  if (response.header.kind == FrameKind::rejection) co_return std::unexpected(std::move(error));
-  if (error.code == ErrorCode::unsupported) co_return refuse_outdated_program("the node");
-  co_return Status();
 }
 
 }  // namespace
 
 Task<Result<Session>> start_client_session(Stream& socket, const Credential& credential, bool is_encrypted,
-                                           Channel channel) {
+                                           FeatureLevel min_node_level) {
   const ClientHello hello{.is_encrypted = is_encrypted, .reference = credential.reference, .nonce = draw_secret()};
   Session session{&socket};
   // A failed write shows in the read below, after any refusal that the server sent before it closed the connection.
@@ -130,8 +113,8 @@ Task<Result<Session>> start_client_session(Stream& socket, const Credential& cre
       co_return std::unexpected(status.error());
     }
   }
-  if (answer->feature_level < kMinFeatureLevel)
-    FHV_TRY(co_return, co_await check_unstated_level(session, credential, channel));
+  if (answer->feature_level < kMinFeatureLevel) co_return refuse_outdated_program("the node");
+  FHV_TRY(co_return, check_node_level(answer->feature_level, min_node_level));
   co_return session;
 }
 

@@ -44,9 +44,9 @@ struct Session {
 };
 
 // Fails with `permission_denied` if the server refuses the credential or cannot prove that it belongs to the cluster,
-// or if it is below kMinFeatureLevel. `channel` is that of the connection's requests.
+// or if it is below kMinFeatureLevel or `min_node_level`.
 Task<Result<Session>> start_client_session(Stream& socket, const Credential& credential, bool is_encrypted,
-                                           Channel channel = Channel::control);
+                                           FeatureLevel min_node_level = kMinFeatureLevel);
 // The peer is not authenticated until verify_authentication accepts its first frame.
 Task<Result<Session>> start_server_session(Stream& socket, ClusterFiles& files);
 

@@ -109,6 +109,8 @@ class SocketTransport final : public Transport {
     return files_.get_inventory().nodes;
   }
 
+  void require_node_level(FeatureLevel level) override { files_.set_min_node_level(level); }
+
   std::uint64_t get_inventory_version() override { return files_.get_inventory().published_version; }
 
   void adopt_inventory(const PublishedInventory& published) override {

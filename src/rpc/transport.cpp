@@ -29,4 +29,11 @@ Task<Result<ByteChain>> Dispatcher::dispatch(std::uint16_t method, Bytes body, c
   return route->second.run(std::move(body), identity);
 }
 
+Status check_node_level(FeatureLevel level, FeatureLevel common_level) {
+  if (level >= common_level) return {};
+  return make_error(ErrorCode::permission_denied,
+                    "the node has feature level {}, but its cluster was upgraded to level {}: upgrade fhv on that node",
+                    std::to_underlying(level), std::to_underlying(common_level));
+}
+
 }  // namespace fhv

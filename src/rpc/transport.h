@@ -94,6 +94,10 @@ struct ClusterFileDigests {
 // True if a call that failed with `code` has got no answer from its node.
 inline bool is_connection_failure(ErrorCode code) { return code == ErrorCode::unreachable || is_outcome_unknown(code); }
 
+// Fails with `permission_denied` if a node's `level` is below `common_level`, which all nodes of its cluster once had.
+// Any volume may use a feature of that level, so such a node can serve none.
+Status check_node_level(FeatureLevel level, FeatureLevel common_level);
+
 class TransportThread;
 
 // Sends requests to nodes by inventory name. A request type has a `kMethod` number and a `Reply` type.
@@ -119,6 +123,8 @@ class Transport {
   virtual void send_saturation_notice(const std::string& /*node_name*/, NodeId /*sender*/) {}
   // Closes the connections to `node_name`, and fails their calls. An attempt in progress counts as timed out.
   virtual void disconnect(const std::string& node_name) = 0;
+  // From now on, a connection to a node below `level` fails as in check_node_level.
+  virtual void require_node_level(FeatureLevel /*level*/) {}
   // The current inventory, in file order.
   virtual std::vector<NodeEntry> list_nodes() = 0;
   // The published version that it has, or 0.

@@ -11,15 +11,15 @@ from harness import BINARY, REPOSITORY, dead_hosts, wait_until
 from harness.block_writer import BlockWriter, connect_nbd
 from harness.files import RETRY_OPTIONS
 from harness.mounts import open_on_mounts, read_with_sendfile
-from harness.s3 import S3Endpoint, expect_s3_error
+from harness.s3 import S3Endpoint
 from harness.splitting_bucket import SplittingBucket
 
 pytestmark = [pytest.mark.large, pytest.mark.root]
-PREVIOUS_VERSION = "0.4.0"
-REFUSED_RELEASE_COMMITS = {"0.2.0": "8336441", "0.3.0": "53698ab"}
+PREVIOUS_VERSION = "0.5.0"
+REFUSED_RELEASE_COMMITS = {"0.2.0": "8336441", "0.3.0": "53698ab", "0.4.0": "170f430"}
 NODE_NAMES = ("n0", "n1", "n2", "n3")
 VOLUME_NAMES = ("disk", "tree", "bucket")
-UPGRADE_PATH_MESSAGE = "upgrade every program to 0.4 first"
+UPGRADE_PATH_MESSAGE = "upgrade every program to 0.5 first"
 
 
 class Tenant:
@@ -60,7 +60,7 @@ def test_names_of_the_previous_release_survive_six_dead_hosts(create_cluster, pr
     dead_hosts.check_operations_with_dead_hosts(cluster, endpoint, key, cluster.kill)
 
 
-def test_tenants_see_no_error_while_two_versions_run(create_cluster, previous_binary, tmp_path):
+def test_tenants_see_no_error_while_two_versions_run(create_cluster, previous_binary):
     cluster = create_cluster(len(NODE_NAMES), binary=previous_binary, orchestrator=True)
     # Between hosts the two versions speak TLS, each with its own record layer.
     inventory_file = cluster.directory / "cluster.toml"
@@ -75,8 +75,7 @@ def test_tenants_see_no_error_while_two_versions_run(create_cluster, previous_bi
     tenants = [Tenant(cluster, key, contents, tree)]
     # The package replaces the command line everywhere, and a gateway may restart, before the first node does.
     cluster.binary = BINARY
-    tenants.append(Tenant(cluster, key, contents, tree))
-    assert "upgrade every node before the mounts" in cluster.run("mount", "tree", tmp_path, expected_status=1).stderr
+    tenants.append(Tenant(cluster, key, contents, cluster.mount("tree", *RETRY_OPTIONS)))
 
     with contextlib.ExitStack() as writers:
         for tenant, name in zip(tenants, ("disk", "second-disk")):
@@ -102,59 +101,49 @@ def test_tenants_see_no_error_while_two_versions_run(create_cluster, previous_bi
             tenant.write_and_check()
 
 
-def test_oversized_bucket_splits_once_every_program_is_upgraded(create_cluster, previous_binary):
-    cluster = create_cluster(len(NODE_NAMES), binary=previous_binary)
+def test_oversized_bucket_of_release_0_4_splits(create_cluster, build_release):
+    cluster = create_cluster(len(NODE_NAMES), binary=build_release(REFUSED_RELEASE_COMMITS["0.4.0"]))
     old_endpoint = S3Endpoint(cluster, *RETRY_OPTIONS)
     bucket = SplittingBucket(old_endpoint, "old")
     bucket.put_object("d0/large", 2 << 20)
     bucket.put_random_objects(200)
-    cluster.binary = BINARY
-    new_client = S3Endpoint(cluster, *RETRY_OPTIONS).create_client(bucket.key)
-    for name in NODE_NAMES:
-        cluster.restart(name)
-        cluster.wait_until_healthy("old")
-        bucket.put_random_objects(10)
-        for client in (bucket.client, new_client):
-            bucket.verify_objects(client)
-    assert bucket.count_ranges() == 1
     old_endpoint.gateway.stop()
-    bucket.client = new_client
+    cluster.binary = BINARY
+    for action in (cluster.kill, cluster.start):
+        for name in NODE_NAMES:
+            action(name)
+    bucket.client = S3Endpoint(cluster, *RETRY_OPTIONS).create_client(bucket.key)
+    bucket.put_random_objects(10)
     wait_until(lambda: bucket.count_ranges() >= 7, "the splits", 120)
     bucket.put_random_objects(10)
-    bucket.verify_objects(new_client)
+    bucket.verify_objects(bucket.client)
 
 
-def test_bucket_features_wait_for_every_program(create_cluster, previous_binary):
-    cluster = create_cluster(len(NODE_NAMES), binary=previous_binary)
-    old_endpoint = S3Endpoint(cluster, *RETRY_OPTIONS)
-    key = old_endpoint.create_bucket("bucket")
-    old_client = old_endpoint.create_client(key)
-    target = {"Bucket": "bucket", "Key": "old"}
-    old_client.put_object(**target, Body=b"old")
+def test_previous_node_gets_no_role_in_an_upgraded_cluster(create_cluster, previous_binary):
+    cluster = create_cluster(5)
+    cluster.run("volume", "create", "other", "--kind", "bucket", "--tenant", "other")
+    cluster.run("tenant", "suspend", "other")  # The first use of a feature records the nodes' level.
+    cluster.run("drain", "--node", "n4")
+    cluster.create_volume("disk", owner="n0", mirror="n1")
+    gateway = cluster.start_gateway("nbd", *RETRY_OPTIONS)
+    connect_nbd(gateway, "disk").pwrite(b"data", 0)
+    cluster.kill("n4")
+    cluster.erase("n4")
+    cluster.binary = previous_binary
+    cluster.start("n4")
     cluster.binary = BINARY
-    endpoint = S3Endpoint(cluster, *RETRY_OPTIONS)
-    client = endpoint.create_client(key)
-
-    def enable_versioning():
-        client.put_bucket_versioning(Bucket="bucket", VersioningConfiguration={"Status": "Enabled"})
-
-    for node_names in [(), NODE_NAMES]:
-        for name in node_names:
-            cluster.restart(name)
-        old_client.head_object(**target)
-        for call in [enable_versioning, lambda: client.put_object(**target, Tagging="a=b"),
-                     lambda: client.delete_object(**target, VersionId="1" * 32)]:
-            with expect_s3_error("NotImplemented"):
-                call()
-        with expect_s3_error("NoSuchVersion"):
-            client.get_object(**target, VersionId="1" * 32)
-        assert endpoint.send_raw("GET", "/bucket/old").status == 403
-    old_endpoint.gateway.stop()
-    wait_until(lambda: endpoint.send_signed(key, "PUT", "/bucket/tagged", {"x-amz-tagging": "a=b"}).status == 200,
-               "the end of the upgrade")
-    enable_versioning()
-    client.put_object(**target, Body=b"new")
-    assert client.get_object(**target, VersionId="null")["Body"].read() == b"old"
+    cluster.run("node", "uncordon", "n4")
+    for arguments in [("move", "disk", "--to", "n4"), ("volume", "create", "new", "--kind", "file", "--owner", "n4")]:
+        assert "upgrade fhv on that node" in cluster.run(*arguments, expected_status=3).stderr
+    cluster.run("volume", "create", *(f"new{index}" for index in range(10)), "--kind", "file")
+    # An earlier command lacks that check, so the nodes must refuse.
+    cluster.binary = previous_binary
+    assert cluster.run("move", "disk", "--to", "n4", "--timeout", "5s", expected_status=None).returncode != 0
+    cluster.binary = BINARY
+    cluster.kill("n0")
+    assert connect_nbd(gateway, "disk").pread(4, 0) == b"data"
+    for volume in cluster.scan()["volumes"]:
+        assert "n4" not in (volume["owner"], volume["mirror"], volume["witness"])
 
 
 def test_changes_of_a_previous_mount_reach_the_kernel_of_a_current_one(cluster, previous_binary):

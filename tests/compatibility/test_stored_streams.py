@@ -27,7 +27,7 @@ def test_full_and_incremental_streams_import(cluster, archive):
 
 
 @pytest.mark.large
-@pytest.mark.parametrize("commit", ["53698ab", "170f430"], ids=["0.3.0", "0.4.0"])
+@pytest.mark.parametrize("commit", ["53698ab", "170f430", "b8a1312f"], ids=["0.3.0", "0.4.0", "0.5.0"])
 def test_streams_of_a_running_earlier_release_import(cluster, create_cluster, build_release, commit):
     source = create_cluster(3, binary=build_release(commit))
     source.create_volume("disk", size="1M")

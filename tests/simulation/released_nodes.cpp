@@ -85,7 +85,7 @@ void remove_later_fields(T& value) {
     const Bytes fields = std::move(encoder).finish_contiguous();
     const auto length = static_cast<std::uint32_t>(fields.size());
     value = decode<T>(std::string(reinterpret_cast<const char*>(&length), sizeof length).append(fields.view())).value();
-    if constexpr (std::is_same_v<T, NodeStatus>) value.feature_level = kMinFeatureLevel;
+    if constexpr (std::is_same_v<T, NodeStatus>) value.feature_level = FeatureLevel::strict_fencing;
   }
 }
 

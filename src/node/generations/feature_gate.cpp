@@ -9,6 +9,14 @@ void raise_enabled_feature_level(NodeContext& node, FeatureLevel level) {
   static_cast<void>(node.store.sync());
 }
 
+void raise_common_node_level(NodeContext& node, FeatureLevel level) {
+  if (level <= node.intent.common_node_level) return;
+  node.intent.common_node_level = level;
+  node.transport.require_node_level(level);
+  node.save_intent();
+  static_cast<void>(node.store.sync());
+}
+
 Status check_scan_support(const Identity& identity, const ScanReply& reply) {
   const FeatureLevel level = reply.node.intent.enabled_feature_level;
   if (identity.feature_level >= level) return {};

@@ -12,6 +12,10 @@ namespace fhv {
 // Raises NodeIntent::enabled_feature_level and starts to store it.
 void raise_enabled_feature_level(NodeContext& node, FeatureLevel level);
 
+// Raises NodeIntent::common_node_level and starts to store it. The node then exchanges no call about a volume with a
+// node below that level, which therefore gets no role and no data.
+void raise_common_node_level(NodeContext& node, FeatureLevel level);
+
 // Fails if the caller is below the fleet's enabled level.
 Status check_scan_support(const Identity& identity, const ScanReply& reply);
 

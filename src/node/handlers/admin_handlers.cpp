@@ -88,7 +88,7 @@ Task<Result<NodeStatus>> handle_set_intent(HandlerContext& context, SetIntentReq
   }
   for (PeerDrain& drain : request.draining_peers)
     merge_peer_drain(intent.draining_peers, std::move(drain), node.self.name);
-  intent.common_node_level = std::max(intent.common_node_level, request.common_node_level);
+  raise_common_node_level(node, request.common_node_level);
   add_node_ids(request.banned_nodes, request.retired_nodes);
   add_node_ids(request.banned_nodes, request.excluded_nodes);
   add_bans(node, context.volumes, request.banned_nodes);

@@ -346,23 +346,39 @@ Task<Result<ReleaseCopyReply>> handle_release_copy(HandlerContext& context, Rele
   co_return ReleaseCopyReply{.is_synced = true};
 }
 
+template <typename Reply>
+Task<Result<Reply>> refuse_request(Error error) {
+  co_return std::unexpected(std::move(error));
+}
+
+// For a request by which a node takes a role in a volume, or acts in one.
+template <typename Request>
+void add_member_handler(Dispatcher& dispatcher, HandlerContext& context, RequestHandler<Request> handler) {
+  const auto run_handler = [&context, handler](Request request, const Identity& caller) {
+    Status status = check_node_level(caller.feature_level, context.node.intent.common_node_level);
+    if (!status) return refuse_request<typename Request::Reply>(std::move(status.error()));
+    return run_pinned(context.volumes.get_pin(), handler(context, std::move(request)));
+  };
+  dispatcher.add_handler<Request>(Identity::Role::administrator, run_handler);
+}
+
 }  // namespace
 
 void add_peer_handlers(Dispatcher& dispatcher, HandlerContext& context) {
   add_administrator_handler<ProbeRequest>(dispatcher, context, handle_probe);
   add_administrator_handler<CountEchoesRequest>(dispatcher, context, handle_count_echoes);
-  add_administrator_handler<ExchangeRequest>(dispatcher, context, handle_exchange);
+  add_member_handler<ExchangeRequest>(dispatcher, context, handle_exchange);
   add_administrator_handler<RelayRecordRequest>(dispatcher, context, handle_relay_record);
   add_administrator_handler<ReportCommitRequest>(dispatcher, context, handle_report_commit);
-  add_administrator_handler<StartGenerationRequest>(dispatcher, context, handle_start_generation);
-  add_administrator_handler<ReplicateRequest>(dispatcher, context, handle_replicate);
+  add_member_handler<StartGenerationRequest>(dispatcher, context, handle_start_generation);
+  add_member_handler<ReplicateRequest>(dispatcher, context, handle_replicate);
   add_administrator_handler<ConfirmRequest>(dispatcher, context, handle_confirm);
   add_administrator_handler<DigestRequest>(dispatcher, context, handle_digest);
-  add_administrator_handler<SendBlobRequest>(dispatcher, context, handle_send_blob);
-  add_administrator_handler<SubscribeRequest>(dispatcher, context, handle_subscribe);
-  add_administrator_handler<ForwardRequest>(dispatcher, context, handle_forward);
-  add_administrator_handler<SplitChangesRequest>(dispatcher, context, handle_split);
-  add_administrator_handler<PullChangesRequest>(dispatcher, context, handle_pull);
+  add_member_handler<SendBlobRequest>(dispatcher, context, handle_send_blob);
+  add_member_handler<SubscribeRequest>(dispatcher, context, handle_subscribe);
+  add_member_handler<ForwardRequest>(dispatcher, context, handle_forward);
+  add_member_handler<SplitChangesRequest>(dispatcher, context, handle_split);
+  add_member_handler<PullChangesRequest>(dispatcher, context, handle_pull);
   add_administrator_handler<CompareIndexRequest>(dispatcher, context, handle_compare_index);
   add_administrator_handler<ReleaseCopyRequest>(dispatcher, context, handle_release_copy);
 }

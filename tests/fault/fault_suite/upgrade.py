@@ -62,7 +62,7 @@ def run(cluster, options, history):
     workload = create_workload(cluster, list_volume_specs(options.volumes), options, history, key_count=64,
                                interval=0.004 * options.volumes)
     campaign = Campaign(machines, workload)
-    cluster.mount_binary = cluster.binary  # A mount needs upgraded nodes.
+    cluster.mount_binary = cluster.binary  # The mounts are upgraded last.
     cluster.binary = new_binary  # The package replaces the command line before any process restarts.
     with workload:
         start_load(workload, options, operator_count=3, defers_snapshots=True)

@@ -37,6 +37,16 @@ TEST(Placement, UsesThreeNodesInAsManyRacksAsExist) {
   }
 }
 
+TEST(Placement, OmitsANodeBelowTheLevelThatAllNodesOnceHad) {
+  FleetView view = FakeFleet(4, 4).scan();
+  for (const char* name : {"n0", "n1", "n2"}) view.nodes.find_node(name)->status->feature_level = kFeatureLevel;
+  view.nodes.find_node("n3")->status->feature_level = kMinFeatureLevel;
+  EXPECT_NE(Placement(view.nodes).find_candidate("n3"), nullptr);
+  view.nodes.find_node("n1")->status->intent.common_node_level = kFeatureLevel;
+  EXPECT_EQ(Placement(view.nodes).find_candidate("n3"), nullptr);
+  EXPECT_EQ(Placement(view.nodes).get_candidates().size(), 3);
+}
+
 TEST(Placement, SpreadsEmptyVolumesOverNodesAndNodePairs) {
   const FleetView view = FakeFleet(20, 5).scan();
   Placement placement(view.nodes);

@@ -211,10 +211,21 @@ TEST_F(SecurityTest, ProgramBeforeTheMinimumLevelIsToldTheUpgradePath) {
   const Credential credential = load_credential(directory_).value();
   Authentication authentication{credential.reference, {.feature_level = kMinFeatureLevel}};
   EXPECT_TRUE(check_validity(authentication, credential));
-  authentication.identity.feature_level = FeatureLevel::snapshots;
+  authentication.identity.feature_level = FeatureLevel::strict_fencing;
   const Status status = check_validity(authentication, credential);
   ASSERT_FALSE(status);
-  EXPECT_TRUE(status.error().message.contains("upgrade every program to 0.4 first")) << status.error().message;
+  EXPECT_TRUE(status.error().message.contains("upgrade every program to 0.5 first")) << status.error().message;
+}
+
+TEST_F(SecurityTest, NodeBelowTheCommonLevelGetsNoCall) {
+  const std::unique_ptr<Transport> current = open_transport(directory_).value();
+  const std::unique_ptr<Transport> upgraded = open_transport(directory_).value();
+  current->require_node_level(kFeatureLevel);
+  upgraded->require_node_level(static_cast<FeatureLevel>(std::to_underlying(kFeatureLevel) + 1));
+  EXPECT_TRUE(call_echo(*current));
+  const auto reply = call_echo(*upgraded);
+  ASSERT_FALSE(reply);
+  EXPECT_TRUE(reply.error().message.contains("upgrade fhv on that node")) << reply.error().message;
 }
 
 }  // namespace
