@@ -7,6 +7,7 @@
 #include <ranges>
 
 #include "base/codec.h"
+#include "base/json_input.h"
 #include "base/try.h"
 #include "ownership/configuration.h"
 #include "store/packed_changes.h"
@@ -97,9 +98,7 @@ std::optional<SnapshotLabel> parse_label(const nlohmann::json& object) {
 
 Result<StreamHeader> parse_header(std::string_view text, VolumeKind kind) {
   const auto error = make_error(ErrorCode::corrupt, "the stream has the malformed header {:?}", text.substr(0, 400));
-  // A parser callback discards what is nested deeper than any header, since copies of a value are recursive.
-  const auto is_shallow = [](int depth, nlohmann::json::parse_event_t, const nlohmann::json&) { return depth <= 2; };
-  nlohmann::json object = nlohmann::json::parse(text, is_shallow, /*allow_exceptions=*/false);
+  nlohmann::json object = parse_json_object<nlohmann::json>("", text).value_or(nullptr);
   if (!object.is_object()) return error;
   object.emplace("tenant", "");
   for (const char* key : {"iops_limit", "bandwidth_limit"}) object.emplace(key, 0U);

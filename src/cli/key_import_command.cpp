@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 #include <regex>
 
+#include "base/json_input.h"
 #include "base/try.h"
 #include "cli/command.h"
 #include "cli/output.h"
@@ -24,9 +25,9 @@ struct KeyImport {
 };
 
 // No message quotes the line, since it has a secret.
-Result<KeyImport> parse_key_import(const Json& object) {
+Result<KeyImport> parse_key_import(std::string_view line) {
   static const std::regex kAccessKeyPattern("[A-Za-z0-9._@-]{3,128}"), kSecretKeyPattern("[!-~]{8,128}");
-  if (!object.is_object()) return make_error(ErrorCode::invalid_argument, "it is no JSON object");
+  FHV_TRY_VALUE(return, object, parse_json_object<Json>("it", line));
   for (const auto& [name, value] : object.items()) {
     const bool is_text = name == "access_key" || name == "secret_key" || name == "tenant" || name == "volume";
     if (is_text ? !value.is_string() || value.get_ref<const std::string&>().size() > 255
@@ -71,13 +72,14 @@ Result<std::map<std::string, KeyImport>> read_key_imports(const std::string& pat
   for (std::string line; std::getline(file, line);) {
     ++line_number;
     if (line.find_first_not_of(" \t\r") == std::string::npos) continue;
-    const Result<KeyImport> entry = parse_key_import(Json::parse(line, nullptr, /*allow_exceptions=*/false));
+    const Result<KeyImport> entry = parse_key_import(line);
     Status status = entry ? check_repetition(*entry, imported_keys) : std::unexpected(entry.error());
     if (status && !entries.emplace(entry->access_key, *entry).second)
       status = make_error(ErrorCode::invalid_argument, "an earlier line has access key {}", entry->access_key);
     if (!status) return make_error(status.error().code, "line {} of {}: {}", line_number, path, status.error().message);
   }
   if (!file.eof()) return make_failure(make_system_error(errno, fmt::format("read {}", path)).error());
+  if (entries.empty()) return make_error(ErrorCode::invalid_argument, "{} has no key", path);
   return entries;
 }
 

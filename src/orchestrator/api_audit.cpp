@@ -1,5 +1,6 @@
 // The audit log of the API's changes, and the route that reads it.
 
+#include "base/json_input.h"
 #include "base/try.h"
 #include "orchestrator/api.h"
 #include "orchestrator/audit_json.h"
@@ -10,9 +11,9 @@ namespace {
 // The parameters of the path, and the texts of the body.
 std::vector<std::string> list_subjects(const ApiRequest& request) {
   std::vector<std::string> subjects = request.parameters;
-  const Json body = Json::parse(request.body, nullptr, false);
-  if (!body.is_object()) return subjects;
-  for (const Json& value : body) {
+  const Result<Json> body = parse_json_object<Json>("", request.body);
+  if (!body) return subjects;
+  for (const Json& value : *body) {
     for (const Json& element : value) {  // A scalar is its own only element.
       if (element.is_string()) subjects.push_back(element.get<std::string>());
     }

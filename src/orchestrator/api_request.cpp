@@ -6,19 +6,30 @@
 #include <cstring>
 
 #include "base/codec.h"
+#include "base/json_input.h"
 #include "base/quantity.h"
 #include "http/percent_encoding.h"
 #include "rpc/crypto.h"
 
 namespace fhv {
+namespace {
+
+constexpr std::ptrdiff_t kMaxQueryParameterCount = 64;
+
+// A query has only text, which stands for a number or a boolean as it would in JSON. Returns null for any other.
+Json parse_query_scalar(const std::string& text) {
+  return text.find_first_of("[{") == std::string::npos ? Json::parse(text, nullptr, false) : Json();
+}
+
+}  // namespace
 
 FieldReader FieldReader::from_body(std::string_view body) {
   FieldReader reader;
   if (body.empty()) return reader;
-  if (Json object = Json::parse(body, nullptr, false); object.is_object()) {
-    reader.object_ = std::move(object);
+  if (Result<Json> object = parse_json_object<Json>("the request body", body)) {
+    reader.object_ = std::move(*object);
   } else {
-    reader.status_ = make_error(ErrorCode::invalid_argument, "the request body is not a JSON object");
+    reader.status_ = std::unexpected(std::move(object.error()));
   }
   return reader;
 }
@@ -26,6 +37,11 @@ FieldReader FieldReader::from_body(std::string_view body) {
 FieldReader FieldReader::from_query(std::string_view query) {
   FieldReader reader;
   reader.is_query_ = true;
+  if (std::ranges::count(query, '&') >= kMaxQueryParameterCount) {
+    reader.status_ =
+        make_error(ErrorCode::invalid_argument, "the query has more than {} parameters", kMaxQueryParameterCount);
+    return reader;
+  }
   while (!query.empty()) {
     const std::string_view pair = query.substr(0, query.find('&'));
     query.remove_prefix(std::min(pair.size() + 1, query.size()));
@@ -45,9 +61,7 @@ Json FieldReader::take_value(const std::string& key, std::string_view expected_t
   const auto found = object_.find(key);
   if (found == object_.end() || found->is_null()) return {};
   if (is_valid(*found)) return *found;
-  // A query has only text, which stands for a number or a boolean as it would in JSON.
-  if (Json parsed = is_query_ ? Json::parse(found->get<std::string>(), nullptr, false) : Json(); is_valid(parsed))
-    return parsed;
+  if (Json parsed = is_query_ ? parse_query_scalar(found->get<std::string>()) : Json(); is_valid(parsed)) return parsed;
   status_ = make_error(ErrorCode::invalid_argument, "{} is {}, but must be {}", key,
                        found->is_structured() ? found->type_name() : dump_json(*found), expected_type);
   return {};
@@ -98,7 +112,7 @@ Status FieldReader::finish() const {
 std::uint64_t ApiRequest::compute_repetition_hash(std::string_view context) const {
   if (idempotency_key.empty()) return 0;
   // This type sorts the keys of an object.
-  const std::string sorted_body = nlohmann::json::parse(body.empty() ? "{}" : body, nullptr, false).dump();
+  const std::string sorted_body = parse_json_object<nlohmann::json>("", body).value_or(nlohmann::json::object()).dump();
   const std::vector<std::string> parts{idempotency_key, caller.tenant, std::string(path), sorted_body,
                                        std::string(context)};
   std::uint64_t hash = 0;

@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "backup/new_bucket.h"
+#include "base/json_input.h"
 #include "base/log.h"
 #include "base/quantity.h"
 #include "base/try.h"
@@ -217,9 +218,7 @@ Result<CreateRequest> make_create_request(SpecFields fields, std::vector<Request
 }
 
 Result<CreateRequest> parse_create_request(std::string_view text, SpecFields fields) {
-  const Json object = Json::parse(text, nullptr, false);
-  if (!object.is_object())
-    return make_error(ErrorCode::invalid_argument, "{:?} is not a JSON object", text.substr(0, 80));
+  FHV_TRY_VALUE(return, object, parse_json_object<Json>(fmt::format("{:?}", text.substr(0, 80)), text));
   for (const auto& [key, value] : object.items()) {
     if (key == "shard_nodes") continue;
     if (std::ranges::count(kSpecKeys, key) == 0) {

@@ -64,7 +64,7 @@ def test_invalid_line_imports_nothing(create_cluster):
             ({**TENANT_KEY, "read_only": True}, 3, "another secret or scope"), (new_key, 2, "an earlier line"),
             ({**READER_KEY, "tenant": "acme"}, 2, "either"), ({**READER_KEY, "access_key": "a/b"}, 2, "access_key"),
             ({**READER_KEY, "secret_key": "short"}, 2, "secret_key"), ({**READER_KEY, "readonly": True}, 2, "readonly"),
-            ([], 2, "no JSON object")]:
+            ([], 2, "not a JSON object")]:
         error = import_keys(cluster, new_key, key, expected_status=status).stderr
         assert "line 3" in error and message in error and "correct-horse" not in error
     many_keys = ({**TENANT_KEY, "access_key": f"key{index}"} for index in range(20_000))

@@ -6,6 +6,7 @@
 #include <random>
 #include <set>
 
+#include "base/json_input.h"
 #include "cli/command.h"
 #include "io/file.h"
 #include "io/socket_address.h"
@@ -95,8 +96,10 @@ Result<LocalCluster> LocalCluster::load(const std::filesystem::path& directory) 
   const Result<std::string> text = read_small_file(path, kMiB);
   if (!text) return make_failure(text.error());
   LocalCluster cluster{.directory = directory};
+  Result<nlohmann::json> parsed = parse_json_object<nlohmann::json>(path.string(), *text);
+  if (!parsed) return make_error(ErrorCode::corrupt, "{}", parsed.error().message);
   try {
-    nlohmann::json document = nlohmann::json::parse(*text);
+    nlohmann::json& document = *parsed;
     if (document.at("version") != kSettingsVersion) {
       return make_error(ErrorCode::unsupported, "{} has version {}, expected {}", path.string(),
                         document.at("version").dump(), kSettingsVersion);

@@ -7,6 +7,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/json_input.h"
 #include "base/try.h"
 
 namespace fhv::map {
@@ -23,7 +24,8 @@ constexpr const char* kRuntimeDirectory = "/run/fhv-map";
 std::optional<Mapping> parse_identifier(std::string_view identifier) {
   if (!identifier.starts_with(kIdentifierPrefix)) return std::nullopt;
   try {
-    return nlohmann::json::parse(identifier.substr(kIdentifierPrefix.size())).get<Mapping>();
+    identifier.remove_prefix(kIdentifierPrefix.size());
+    return parse_json_object<nlohmann::json>("", identifier).value_or(nullptr).get<Mapping>();
   } catch (const nlohmann::json::exception&) {
     return std::nullopt;  // The device belongs to another program.
   }

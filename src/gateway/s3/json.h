@@ -6,7 +6,7 @@
 
 namespace fhv::s3 {
 
-// Fails with `kind` unless `text` is a JSON object of at most 8 levels in which no object repeats a name.
+// Fails with `kind` unless check_json_object accepts `text`.
 S3Result<nlohmann::json> parse_json_object(std::string_view text, ErrorKind kind);
 
 }  // namespace fhv::s3
