@@ -1,5 +1,6 @@
 #include <nlohmann/json.hpp>
 
+#include "cli/cluster_directory.h"
 #include "cli/command.h"
 #include "cli/metrics_server.h"
 #include "cli/output.h"
@@ -59,6 +60,7 @@ Task<Status> serve_s3(GatewayPlan& plan, std::size_t thread_index) {
 }
 
 Status run_s3_gateway(const Arguments& arguments) {
+  FHV_TRY(return, check_cluster_directory(arguments.cluster_directory, Identity::Role::administrator));
   FHV_TRY_VALUE(return, http, make_http_options(arguments, arguments.get_text("--listen")));
   FHV_TRY_VALUE(return, thread_count, get_thread_count(arguments, kMaxDefaultThreadCount));
   GatewayPlan plan{.arguments = arguments, .http = http, .thread_count = thread_count};

@@ -78,6 +78,8 @@ struct IoRequest {
   Bytes snapshot_command;
   PositionMac observed_mac;
   bool is_background = false;  // It waits while tenants use the owner's node. A tenant's credential cannot set it.
+  // Each node sets it for a caller with a tenant's credential, so that an owner knows the role behind a relay.
+  bool is_from_tenant = false;
 };
 
 // Looks up `volume`, or else the record with `name`, preferring one that is not deleted. Fails with `not_found`.

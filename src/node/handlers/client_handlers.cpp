@@ -15,6 +15,7 @@
 #include "protocol/poll_messages.h"
 #include "store/cached_reads.h"
 #include "volume/file/capabilities.h"
+#include "volume/tenant_access.h"
 #include "volume/tenant_request.h"
 
 namespace fhv {
@@ -29,13 +30,15 @@ Result<Volume*> find_accessible_volume(HandlerContext& context, const Target& ta
   return volume;
 }
 
-// A tenant reads snapshots and cannot change them, so a compromised gateway cannot destroy them.
-Status authorize_snapshot_command(const IoRequest& request, const Identity& identity) {
-  if (request.snapshot_command.empty() || identity.role == Identity::Role::administrator) return {};
-  FHV_TRY_VALUE(return, command, snapshot::decode_command(request.snapshot_command));
-  if (snapshot::get_access(command) == snapshot::Access::tenant_read) return {};
-  return make_error(ErrorCode::permission_denied, "credential '{}' may read snapshots, but not change them",
-                    identity.name);
+// Every IoRequest that a node receives passes through this first.
+void record_caller_role(IoRequest& request, const Identity& identity) {
+  request.is_from_tenant |= identity.role == Identity::Role::tenant;
+  // A tenant could otherwise fill the queue that the backups wait in.
+  request.is_background &= !request.is_from_tenant;
+}
+
+Status authorize_command(const Volume& volume, const IoRequest& request) {
+  return request.is_from_tenant ? check_tenant_command(volume.get_configuration().properties.kind, request) : Status();
 }
 
 std::uint64_t count_data_bytes(const IoReply& reply) {
@@ -52,14 +55,14 @@ Task<Result<IoReply>> handle_io(HandlerContext& context, IoMonitor& monitor, IoR
   request_count.fetch_add(1, std::memory_order_relaxed);
   const Result<Volume*> found = find_accessible_volume(context, request.target, identity);
   if (!found) co_return std::unexpected(found.error());
-  FHV_TRY(co_return, authorize_snapshot_command(request, identity));
   Volume& volume = **found;
+  FHV_TRY(co_return, authorize_command(volume, request));
   const std::string tenant = volume.get_configuration().properties.tenant;
   const bool is_suspended = volume.get_configuration().properties.is_suspended;
-  TenantRequest tenant_request = tenant.empty() && !is_suspended
-                                     ? TenantRequest{}
-                                     : inspect_tenant_request(volume.get_configuration().properties.kind, request,
-                                                              identity.role == Identity::Role::administrator);
+  TenantRequest tenant_request =
+      tenant.empty() && !is_suspended
+          ? TenantRequest{}
+          : inspect_tenant_request(volume.get_configuration().properties.kind, request, !request.is_from_tenant);
   Result<IoReply> reply;
   if (Status checked = volume.check_generation(request.target.generation); !checked) {
     reply = std::unexpected(std::move(checked.error()));
@@ -230,13 +233,14 @@ Task<Result<typename Request::Reply>> relay_request(HandlerContext& context, Vol
                          context.node.self.name, id.value);
   }
   FHV_TRY(co_return, check_access(identity, *volume));
+  // An owner of release 0.5 ignores IoRequest::is_from_tenant.
+  if constexpr (std::is_same_v<Request, IoRequest>) FHV_TRY(co_return, authorize_command(*volume, request));
   ++relay_count;
   co_return co_await context.node.transport.call(volume->get_configuration().owner.name, request, options);
 }
 
 Task<Result<IoReply>> handle_relay_io(HandlerContext& context, RelayIoRequest relay, const Identity& identity) {
-  FHV_TRY(co_return, authorize_snapshot_command(relay.request, identity));
-  relay.request.is_background &= identity.role != Identity::Role::tenant;
+  record_caller_role(relay.request, identity);
   const VolumeId id = relay.request.target.volume;
   co_return co_await relay_request(context, id, std::move(relay.request), {Channel::data, Duration::max()}, identity);
 }
@@ -263,8 +267,7 @@ void add_client_handlers(Dispatcher& dispatcher, HandlerContext& context) {
   const auto recalls = std::make_shared<RecallService>(context.volumes);
   const auto pacer = std::make_shared<BackgroundPacer>(context.node.neighbours);
   dispatcher.add_handler<IoRequest>(Identity::Role::tenant, [=, &context](IoRequest request, const Identity& identity) {
-    // A tenant could otherwise fill the queue that the backups wait in.
-    request.is_background &= identity.role != Identity::Role::tenant;
+    record_caller_role(request, identity);
     const bool is_paced = request.is_background && is_served_read(context, request);
     Task<Result<IoReply>> task =
         recalls->serve_request(std::move(request), [&context, &monitor = *monitor, &identity](IoRequest attempt) {
