@@ -44,7 +44,8 @@ Task<Status> run_revoke(const Arguments& arguments, Transport& transport) {
   }
   FHV_TRY_VALUE(co_return, lock, lock_cluster_directory(arguments.cluster_directory));
   FHV_TRY(co_return, revoke_credential(arguments.cluster_directory, name));
-  const RevocationReport report = co_await spread_revocations(transport, {.credential_names = {name}});
+  const Revocations revocations{.credential_names = {name}};
+  FHV_TRY_VALUE(co_return, report, co_await spread_revocations(transport, revocations));
   if (!arguments.has_value("--force") && !is_issued_name(arguments.cluster_directory, name)) {
     co_return make_error(
         ErrorCode::unknown,
@@ -52,7 +53,7 @@ Task<Status> run_revoke(const Arguments& arguments, Transport& transport) {
         "credential from another directory or from version 0.3 or earlier, pass --force",
         name, arguments.cluster_directory.string());
   }
-  print_revocation(arguments, report, "copy credential.toml to every node: see 'fhv cluster check'");
+  print_revocation(arguments, report);
   co_return Status();
 }
 

@@ -102,8 +102,9 @@ Task<Status> revoke_token(const Arguments& arguments, Transport& transport) {
   FHV_TRY_VALUE(co_return, lock, lock_cluster_directory(arguments.cluster_directory));
   if (Status status = revoke_api_token(arguments.cluster_directory, name); !status)
     co_return make_failure(status.error());
-  print_revocation(arguments, co_await spread_revocations(transport, {.token_names = {name}}),
-                   "copy cluster.secret to every orchestrator");
+  const Revocations revocations{.token_names = {name}};
+  FHV_TRY_VALUE(co_return, report, co_await spread_revocations(transport, revocations));
+  print_revocation(arguments, report);
   co_return Status();
 }
 

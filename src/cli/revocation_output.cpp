@@ -8,14 +8,11 @@
 
 namespace fhv {
 
-void print_revocation(const Arguments& arguments, const RevocationReport& report, std::string_view file_remedy) {
+void print_revocation(const Arguments& arguments, const RevocationReport& report) {
   const std::string name = arguments.get_text("NAME");
   std::string text = fmt::format("Revoked {} on {}", name, format_count(report.stored_count, "node"));
-  if (report.stored_count == 0 || !report.outdated_names.empty()) {
-    text += fmt::format(". The others did not answer or have version 0.4, so {}", file_remedy);
-  } else if (!report.unreachable_names.empty()) {
+  if (!report.unreachable_names.empty())
     text += fmt::format(". {} will fetch that from them", join_names(report.unreachable_names));
-  }
   print_result(arguments.is_json, format_revocation(name, report), text + ".");
 }
 

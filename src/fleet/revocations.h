@@ -7,28 +7,40 @@ namespace fhv {
 struct RevocationReport {
   std::size_t stored_count = 0;
   std::vector<std::string> unreachable_names;  // They fetch the revocations from the others.
-  std::vector<std::string> outdated_names;     // Of version 0.4, which reads them only from its files.
 };
 
-// Stores `revocations` on every node that answers. It needs no quorum (R37).
-Task<RevocationReport> spread_revocations(Transport& transport, Revocations revocations);
+// Stores `revocations` on every node that answers. It needs no quorum (R37), and fails with `unknown` if no node has
+// confirmed them.
+Task<Result<RevocationReport>> spread_revocations(Transport& transport, Revocations revocations);
 
 // The revocations that the nodes have, for a process that enforces them too. `transport` must outlive it.
 class RevocationCache {
  public:
-  explicit RevocationCache(Transport& transport) : transport_(transport) {}
+  explicit RevocationCache(Transport& transport) : transport_(transport) { calls_.spawn(run_periodic_refreshes()); }
 
-  // Asks a few nodes first, unless that was done within the last second. It keeps what it has if none answers.
-  Task<const Revocations*> fetch_revocations();
+  // Succeeds once get_revocations has what two nodes had a second ago. Fails with `unreachable` if they do not answer
+  // within `timeout` of the query's start.
+  Task<Status> refresh_revocations(Duration timeout = 3s);
+  // May lack any later revocation than the last successful refresh.
+  const Revocations& get_revocations() const { return revocations_; }
   void add_revocations(const Revocations& revocations) { merge_revocations(revocations_, revocations); }
 
  private:
-  Task<> ask_node(std::string name, std::shared_ptr<std::size_t> awaited_count, Future<Done> refreshed);
+  struct Query {
+    Instant start_time = Instant::min();
+    std::size_t awaited_count = 0;  // Of answers.
+    std::size_t running_count = 0;  // Of calls.
+    Future<Done> ended;
+  };
+
+  Task<> run_periodic_refreshes();
+  Task<> run_query(std::shared_ptr<Query> query);
+  Task<> ask_node(std::string name, std::shared_ptr<Query> query);
 
   Transport& transport_;
   Revocations revocations_;
-  Future<Done> refreshed_;
-  Instant refresh_time_ = Instant::min();
+  std::shared_ptr<Query> last_query_ = std::make_shared<Query>();
+  Instant confirmed_time_ = Instant::min();  // The start of the latest query that has got its answers.
   TaskScope calls_;
 };
 

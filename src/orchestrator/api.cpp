@@ -19,8 +19,13 @@ namespace {
 
 constexpr std::size_t kMaxBodySize = 4 * kKiB;
 constexpr std::size_t kMaxListBodySize = 128 * kKiB;  // For export rules, and the volumes of a credential.
+constexpr std::size_t kMaxMessageLength = 2 * kKiB;
 constexpr Duration kRetryTimeout = 10s;
+// The dashboard and the metrics wait no longer for the revocations.
+constexpr Duration kMonitorRefreshTimeout = 300ms;
 constexpr std::size_t kMaxScanCount = 4;  // Each holds the records of the whole fleet in memory.
+
+constexpr std::string_view kRevocationDetail = "revoked token";
 
 // What a token that is limited to one tenant may do on a route.
 enum class Tenancy : std::uint8_t {
@@ -57,8 +62,18 @@ Task<Status> send_reply(HttpExchange& exchange, HttpResponse response, std::stri
   co_return co_await exchange.send_response(response, {Bytes::copy_from(body)});
 }
 
-Task<Status> send_error(HttpExchange& exchange, HttpResponse response, const Error& error) {
+// A message can quote the request.
+Task<Status> send_error(HttpExchange& exchange, HttpResponse response, Error error) {
+  if (error.message.size() > kMaxMessageLength) error.message.replace(kMaxMessageLength, std::string::npos, "...");
   return send_reply(exchange, std::move(response), kJsonType, dump_json(format_error(error)));
+}
+
+Task<Status> send_token_refusal(HttpExchange& exchange) {
+  const char* message =
+      exchange.get_request().find_header("authorization")
+          ? "the bearer token is mistyped, revoked or of another cluster; 'fhv orchestrator token' prints a valid one"
+          : "a bearer token from 'fhv orchestrator token' is required";
+  return send_error(exchange, {401, {{"WWW-Authenticate", "Bearer"}}}, {ErrorCode::permission_denied, message});
 }
 
 // Returns the values of the `*` segments of `pattern`, or nullopt if `path` does not match.
@@ -173,9 +188,8 @@ Task<> ApiHandler::handle_request(HttpExchange& exchange) {
                   .initiator = "api@" + request.peer_host,
                   .caller = authenticate_request(request, cluster_secret_.get_secret(), is_local_listener_),
                   .idempotency_key = std::string(request.find_header("idempotency-key").value_or(""))};
-  if (!call.caller.token_name.empty() &&
-      std::ranges::binary_search((co_await revocations_.fetch_revocations())->token_names, call.caller.token_name))
-    call.caller = {};
+  if (!call.caller.token_name.empty()) std::ignore = co_await revocations_.refresh_revocations(kMonitorRefreshTimeout);
+  if (is_revoked(call.caller)) call.caller = {};
   const Access access = call.caller.access;
   const std::string& tenant = call.caller.tenant;
   if (allowed_methods.empty()) {
@@ -187,19 +201,32 @@ Task<> ApiHandler::handle_request(HttpExchange& exchange) {
   } else if (access == Access::read && route->access == Access::write) {
     co_await send_error(exchange, {403}, {ErrorCode::permission_denied, "the token is read-only"});
   } else if (access < route->access) {
-    const char* message =
-        request.find_header("authorization")
-            ? "the bearer token is mistyped, revoked or of another cluster; 'fhv orchestrator token' prints a valid one"
-            : "a bearer token from 'fhv orchestrator token' is required";
-    co_await send_error(exchange, {401, {{"WWW-Authenticate", "Bearer"}}}, {ErrorCode::permission_denied, message});
+    co_await send_token_refusal(exchange);
   } else if (!tenant.empty() &&
              (route->tenancy == Tenancy::none || (route->tenancy == Tenancy::tenant && call.parameters[0] != tenant))) {
     co_await send_error(exchange, {403}, make_tenant_refusal(call.caller, "this resource").error());
   } else if (Result<ApiReply> reply = co_await run_route(*route, exchange, call)) {
     co_await send_reply(exchange, {reply->status}, reply->content_type, std::move(reply->body));
   } else {
-    co_await send_error(exchange, {get_http_status(reply.error())}, reply.error());
+    const Error& error = reply.error();
+    Task<Status> refusal = error.detail.view() == kRevocationDetail
+                               ? send_token_refusal(exchange)
+                               : send_error(exchange, {get_http_status(error)}, error);
+    co_await refusal;
   }
+}
+
+bool ApiHandler::is_revoked(const ApiCaller& caller) const {
+  return std::ranges::binary_search(revocations_.get_revocations().token_names, caller.token_name);
+}
+
+Task<Status> ApiHandler::confirm_token(const Route& route, const ApiCaller& caller) {
+  if (route.access < Access::read) co_return Status();
+  const Status refreshed = co_await revocations_.refresh_revocations();
+  if (is_revoked(caller))
+    co_return std::unexpected(Error{ErrorCode::permission_denied, {}, Bytes::copy_from(kRevocationDetail)});
+  const bool describes_outage = route.pattern == "/api/v1/status" || route.pattern == "/api/v1/nodes";
+  co_return describes_outage ? Status() : refreshed;
 }
 
 std::unique_ptr<Client> ApiHandler::create_caller_client(const ApiRequest& request) {
@@ -224,9 +251,11 @@ ApiHandler::Response ApiHandler::run_route(const Route& route, HttpExchange& exc
     } else {
       FHV_TRY(co_return, request.query.finish());
     }
-    co_return co_await run_audited(exchange.get_request(), request, call_handler(route, request));
   }
-  co_return co_await call_handler(route, request);
+  // The admission and the body can each have taken a minute.
+  FHV_TRY(co_return, co_await confirm_token(route, request.caller));
+  if (route.access != Access::write) co_return co_await call_handler(route, request);
+  co_return co_await run_audited(exchange.get_request(), request, call_handler(route, request));
 }
 
 ApiHandler::Response ApiHandler::call_handler(const Route& route, ApiRequest& request) {

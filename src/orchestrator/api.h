@@ -31,6 +31,9 @@ class ApiHandler {
   using Response = Task<Result<ApiReply>>;
 
   static std::span<const Route> list_routes();
+  bool is_revoked(const ApiCaller& caller) const;
+  // Fails unless the caller's token is known not to be revoked, or `route` describes an outage.
+  Task<Status> confirm_token(const Route& route, const ApiCaller& caller);
   Response run_route(const Route& route, HttpExchange& exchange, ApiRequest& request);
   Response call_handler(const Route& route, ApiRequest& request);
   // The only client that a handler may use: it hides the volumes of other tenants than the caller's.

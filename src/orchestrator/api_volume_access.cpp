@@ -65,7 +65,7 @@ ApiHandler::Response ApiHandler::post_credential(ApiRequest& request) {
     co_return make_error(ErrorCode::unsupported,
                          "this orchestrator issues no credentials, since it does not run with the administrator's");
   }
-  if (std::ranges::binary_search((co_await revocations_.fetch_revocations())->credential_names, name))
+  if (std::ranges::binary_search(revocations_.get_revocations().credential_names, name))
     co_return make_error(ErrorCode::invalid_argument, "credential name '{}' is revoked; choose another name", name);
   FHV_TRY_VALUE(co_return, bound_names, co_await bind_volume_names(transport_, volumes));
   FHV_TRY_VALUE(co_return, files,
@@ -82,12 +82,7 @@ ApiHandler::Response ApiHandler::delete_credential(ApiRequest& request) {
   const std::string& name = request.parameters[0];
   FHV_TRY(co_return, validate_visible_text("credential name", name));
   const Revocations revocations{.credential_names = {name}};
-  const RevocationReport report = co_await spread_revocations(transport_, revocations);
-  if (report.stored_count == 0 || !report.outdated_names.empty()) {
-    co_return make_error(ErrorCode::unknown,
-                         "{} nodes have stored the revocation of {:?}, and {} have version 0.4, which cannot",
-                         report.stored_count, name, report.outdated_names.size());
-  }
+  FHV_TRY_VALUE(co_return, report, co_await spread_revocations(transport_, revocations));
   revocations_.add_revocations(revocations);
   co_return ApiReply{dump_json(format_revocation(name, report))};
 }

@@ -194,7 +194,7 @@ TEST_F(PublishedFleet, RevocationsOfBothSidesOfAPartitionReachEveryNode) {
   start_fleet(1);
   for (std::size_t index = 1; index < kInitialCount; ++index)
     cluster->network.block_link("editor0", make_entry(index).name);
-  EXPECT_EQ(editors[0]->run_task(spread_revocations(editors[0]->get_transport(), {{"first"}, {}})).stored_count, 1U);
+  EXPECT_EQ(editors[0]->run_task(spread_revocations(editors[0]->get_transport(), {{"first"}, {}}))->stored_count, 1U);
   ASSERT_TRUE(caller->call_node("n5", SyncFleetStateRequest{.revocations = {{"second"}, {"token"}}}));
   editors.clear();
   cluster->simulator.run_for(2min);
