@@ -25,6 +25,7 @@ struct Options {
   int loss_limit = 1;       // Its old disks between two passes of an orchestrator.
   int offload_limit = 0;    // Unless 0, searches OffloadProtocol instead, with that many mutations.
   int slice_limit = 0;      // Unless 0, searches SplitProtocol instead, with that many slices.
+  int images = 0;           // Searches OldDiskProtocol instead, which has replacement_limit too.
   int lineage = 0;          // Searches LineageProtocol instead.
   int replacement_limit = 3;   // Its restarts with another disk.
   int client_count = 1;        // Its clients that survive and present their position.
@@ -93,6 +94,9 @@ struct Options {
   int no_branch_points = 0;
   int no_branch_summary = 0;
   int no_client_position = 0;
+  int loss_is_one_write = 0;
+  int loss_is_recounted = 0;
+  int cover_ignores_own_loss = 0;
   int no_recorder = 0;
   int recorder_only_answers = 0;
   int recorder_not_inherited = 0;

@@ -10,6 +10,7 @@
 #include "name_index_protocol.h"
 #include "name_protocol.h"
 #include "offload_protocol.h"
+#include "old_disk_protocol.h"
 #include "protocol.h"
 #include "rack_protocol.h"
 #include "retirement_protocol.h"
@@ -116,6 +117,7 @@ SearchResult search_states(const Options& options) {
   if (options.builder_count != 0) return search_protocol<NameIndexProtocol>(options);
   if (options.offload_limit != 0) return search_protocol<OffloadProtocol>(options);
   if (options.revival) return search_protocol<RevivalProtocol>(options);
+  if (options.images) return search_protocol<OldDiskProtocol>(options);
   if (options.lineage) return search_protocol<LineageProtocol>(options);
   return options.names ? search_protocol<NameProtocol>(options) : search_protocol<Protocol>(options);
 }

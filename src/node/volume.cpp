@@ -100,7 +100,8 @@ void Volume::install(const Configuration& next) {
 void Volume::settle_tail(const Configuration& next) {
   const bool is_history_open = next.stopped_since != 0 && next.stopped_since <= get_configuration().generation + 1;
   if (!is_history_open || get_copy().get_last_sequence() <= next.start_sequence) {
-    const Sequence decided = find_decided_sequence(get_configuration(), next);
+    // A disk that returned during the stop can have raised the start sequence.
+    const Sequence decided = is_history_open ? next.start_sequence : find_decided_sequence(get_configuration(), next);
     const Sequence last_kept = std::clamp(decided, get_copy().applied, get_copy().get_last_sequence());
     if (const Sequence limit = find_divergence_limit(get_configuration(), next);
         !is_history_open && last_kept > limit) {

@@ -6,6 +6,7 @@
 #include "node/roles/owner_role.h"
 #include "node/volume.h"
 #include "ownership/recorder.h"
+#include "ownership/unknown_loss.h"
 #include "replication/quarantine.h"
 
 namespace fhv {
@@ -67,10 +68,11 @@ VolumeStatus Volume::get_status(bool includes_history) const {
 
 std::unexpected<Error> Volume::refuse_in_state(std::string_view action) const {
   if (const std::optional<Gap>& lost_range = backfill_.get_lost_range()) {
+    const bool awaits_disk = !is_complete() || has_unknown_loss(get_configuration());
     return refuse(ErrorCode::wrong_state,
                   "cannot {} volume '{}': both copies of {} writes are lost; {}run `fhv volume accept-loss`", action,
                   get_name(), lost_range->through - lost_range->after,
-                  is_complete() ? "" : "restore a disk that has them, or ");
+                  awaits_disk ? "restore a disk that has them, or " : "");
   }
   return refuse(ErrorCode::wrong_state,
                 "cannot {} volume '{}' on node {}: at generation {} its role is {} and its state {}", action,

@@ -142,6 +142,31 @@ struct ReportedLoss {
   bool operator==(const ReportedLoss&) const = default;
 };
 
+// A node's log reached `offset` in `boot`, and the disk that the node then started with lacks a part of that (R28).
+struct LostPosition {
+  static constexpr std::size_t kBaseFieldCount = 2;
+  BootId boot;
+  std::uint64_t offset = 0;  // The maximum if it is not known.
+  bool operator==(const LostPosition&) const = default;
+};
+
+// What the disk of a rolled-back copy lacked when its volume stopped.
+struct LostLog {
+  static constexpr std::size_t kBaseFieldCount = 3;
+  NodeId node;
+  BootId listed_boot;  // In the last generation that could commit.
+  std::vector<LostPosition> positions;
+  bool operator==(const LostLog&) const = default;
+};
+
+// What a stopped generation waits for, besides a holder of its committed sequence.
+struct LossRecord {
+  static constexpr std::size_t kBaseFieldCount = 2;
+  bool is_extent_unknown = false;  // Both copies may lack committed mutations beyond the start sequence.
+  std::vector<LostLog> lost_logs;  // A disk that covers one of them has logged all those mutations.
+  bool operator==(const LossRecord&) const = default;
+};
+
 // The offline move that detached a volume. Unlike that of the detach verb, its detach ends with the move.
 struct DetachingMove {
   static constexpr std::size_t kBaseFieldCount = 2;
@@ -176,14 +201,16 @@ struct Configuration {
   Sequence committed_sequence = 0;
   NodeId unreported_copy;
   std::vector<DiscardedRange> discarded_ranges;  // The latest kHistoryLimit.
-  // Unless 0, the generations from this one on began without any holder of committed_sequence, and log nothing. A copy
-  // that returns with mutations beyond start_sequence then continues the history, and keeps them (R18).
+  // Unless 0, the generations from this one on began without any holder of committed_sequence, or with a loss of
+  // unknown extent, and log nothing. A copy that returns with mutations beyond start_sequence keeps them (R18).
   Generation stopped_since = 0;
   // Oldest first. The first one summarizes those that were removed or never recorded: it has their highest generation
   // and the start sequence 0. Empty in a claim, and if a version without this field chose the configuration.
   std::vector<BranchPoint> branch_points;
   ReportedLoss reported_loss;
   std::optional<DetachingMove> detaching_move;
+  // Only in a stopped generation, and only if its nodes have FeatureLevel::release_0_6. See ownership/unknown_loss.h.
+  std::optional<LossRecord> loss_record;
   bool operator==(const Configuration&) const = default;
 };
 

@@ -4,6 +4,8 @@
 #include <set>
 #include <utility>
 
+#include "ownership/unknown_loss.h"
+
 namespace fhv {
 namespace {
 
@@ -135,10 +137,20 @@ Configuration inherit_configuration(const Record& record, Sequence final_sequenc
   successor.committed_sequence = final_sequence;
   successor.unreported_copy = {};
   successor.stopped_since = 0;
+  successor.loss_record.reset();
   successor.is_detached = record.is_detached;
   successor.detaching_move = record.detaching_move;
   std::ranges::copy(record.aborted_moves, std::back_inserter(successor.ended_moves));
   return successor;
+}
+
+// For nodes that cannot decode a LossRecord, a loss of unknown extent is one committed mutation that no copy holds.
+void count_lost_mutation(const Configuration& current, RecoveryInput& input) {
+  if (current.stopped_since != 0 && !has_holder(current.committed_sequence, input)) return;
+  const Sequence held_sequence =
+      std::max({current.start_sequence, input.adopted_sequence, input.proposer.copy.last_sequence,
+                input.other_copy ? input.other_copy->copy.last_sequence : Sequence{}});
+  input.committed_sequence = std::max(input.committed_sequence, held_sequence + 1);
 }
 
 }  // namespace
@@ -193,13 +205,19 @@ Sequence get_final_sequence(const Configuration& current, const RecoveryInput& i
                    input.other_copy ? input.other_copy->copy.last_sequence : Sequence{}});
 }
 
-std::optional<Configuration> draft_recovery_successor(const Record& record, const RecoveryInput& input) {
+std::optional<Configuration> draft_recovery_successor(const Record& record, RecoveryInput input) {
+  const std::optional<LossRecord> unknown_loss = find_unknown_loss(record.configuration, input);
+  // The other copy keeps its role, since it may be down to get its current disk back.
+  if (unknown_loss && !input.other_copy && !input.is_other_copy_retired) return std::nullopt;
+  const bool stores_loss_record = input.can_store_loss_record || record.configuration.loss_record;
+  if (unknown_loss && !stores_loss_record) count_lost_mutation(record.configuration, input);
   const Sequence final_sequence = get_final_sequence(record.configuration, input);
   Configuration successor = inherit_configuration(record, final_sequence);
   set_committed_sequence(successor, record.configuration, input);
-  if (!has_holder(successor.committed_sequence, input)) {
+  if (unknown_loss || !has_holder(successor.committed_sequence, input)) {
     const Generation stopped_since = record.configuration.stopped_since;
     successor.stopped_since = stopped_since != 0 ? stopped_since : successor.generation;
+    if (stores_loss_record) successor.loss_record = unknown_loss.value_or(LossRecord{});
   } else if (record.configuration.stopped_since != 0 || !has_copy_in_listed_boot(record.configuration, input)) {
     add_branch_point(successor);
   }

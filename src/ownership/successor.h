@@ -47,12 +47,15 @@ struct RecoveryInput {
   Sequence committed_sequence = 0;               // The highest that a member knows to be committed.
   bool holds_every_commit = false;               // The proposer does, whatever the generation started with.
   bool was_mirror_complete = false;              // An earlier displacement is then obsolete.
+  std::optional<LossRecord> new_loss;            // Present if no copy that is not rolled back has reported.
+  bool has_covering_disk = false;                // That of a copy covers its LostLog in the current configuration.
+  bool can_store_loss_record = false;            // Every node that must decode the successor has the field.
 };
 
 Sequence get_final_sequence(const Configuration& current, const RecoveryInput& input);
 
 // Returns an unfinished successor, or nullopt if the nodes that answered do not hold every acknowledged write (R3).
-std::optional<Configuration> draft_recovery_successor(const Record& record, const RecoveryInput& input);
+std::optional<Configuration> draft_recovery_successor(const Record& record, RecoveryInput input);
 
 // Only copies propose, so a volume whose copies are both retired can have no other successor than this deletion.
 Configuration make_lost_volume_deletion(const Record& record, std::string initiator, std::uint64_t unix_ms);

@@ -60,6 +60,9 @@ struct ExchangeReply {
   std::vector<PeerDrain> requested_drains;      // For prepare: those of NodeIntent::draining_peers that have not ended.
   DiskState disk_state = DiskState::unchecked;  // For catch_up: since the member's listed boot.
   bool accepts_roles = false;  // The node is not cordoned, and stores no drain of its own. Version 0.4 does not tell.
+  FeatureLevel feature_level = FeatureLevel::base;  // Absent up to version 0.5.
+  std::vector<LostPosition> lost_positions;         // For prepare: what its disk lacks since the member's listed boot.
+  bool covers_lost_log = false;                     // For prepare: the node's LostLog in the configuration.
 };
 
 // Every step of the ownership protocol. Whichever side has the earlier generation learns the other's. Everything that

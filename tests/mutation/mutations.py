@@ -276,6 +276,8 @@ MUTATIONS = [
              "node_.disk_check.publish_position(current.witness.name);", "node_.store.sync();", "node_test",
              "DiskChecks.WitnessVotesForAFailoverOnlyAfterItsPublication"),
     force_false("R28-two-old-copies-serve", "node/generations/proposer_ballots.cpp", "may_both_copies_lack_commits()"),
+    Mutation("R28-second-old-disk-serves", "node/identity/boot_history.cpp", "boot->end_offset < position.offset",
+             "false", "node_test", "ExchangedDisks.OnlyACurrentDiskEndsTheStop"),
     Mutation("R28-one-keeper-confirms", "node/identity/disk_check.cpp",
              "answer_count >= record_.keepers.get_read_quorum()",
              "answer_count >= 1", "node_test", "DiskChecks.SixKeepersConfirmNoDisk"),

@@ -32,6 +32,7 @@ TEST_F(Simulation, FixedSeedsKeepEveryPromise) {
                               "disk_loss.old_disk",
                               "fault.reverted_proposer",
                               "losses_shown_by_position_files",
+                              "exchanges_of_old_disks",
                               "disk_loss.empty_disk",
                               "disk_loss.corruption",
                               "write.ok",

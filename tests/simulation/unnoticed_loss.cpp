@@ -27,7 +27,10 @@ class UnnoticedLoss {
     filter.is_rejected = [](const ReceivedCall& call) { return is_commit_report(call) || is_keeper_request(call); };
     const std::array old_disks{copies[0]->get_durable_image(), copies[1]->get_durable_image()};
     const std::shared_ptr<Client> writer = create_client(caller_->get_transport(), {kRetryTimeout});
-    if (!caller_->run_task(write_cells(1 + random_.draw_below(4), writer))) return;
+    if (!caller_->run_task(write_cells(1, writer))) return;
+    const std::array later_disks{copies[0]->get_durable_image(), copies[1]->get_durable_image()};
+    const std::size_t later_write_count = random_.draw_below(4);
+    if (!caller_->run_task(write_cells(later_write_count, writer))) return;
     random_.run_for(random_.draw_duration(1ms, 2s));
     for (SimulatedHost* host : copies) host->crash(false);
     const StoreImage diverged_disk = copies[0]->get_durable_image();
@@ -42,6 +45,15 @@ class UnnoticedLoss {
     if (has_surviving_writer && random_.draw_chance(0.5)) std::ignore = caller_->run_task(is_served(*writer));
     cluster_.start_hosts();
     random_.run_for(30s);
+    if (keeps_position_files && !has_other_holder && later_write_count > 0) {
+      for (std::size_t index = 0; index < copies.size(); ++index) {
+        copies[index]->crash(false);
+        copies[index]->replace_data_disk(later_disks[index]);
+      }
+      cluster_.start_hosts();
+      random_.run_for(30s);
+      report_.increment_counter("exchanges_of_old_disks");
+    }
     if (has_surviving_writer && caller_->run_task(is_served(*writer)))
       return report_.record_violation("loss hidden from its writer: {}", format_configuration(history_.get_latest()));
     // There is nothing to accept unless a position, the witness or the owner shows the writes.

@@ -5,6 +5,7 @@
 #include "base/log.h"
 #include "node/generations/proposer.h"
 #include "node/roles/mirror_role.h"
+#include "ownership/unknown_loss.h"
 #include "replication/copy.h"
 #include "replication/quarantine.h"
 
@@ -90,6 +91,7 @@ Task<std::optional<Gap>> find_lost_range(Volume& volume) {
 bool may_be_acknowledged(const Volume& volume, const Gap& range) {
   const NodeContext& node = volume.get_node();
   const Configuration& configuration = volume.get_configuration();
+  if (has_unknown_loss(configuration)) return true;
   if (range.after < std::max(configuration.committed_sequence, volume.get_committed_sequence())) return true;
   // The copy that reported the tail has lost it, and the other can no longer say whether it held the tail too.
   if (configuration.unreported_copy && node.is_retired(configuration.unreported_copy)) return true;
@@ -226,7 +228,8 @@ Task<> propose_discard(Volume& volume, Gap range, std::string initiator) {
   successor.unreported_copy = current.unreported_copy;
   const bool is_accepted_loss = volume.get_backfill().get_lost_range().has_value();
   if (is_accepted_loss) successor.reported_loss = {.accepted_generation = successor.generation};
-  // A loss that a client reported lies beyond the start sequence, so no copy holds or awaits any part of it.
+  // A loss that a client reported, or of unknown extent, lies beyond the start sequence, so no copy awaits a part of
+  // it.
   if (range.after < current.start_sequence)
     successor.discarded_ranges.push_back({successor.generation, range.after, range.through, is_accepted_loss});
   finish_successor(successor, {Cause::discard, std::move(initiator), get_unix_milliseconds()});

@@ -8,6 +8,7 @@
 #include "io/timeouts.h"
 #include "node/generations/fleet_query.h"
 #include "node/roles/owner_role.h"
+#include "ownership/unknown_loss.h"
 
 namespace fhv {
 namespace {
@@ -71,6 +72,16 @@ std::vector<Member> Proposer::list_other_members() const {
 
 DiskState Proposer::get_disk_state() const {
   return node_.disk_check.get_state(get_member(volume_.get_configuration(), volume_.get_role()).boot);
+}
+
+std::vector<LostPosition> Proposer::list_lost_positions() const {
+  return fhv::list_lost_positions(node_.disk_check.get_boots(),
+                                  get_member(volume_.get_configuration(), volume_.get_role()).boot);
+}
+
+bool Proposer::covers_lost_log() const {
+  const LostLog* log = find_lost_log(volume_.get_configuration(), node_.self.id);
+  return log != nullptr && covers_lost_positions(node_.disk_check.get_boots(), *log);
 }
 
 std::optional<Proposer::MemberReport> Proposer::find_report(const Member& member) const {
@@ -256,6 +267,7 @@ Task<bool> Proposer::has_lost_disk(const Member& peer) {
 // Takes over the state that a successor inherits.
 void Proposer::adopt_reply(const ExchangeReply& reply) {
   highest_ballot_ = std::max(highest_ballot_, reply.promise);
+  if (reply.feature_level >= FeatureLevel::release_0_6) upgraded_peers_.insert(reply.node.id);
   volume_.learn_commit(reply.committed_sequence);
   volume_.learn_started_moves(reply.started_moves);
   if (!reply.is_detached && reply.aborted_moves.empty()) return;

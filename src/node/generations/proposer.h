@@ -19,6 +19,9 @@ class Proposer {
 
   // The state of this node's disk since the boot that the configuration lists.
   DiskState get_disk_state() const;
+  std::vector<LostPosition> list_lost_positions() const;
+  // True if the stopped configuration awaits a disk of this node, and this is one (R28).
+  bool covers_lost_log() const;
 
   // The operator asserts that neither this machine nor the third member's was reverted, so the catch-up needs no answer
   // from the silent member `peer` (R33). That holds for this boot and generation only.
@@ -73,6 +76,8 @@ class Proposer {
   std::optional<MemberReport> find_report(const Member& member) const;
   bool is_confirmed(const Member& member) const;
   bool may_both_copies_lack_commits() const;
+  LossRecord make_loss_record(const Round& round) const;
+  bool can_store_loss_record(const std::optional<Member>& spare) const;
   Task<> catch_up_from(Member peer);
   Task<bool> has_lost_disk(const Member& peer);
   Task<> cancel_abandoned_claim_after_disk_loss();
@@ -101,7 +106,8 @@ class Proposer {
   std::optional<ForcedFailover> forced_failover_;
   Sequence adopted_sequence_ = 0;
   std::map<NodeId, MemberReport> peer_reports_;
-  std::set<NodeId> silent_peers_;  // Those whose last request of the catch-up got no report.
+  std::set<NodeId> silent_peers_;    // Those whose last request of the catch-up got no report.
+  std::set<NodeId> upgraded_peers_;  // Those that have answered with FeatureLevel::release_0_6.
   NodeId skipped_peer_;
   Future<Done> catch_up_due_;
   TaskScope admitted_catch_up_;

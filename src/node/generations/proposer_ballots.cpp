@@ -7,6 +7,7 @@
 #include "node/generations/proposer.h"
 #include "node/generations/spare.h"
 #include "node/roles/owner_role.h"
+#include "ownership/unknown_loss.h"
 #include "placement/topology.h"
 #include "replication/copy.h"
 
@@ -163,6 +164,25 @@ Task<> Proposer::replace_retired_copies(std::string initiator) {
   co_await volume_.learn(std::move(successor));
 }
 
+LossRecord Proposer::make_loss_record(const Round& round) const {
+  const Member& listed_self = get_member(volume_.get_configuration(), volume_.get_role());
+  LossRecord record{.is_extent_unknown = true,
+                    .lost_logs = {{listed_self.id, listed_self.boot, list_lost_positions()}}};
+  const Member& other_copy = volume_.get_other_copy();
+  if (round.copy_reply) record.lost_logs.push_back({other_copy.id, other_copy.boot, round.copy_reply->lost_positions});
+  return record;
+}
+
+bool Proposer::can_store_loss_record(const std::optional<Member>& spare) const {
+  if (node_.intent.common_node_level >= FeatureLevel::release_0_6) return true;
+  std::vector<Member> readers = list_other_members();
+  std::ranges::copy(volume_.get_configuration().backfill_sources, std::back_inserter(readers));
+  if (spare) readers.push_back(*spare);
+  return std::ranges::all_of(readers, [&](const Member& reader) {
+    return upgraded_peers_.contains(reader.id) || node_.is_retired(reader.id);
+  });
+}
+
 Task<std::optional<Configuration>> Proposer::choose_successor(const Round& round) {
   const Configuration& current = volume_.get_configuration();
   RecoveryInput input{.proposer = {node_.self, get_copy_report(volume_.get_copy())},
@@ -170,19 +190,15 @@ Task<std::optional<Configuration>> Proposer::choose_successor(const Round& round
                       .is_other_copy_retired = node_.is_retired(volume_.get_other_copy().id),
                       .committed_sequence = volume_.get_committed_sequence(),
                       .holds_every_commit = volume_.holds_every_commit(),
-                      .was_mirror_complete = is_mirror_complete(volume_)};
-  if (may_both_copies_lack_commits()) {
-    // No member need know how many mutations those disks have lost, so at least one counts as lost (R18, R28).
-    const Sequence held_sequence =
-        std::max({current.start_sequence, input.proposer.copy.last_sequence, adopted_sequence_,
-                  round.copy_reply ? round.copy_reply->copy.last_sequence : Sequence{}});
-    input.committed_sequence = std::max(input.committed_sequence, held_sequence + 1);
-  }
+                      .was_mirror_complete = is_mirror_complete(volume_),
+                      .has_covering_disk = covers_lost_log()};
+  if (may_both_copies_lack_commits()) input.new_loss = make_loss_record(round);
   if (round.witness_reply) input.witness = round.witness_reply->node;
-  // A forced failover without the witness would leave no second copy.
-  const bool is_forced = forced_failover_ && input.witness;
+  // A forced failover without the witness would leave no second copy, and a loss needs both copies' disks.
+  const bool is_forced = forced_failover_ && input.witness && !input.new_loss && !has_unknown_loss(current);
   if (round.copy_reply && !is_forced) {
     input.other_copy = {round.copy_reply->node, round.copy_reply->copy};
+    input.has_covering_disk |= round.copy_reply->covers_lost_log;
   } else {
     const bool is_incomplete = input.proposer.copy.complete_through < get_final_sequence(current, input);
     if (is_incomplete) input.base_holder = co_await find_base_holder();
@@ -200,6 +216,7 @@ Task<std::optional<Configuration>> Proposer::choose_successor(const Round& round
       input.spare = co_await reserve_spare_in_other_rack(volume_, std::move(witness_drains));
     }
   }
+  input.can_store_loss_record = can_store_loss_record(input.spare);
   std::optional<Configuration> successor = draft_recovery_successor(volume_.get_record(), input);
   if (!successor) co_return std::nullopt;
   if (!input.other_copy && !successor->is_deleted) {

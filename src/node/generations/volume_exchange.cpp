@@ -135,7 +135,7 @@ Task<> VolumeExchange::copy_deletion_record() {
 Task<Result<ExchangeReply>> VolumeExchange::handle_exchange(ExchangeRequest request) {
   observe_live_peer(node_, request.sender);
   volume_.install(request.configuration);
-  ExchangeReply reply{.node = node_.self};
+  ExchangeReply reply{.node = node_.self, .feature_level = kFeatureLevel};
   if (request.configuration.generation < volume_.get_configuration().generation) {
     reply.later_configuration = volume_.get_configuration();
   } else {
@@ -156,7 +156,13 @@ Task<Result<ExchangeReply>> VolumeExchange::handle_exchange(ExchangeRequest requ
     reply.aborted_moves = record.aborted_moves;
     reply.started_moves = record.started_moves;
     reply.is_relearned = record.is_relearned;
-    if (const Proposer* proposer = volume_.get_proposer()) reply.disk_state = proposer->get_disk_state();
+    if (const Proposer* proposer = volume_.get_proposer()) {
+      reply.disk_state = proposer->get_disk_state();
+      if (request.action == Action::prepare) {
+        reply.lost_positions = proposer->list_lost_positions();
+        reply.covers_lost_log = proposer->covers_lost_log();
+      }
+    }
     reply.committed_sequence = volume_.get_committed_sequence();
     reply.gaps = volume_.get_copy().gaps;
     if (request.tail_after)

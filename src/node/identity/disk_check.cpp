@@ -59,6 +59,7 @@ void DiskCheck::check_position(LogPosition position, std::string_view source_nam
   Metric& rollback_count = get_metric(MetricType::counter, "fhv_disk_rollbacks_total",
                                       "Earlier boots whose synced writes this process found missing on its disk.");
   if (raise_boot_number(record_.boots, position)) save_record();
+  if (raise_lost_offset(record_.boots, position)) save_record();
   if (!record_lost_position(record_.boots, position)) return;
   ++rollback_count;
   log_message(LogLevel::error,

@@ -33,6 +33,7 @@ class DiskCheck {
   const Future<Done>& get_initial_check() const { return initial_check_; }
   // The state of what the node has synced from the start of `first_boot` on. A late keeper can change it.
   DiskState get_state(BootId first_boot) const;
+  const BootHistory& get_boots() const { return record_.boots; }
 
   // Resumes once a disk that lacks an earlier modification can no longer be confirmed. Concurrent calls share their
   // requests. A keeper that stays silent is also asked through the node `relay_name`.

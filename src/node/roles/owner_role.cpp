@@ -6,6 +6,7 @@
 #include "node/generations/recorder.h"
 #include "node/moves/evacuation.h"
 #include "node/roles/former_copies.h"
+#include "ownership/unknown_loss.h"
 
 namespace fhv {
 
@@ -79,10 +80,13 @@ Task<> OwnerRole::run_activation() {
   }
   co_await record_generation(volume_);
   if (!volume_.is_active_copy()) co_return;
-  if (volume_.get_configuration().stopped_since != 0) co_return volume_.get_proposer()->start_recovery();
-  if (const std::uint64_t lost_count = volume_.get_configuration().reported_loss.mutation_count; lost_count > 0) {
-    const Sequence start = volume_.get_configuration().start_sequence;
-    volume_.get_backfill().get_lost_range() = Gap{start, start + lost_count};
+  const Configuration& configuration = volume_.get_configuration();
+  const bool is_loss_unknown = has_unknown_loss(configuration);
+  if (configuration.stopped_since != 0 && !is_loss_unknown) co_return volume_.get_proposer()->start_recovery();
+  if (is_loss_unknown || configuration.reported_loss.mutation_count > 0) {
+    const std::uint64_t lost_count = std::max<std::uint64_t>(configuration.reported_loss.mutation_count, 1);
+    volume_.get_backfill().get_lost_range() =
+        Gap{configuration.start_sequence, configuration.start_sequence + lost_count};
     co_return;
   }
   // From here on, the owner's content defines the volume.

@@ -112,7 +112,7 @@ TEST_F(LostWrites, StartSequenceRevealsThatBothCopiesWereRolledBackToAnEarlierGe
   ASSERT_TRUE(caller->run_task(update_volume(get_transport(), "v0", {.iops_limit = 1000}, "test")));
   cluster->simulator.run_for(100ms);
   roll_back_copies();
-  expect_refusal(3);  // One stands for what the disks may have lost in the later generation.
+  expect_refusal(2);
   expect_resumption({"a\0", 2});
 }
 

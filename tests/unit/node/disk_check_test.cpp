@@ -1,6 +1,7 @@
 // A node checks its own disk against its position file and its keepers (R28).
 
 #include "fleet/name_index_builder.h"
+#include "fleet/volumes.h"
 #include "node/metadata.h"
 #include "protocol/client_messages.h"
 #include "volume_fixture.h"
@@ -181,6 +182,110 @@ TEST_F(DiskChecks, KeepersShowTheLossOfTwoRevertedMachines) {
   cluster->get_host("n1").replace_data_disk(current_disk);
   start_node("n1");
   EXPECT_TRUE(has_expected_data());
+}
+
+// Both copies' data disks are exchanged repeatedly, and the witness has heard of no write since the first images.
+class ExchangedDisks : public DiskChecks {
+ protected:
+  using Images = std::map<std::string, StoreImage>;
+
+  Images take_images() {
+    save_disks({"n0", "n1"});
+    return std::exchange(disks, {});
+  }
+
+  void start_with_images(Images images) {
+    disks = std::move(images);
+    stop_and_restore_disks(&SimulatedHost::replace_data_disk);
+    cluster->start_hosts();
+    run_for(10s);
+  }
+
+  // Returns the images before and between two writes, and the current ones, after the first have stopped the volume.
+  std::array<Images, 3> stop_volume() {
+    stop_node("n2");
+    std::array<Images, 3> images{take_images()};
+    for (Images& later : std::span(images).subspan(1)) {
+      EXPECT_TRUE(write_new_data());
+      later = take_images();
+    }
+    start_with_images(images[0]);
+    EXPECT_EQ(get_view().lost_mutation_count, 1);
+    return images;
+  }
+
+  // The witness then answers as one of version 0.5, so the stop has no LossRecord.
+  void hide_feature_level_of_witness() {
+    filter.rewrite_reply = [](const ReceivedCall& call, const Bytes& body) {
+      if (call.server_name != "n2" || call.method != std::to_underlying(Method::exchange)) return body;
+      ExchangeReply reply = decode<ExchangeReply>(body).value();
+      reply.feature_level = FeatureLevel::base;
+      return encode(reply);
+    };
+  }
+
+  Configuration load_configuration() {
+    return load_record(cluster->get_host("n0").get_store(), volume_id).value().configuration;
+  }
+
+  void expect_data_after_acceptance() {
+    ASSERT_TRUE(caller->run_task(accept_volume_loss(get_transport(), "v0", "test")));
+    EXPECT_TRUE(has_expected_data());
+  }
+};
+
+TEST_F(ExchangedDisks, OnlyACurrentDiskEndsTheStop) {
+  for (const char* name : {"n0", "n1"}) {
+    SCOPED_TRACE(name);
+    const auto [oldest, older, current] = stop_volume();
+    for (const Images& images : {older, oldest, Images{{name, older.at(name)}}}) {
+      start_with_images(images);
+      EXPECT_GT(get_view().lost_mutation_count, 0);
+    }
+    start_with_images({{name, current.at(name)}});
+    EXPECT_EQ(get_view().lost_mutation_count, 0);
+    EXPECT_TRUE(has_expected_data());
+    run_for(1min);
+  }
+}
+
+TEST_F(ExchangedDisks, CurrentDisksResumeAVolumeThatWasNotWritten) {
+  const Images old_images = take_images();
+  restart_all_except("");
+  run_for(10s);
+  const Images current_images = take_images();
+  start_with_images(old_images);
+  ASSERT_EQ(get_view().lost_mutation_count, 1);
+  start_with_images(current_images);
+  EXPECT_EQ(get_view().lost_mutation_count, 0);
+  EXPECT_TRUE(has_expected_data());
+}
+
+TEST_F(ExchangedDisks, CopyKeepsItsRoleDuringALongExchange) {
+  const Images current = stop_volume().back();
+  stop_node("n1");
+  EXPECT_FALSE(has_expected_data());
+  run_for(10min);
+  start_node("n1");
+  start_with_images({{"n1", current.at("n1")}});
+  EXPECT_TRUE(has_expected_data());
+}
+
+TEST_F(ExchangedDisks, StopWithoutALossRecordEndsOnlyByAnAcceptance) {
+  for (const bool is_upgraded : {false, true}) {
+    SCOPED_TRACE(is_upgraded);
+    hide_feature_level_of_witness();
+    const auto [oldest, older, current] = stop_volume();
+    ASSERT_FALSE(load_configuration().loss_record);
+    if (is_upgraded) filter.rewrite_reply = nullptr;
+    for (const Images& images : {older, current}) {
+      start_with_images(images);
+      EXPECT_EQ(get_view().lost_mutation_count, 1);
+      EXPECT_EQ(load_configuration().loss_record.has_value(), is_upgraded);
+    }
+    expect_data_after_acceptance();
+    run_for(1min);
+  }
 }
 
 // The limit that docs/reference/guarantees.md states.
