@@ -138,7 +138,7 @@ def test_previous_node_gets_no_role_in_an_upgraded_cluster(create_cluster, previ
     cluster.run("volume", "create", *(f"new{index}" for index in range(10)), "--kind", "file")
     # An earlier command lacks that check, so the nodes must refuse.
     cluster.binary = previous_binary
-    assert cluster.run("move", "disk", "--to", "n4", "--timeout", "5s", expected_status=None).returncode != 0
+    assert "upgrade fhv on that node" in cluster.run("move", "disk", "--to", "n4", expected_status=3).stderr
     cluster.binary = BINARY
     cluster.kill("n0")
     assert connect_nbd(gateway, "disk").pread(4, 0) == b"data"
