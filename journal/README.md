@@ -163,6 +163,7 @@ Some entries name commits that followed b8a1312f (0.5.0) and are not in the hist
 - [What a new operator met](decisions/operator-review.md)
 - [Provisioning and drains over HTTP](decisions/provisioning-api.md)
 - [Tenants' tokens and repeated creations in the HTTP API](decisions/api-tenants-and-retries.md)
+- [What a bucket policy tests, and what that may cost](decisions/policy-evaluation.md)
 - [Billing, one quota and suspension](decisions/tenants.md)
 - [A quota over all buckets of a tenant](decisions/tenant-quota.md)
 - [Where the audit log is stored](decisions/administrative-entries.md)

@@ -1,6 +1,5 @@
 """Public buckets, policies, CORS, forms and websites."""
 
-import json
 import os
 import urllib.parse
 
@@ -11,6 +10,7 @@ from selenium.webdriver.common.by import By
 
 from harness import wait_until
 from harness.browser import open_browser
+from harness.policies import get_status, make_statement, post_form, put_policy
 from harness.s3 import S3Endpoint, expect_s3_error, move_continuously
 
 RETRY_OPTIONS = ("--retry-timeout", "60s")
@@ -42,28 +42,6 @@ def owner_key(endpoint):
 @pytest.fixture(scope="module")
 def owner(endpoint, owner_key):
     return endpoint.create_client(owner_key)
-
-
-def make_statement(bucket, action="s3:GetObject", resource="/*", **elements):
-    return {"Effect": "Allow", "Principal": "*", "Action": action, "Resource": f"arn:aws:s3:::{bucket}{resource}",
-            **elements}
-
-
-def put_policy(client, bucket, *statements):
-    client.put_bucket_policy(Bucket=bucket, Policy=json.dumps({"Version": "2012-10-17", "Statement": statements}))
-
-
-def get_status(endpoint, target, headers=None):
-    return endpoint.send_raw("GET", target, headers).status
-
-
-def post_form(endpoint, bucket, fields, content, trailer=b""):
-    parts = [f'--edge\r\nContent-Disposition: form-data; name="{name}"\r\n\r\n{value}\r\n'.encode()
-             for name, value in fields.items()]
-    parts += [b'--edge\r\nContent-Disposition: form-data; name="file"; filename="a;b.bin"\r\n\r\n', content, b"\r\n",
-              trailer, b"--edge--\r\n"]
-    return endpoint.send_raw("POST", f"/{bucket}", {"Content-Type": "multipart/form-data; boundary=edge"},
-                             b"".join(parts))
 
 
 def test_settings_hold_at_every_gateway_and_range(endpoint, other_endpoint, owner):

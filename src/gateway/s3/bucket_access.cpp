@@ -67,6 +67,10 @@ S3Status BucketAccess::authorize_object(const bucket::ObjectInfo* object) {
   return make_s3_error(kAccessDenied, "Access denied.");
 }
 
+bool BucketAccess::may_read_object(const bucket::ObjectInfo& object) const {
+  return !needs_object() || BucketAccess(*this).authorize_object(&object).has_value();
+}
+
 S3Status BucketAccess::decide_request() {
   const BucketSettings& settings = get_settings();
   decision_ = Decision::refused;
@@ -104,7 +108,8 @@ BucketAccess::Decision BucketAccess::decide_permission(const Permission& permiss
   if (!is_owner_ && (manages_policy || action == "DeleteBucket" || settings.are_grants_suspended))
     return Decision::refused;
   if (!settings.policy) return decide_by_acl(permission);
-  if (action == kAnyDeletion) return Decision::allowed;
+  // A stranger is not admitted until one of its deletions is.
+  if (action == kAnyDeletion) return is_owner_ ? Decision::allowed : Decision::needs_object;
   const bool has_existing_tags = reads_object(permission) && settings.policy->reads_existing_tags();
   if (has_existing_tags && !object_) return Decision::needs_object;
   const S3Request& request = *request_.request;
@@ -114,7 +119,7 @@ BucketAccess::Decision BucketAccess::decide_permission(const Permission& permiss
                            has_existing_tags ? &*object_ : nullptr,
                            prefix ? prefix : request.find_parameter("prefix"),
                            permission.version_id};
-  const BucketPolicy::Effect effect = settings.policy->evaluate(action, permission.object_key, facts);
+  const BucketPolicy::Effect effect = settings.policy->evaluate(action, permission.object_key, facts, step_budget_);
   if (effect == BucketPolicy::Effect::deny) return Decision::refused;
   const bool is_restricted = settings.public_access_block.restricts_policy && settings.policy->is_public();
   if (is_owner_ || (effect == BucketPolicy::Effect::allow && !is_restricted)) return Decision::allowed;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "gateway/s3/access_key.h"
+#include "gateway/s3/policy_condition.h"
 #include "gateway/s3/request.h"
 
 namespace fhv::s3 {
@@ -53,6 +54,8 @@ class BucketAccess {
   bool is_authorized() const { return decision_ != Decision::refused; }
   bool needs_object() const { return decision_ == Decision::needs_object; }
   bool is_owner() const { return is_owner_; }
+  // The same as authorize_object would decide, but it is not kept.
+  bool may_read_object(const bucket::ObjectInfo& object) const;
   // The tenant's name, or else the bucket's.
   std::string get_owner_name(const VolumeProperties& properties) const;
   // For a part of the request that can be left out.
@@ -73,6 +76,7 @@ class BucketAccess {
   bucket::SettingsEpoch epoch_;
   std::optional<bucket::Attributes> object_;  // Only its tags and its ACL.
   Decision decision_ = Decision::refused;
+  mutable std::int64_t step_budget_ = kPolicyStepBudget;
   bool is_owner_ = false;
   bool is_administrator_ = false;  // An owner's key that no policy can keep from changing the policy.
 };

@@ -134,7 +134,8 @@ S3Status BucketHandle::admit_object(const bucket::GetObject& command,
 
 Task<S3Result<bool>> BucketHandle::check_version(const std::string& object_key, const ObjectCache::Entry& cached) {
   if (!volume_) FHV_TRY(co_return, co_await locate_volume());
-  if (!is_authorized() || is_foreign_key()) co_return false;
+  // The owner bills a check that succeeds.
+  if (!is_authorized() || is_foreign_key() || !access_.may_read_object(cached.info)) co_return false;
   const VersionChecker::Requester requester = get_requester();
   const bucket::ContentVersion version = bucket::get_content_version(cached.volume, cached.info);
   const Configuration& configuration = volume_->get_configuration();

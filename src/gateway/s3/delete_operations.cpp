@@ -75,7 +75,9 @@ Task<S3Status> refuse_unpermitted(Context& context, std::span<Deletion> deletion
     const auto is_permitted = std::bind_front(&BucketAccess::is_permitted, &context.bucket.get_access());
     return deletion.status && !std::ranges::all_of(list_permissions(context.request, deletion), is_permitted);
   };
-  if (std::ranges::none_of(deletions, is_refused)) co_return S3Status();
+  const auto is_valid = [](const Deletion& deletion) { return deletion.status.has_value(); };
+  if (std::ranges::any_of(deletions, is_valid) && std::ranges::none_of(deletions, is_refused)) co_return S3Status();
+  // This read also checks the access key of a request that deletes nothing.
   FHV_TRY(co_return, co_await context.bucket.execute(bucket::GetBucket{}));
   for (Deletion& deletion : deletions) {
     if (is_refused(deletion)) deletion.status = make_s3_error(kAccessDenied, "Access denied.");
@@ -85,11 +87,11 @@ Task<S3Status> refuse_unpermitted(Context& context, std::span<Deletion> deletion
 
 // Each conditional deletion is a command of its own. Adjacent others form one group.
 std::vector<std::vector<Deletion*>> group_deletions(std::span<Deletion> deletions) {
-  std::vector<std::vector<Deletion*>> groups(1);  // An empty group still checks the access key.
+  std::vector<std::vector<Deletion*>> groups;
   for (Deletion& deletion : deletions) {
     if (!deletion.status) continue;
-    const std::vector<Deletion*>& last = groups.back();
-    const bool is_shareable = last.empty() || (!last.front()->condition.if_match && !deletion.condition.if_match);
+    const bool is_shareable =
+        !groups.empty() && !groups.back().front()->condition.if_match && !deletion.condition.if_match;
     if (!is_shareable) groups.emplace_back();
     groups.back().push_back(&deletion);
   }
@@ -102,7 +104,7 @@ Task<S3Status> delete_group(Context& context, std::vector<Deletion*> group, bool
   std::ranges::sort(group, {},
                     [](const Deletion* deletion) { return std::pair(std::string_view(deletion->key), deletion); });
   bucket::DeleteObjects command{.authority = {get_unix_milliseconds(), bypasses_governance(context.request)}};
-  if (!group.empty()) context.bucket.edit_access().permissions.clear();
+  context.bucket.edit_access().permissions.clear();
   bool names_version = false;
   for (const Deletion* deletion : group) {
     command.keys.push_back(deletion->key);
@@ -168,6 +170,9 @@ Task<S3Status> delete_object(Context& context) {
 }
 
 Task<S3Status> delete_objects(Context& context) {
+  // A policy would take the header for a condition of each deletion.
+  if (context.request.find_header("if-match"))
+    co_return make_s3_error(kInvalidRequest, "DeleteObjects takes an ETag for each object, not the header If-Match.");
   FHV_TRY(co_return, co_await context.bucket.open_volume());
   FHV_TRY_VALUE(co_return, batch, co_await read_deletions(context));
   FHV_TRY(co_return, co_await refuse_unpermitted(context, batch.deletions));

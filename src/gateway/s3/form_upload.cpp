@@ -113,7 +113,8 @@ Task<S3Status> receive_form(Gateway& gateway, HttpExchange& exchange, const S3Re
                       .bucket = request.bucket,
                       .key = std::string(*form.find_header("key")),
                       .client_host = request.client_host,
-                      .is_secure = request.is_secure};
+                      .is_secure = request.is_secure,
+                      .payload_hash = kUnsignedPayload};
   FHV_TRY(co_return, validate_object_key(put.key));
   FHV_TRY(co_return, check_supported_headers(put));
   FHV_TRY_VALUE(co_return, attributes, parse_object_attributes(put));

@@ -115,7 +115,7 @@ S3Result<std::vector<bucket::Header>> parse_object_headers(const S3Request& requ
     const auto previous = std::ranges::find(headers, header.name, &bucket::Header::name);
     if (previous == headers.end()) {
       headers.push_back({header.name, std::move(value)});
-    } else {
+    } else if (header.name != kRedirectHeader) {
       (previous->value += ',') += value;
     }
   });
@@ -140,7 +140,7 @@ S3Result<std::vector<bucket::Header>> parse_object_headers(const S3Request& requ
 }  // namespace
 
 S3Status check_supported_headers(const S3Request& request) {
-  S3Status status;
+  S3Status status = check_unambiguous_headers(request);
   request.visit_headers([&](const HttpHeader& header) {
     if (is_header_supported(header)) return;
     const bool is_secret = header.name.ends_with("-key") || header.name.ends_with("-token");

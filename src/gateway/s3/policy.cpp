@@ -75,13 +75,21 @@ S3Result<std::string> parse_principal(const std::string& text) {
       kPrincipalPrefix);
 }
 
+const std::vector<std::string>& list_lower_case_actions() {
+  static const std::vector<std::string> kLowerCaseActions = [] {
+    std::vector<std::string> actions;
+    for (std::string_view names = kActions; !names.empty();)
+      actions.push_back(convert_to_lower_case(take_token(names, ' ')));
+    return actions;
+  }();
+  return kLowerCaseActions;
+}
+
 S3Result<std::string> parse_action(const std::string& text) {
-  static const std::string kLowerCaseActions = convert_to_lower_case(kActions);
   if (text == "*") return text;
   const std::string action = convert_to_lower_case(text);
-  for (std::string_view names = kLowerCaseActions; action.starts_with("s3:") && !names.empty();) {
-    if (matches_wildcards(std::string_view(action).substr(3), take_token(names, ' '))) return action.substr(3);
-  }
+  const auto is_match = [&](const std::string& name) { return matches_wildcards(action.substr(3), name); };
+  if (action.starts_with("s3:") && std::ranges::any_of(list_lower_case_actions(), is_match)) return action.substr(3);
   return make_s3_error(kMalformedPolicy, "The action '{}' is unknown.", text);
 }
 
@@ -142,9 +150,49 @@ S3Result<BucketPolicy::Statement> parse_statement(const Json& element, std::stri
                                  std::move(conditions)};
 }
 
-bool matches_patterns(const Patterns& patterns, std::string_view text) {
-  const auto is_match = [&](const std::string& pattern) { return matches_wildcards(pattern, text); };
+bool matches_patterns(const Patterns& patterns, std::string_view text, std::int64_t& step_budget) {
+  const auto is_match = [&](const std::string& pattern) { return matches_wildcards(pattern, text, step_budget); };
   return std::ranges::any_of(patterns.values, is_match) != patterns.is_negated;
+}
+
+std::vector<std::string_view> list_matched_actions(const Patterns& patterns) {
+  std::vector<std::string_view> actions;
+  for (const std::string& action : list_lower_case_actions()) {
+    std::int64_t step_budget = INT64_MAX;
+    if (matches_patterns(patterns, action, step_budget)) actions.emplace_back(action);
+  }
+  return actions;
+}
+
+bool is_object_action(std::string_view action) {
+  return (action.contains("object") && !action.contains("bucket")) || action.starts_with("replicate") ||
+         action == "abortmultipartupload" || action == "listmultipartuploadparts" ||
+         action == "bypassgovernanceretention";
+}
+
+bool has_resource_for(const Patterns& resources, std::string_view action, std::string_view bucket) {
+  return resources.is_negated || std::ranges::any_of(resources.values, [&](const std::string& pattern) {
+           return is_object_action(action) ? pattern.find_first_of("/*") != std::string::npos
+                                           : matches_wildcards(pattern, bucket);
+         });
+}
+
+// The owner relies on a Deny for each action that it names, so all of those must supply the key.
+S3Status check_condition(const BucketPolicy::Statement& statement, std::span<const std::string_view> actions,
+                         const PolicyCondition& condition) {
+  const auto is_supplied = [&](std::string_view action) { return condition.is_supplied_by(action); };
+  const auto is_unenforced = [&](std::string_view action) {
+    // The object has its tags also when a request does not supply them.
+    const bool destroys_object = action == "putobject" || action == "deleteobject" || action == "deleteobjectversion";
+    const bool is_named = !statement.actions.is_negated && std::ranges::count(statement.actions.values, action) != 0;
+    return statement.effect == BucketPolicy::Effect::deny && !is_supplied(action) &&
+           (is_named || (destroys_object && condition.reads_existing_tags()));
+  };
+  auto action = std::ranges::find_if(actions, is_unenforced);
+  if (std::ranges::none_of(actions, is_supplied)) action = actions.begin();
+  if (action == actions.end()) return {};
+  return make_s3_error(kMalformedPolicy, "The condition key '{}' does not apply to the action 's3:{}'.",
+                       condition.get_key(), *action);
 }
 
 bool matches_principal(const Patterns& patterns, const AccessKey& key) {
@@ -181,17 +229,43 @@ S3Result<BucketPolicy> BucketPolicy::parse(std::string_view text, std::string_vi
   return policy;
 }
 
+BucketPolicy BucketPolicy::make_full_denial() {
+  BucketPolicy policy;
+  policy.statements_.push_back({Effect::deny, {{"*"}}, {{"*"}}, {{"*"}}});
+  return policy;
+}
+
+S3Status BucketPolicy::check_applicability() const {
+  for (const Statement& statement : statements_) {
+    const std::vector<std::string_view> actions = list_matched_actions(statement.actions);
+    const auto has_resource = [&](std::string_view action) {
+      return has_resource_for(statement.resources, action, bucket_);
+    };
+    if (statement.effect == Effect::deny && !actions.empty() && std::ranges::none_of(actions, has_resource)) {
+      return make_s3_error(kMalformedPolicy,
+                           "The action 's3:{}' applies to no resource of its statement, such as '{}{}'.",
+                           actions.front(), kResourcePrefix, statement.resources.values.front());
+    }
+    for (const PolicyCondition& condition : statement.conditions)
+      FHV_TRY(return, check_condition(statement, actions, condition));
+  }
+  return {};
+}
+
 BucketPolicy::Effect BucketPolicy::evaluate(std::string_view action, std::string_view object_key,
-                                            const RequestFacts& facts) const {
+                                            const RequestFacts& facts, std::int64_t& step_budget) const {
   const std::string lower_case_action = convert_to_lower_case(action);
   const std::string resource = object_key.empty() ? bucket_ : (bucket_ + '/').append(object_key);
-  const auto is_met = [&](const PolicyCondition& condition) { return condition.is_met(facts); };
   Effect effect = Effect::none;
   for (const Statement& statement : statements_) {
-    if (statement.effect > effect && matches_patterns(statement.actions, lower_case_action) &&
-        matches_patterns(statement.resources, resource) && matches_principal(statement.principals, facts.key) &&
-        std::ranges::all_of(statement.conditions, is_met))
+    const auto is_met = [&](const PolicyCondition& condition) {
+      return condition.evaluate(facts, step_budget).value_or(statement.effect == Effect::deny);
+    };
+    if (statement.effect > effect && matches_patterns(statement.actions, lower_case_action, step_budget) &&
+        matches_patterns(statement.resources, resource, step_budget) &&
+        matches_principal(statement.principals, facts.key) && std::ranges::all_of(statement.conditions, is_met))
       effect = statement.effect;
+    if (step_budget < 0) return Effect::deny;
   }
   return effect;
 }

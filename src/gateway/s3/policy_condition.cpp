@@ -13,8 +13,24 @@ namespace {
 using Test = PolicyCondition::Test;
 using Values = std::vector<std::string>;
 
-// Bounds the cost of a pattern. The client chooses such a value freely, so its truncation permits nothing new.
-constexpr std::size_t kMaxHeaderValueSize = 2 * kKiB;
+// The keys that only some actions supply, with the patterns of those. An action that accompanies a put has its values.
+constexpr std::pair<std::string_view, std::string_view> kActionsByKey[] = {
+    {"s3:prefix", "listbucket*"},
+    {"s3:delimiter", "listbucket*"},
+    {"s3:max-keys", "listbucket listbucketversions"},
+    {"s3:versionid", "*objectversion* *objectretention *objectlegalhold bypassgovernanceretention"},
+    {"s3:existingobjecttag/", "getobject* putobject*tagging deleteobject*tagging putobject*acl"},
+    {"s3:requestobjecttag*", "putobject*"},
+    {"s3:x-amz-acl", "putobject* putbucketacl createbucket"},
+    {"s3:x-amz-copy-source", "putobject* getobject*"},
+    {"s3:x-amz-metadata-directive", "putobject* getobject*"},
+    {"s3:x-amz-server-side-encryption", "putobject*"},
+    {"s3:x-amz-storage-class", "putobject*"},
+    {"s3:x-amz-website-redirect-location", "putobject*"},
+    {"s3:if-match", "putobject* getobject* deleteobject*"},
+    {"s3:if-none-match", "putobject* getobject* deleteobject*"},
+    {"s3:object-lock-*", "putobject* bypassgovernanceretention"},
+};
 
 struct Operator {
   std::string_view name;
@@ -55,8 +71,7 @@ constexpr Operator kOperators[] = {
 Values make_values(std::optional<std::string_view> value) { return value ? Values{std::string(*value)} : Values(); }
 
 Values read_header(const RequestFacts& facts, std::string_view name) {
-  const std::optional<std::string_view> value = facts.request.find_value(name);
-  return value ? make_values(value->substr(0, kMaxHeaderValueSize)) : Values();
+  return make_values(facts.request.find_value(name));
 }
 
 Values read_tag(const bucket::Attributes* attributes, const std::string& key) {
@@ -66,6 +81,7 @@ Values read_tag(const bucket::Attributes* attributes, const std::string& key) {
 }
 
 Values read_copy_source(const RequestFacts& facts) {
+  if (!facts.request.is_copy) return {};
   const S3Result<ObjectAddress> source = parse_copy_source(facts.request.find_header("x-amz-copy-source").value_or(""));
   return source ? Values{fmt::format("{}/{}", get_original_name(source->bucket), source->key)} : Values();
 }
@@ -88,10 +104,8 @@ std::optional<Values> read_lock_values(const RequestFacts& facts, std::string_vi
 // Returns nullopt if `key` is not implemented, and no value if the request lacks it.
 std::optional<Values> read_values(const RequestFacts& facts, std::string_view key, const std::string& tag_key) {
   constexpr std::string_view kLockPrefix = "s3:object-lock-";
-  constexpr std::string_view kHeaderKeys[] = {
-      "s3:x-amz-content-sha256", "s3:x-amz-metadata-directive",        "s3:x-amz-server-side-encryption",
-      "s3:x-amz-storage-class",  "s3:x-amz-website-redirect-location", "s3:if-match",
-      "s3:if-none-match"};
+  constexpr std::string_view kHeaderKeys[] = {"s3:x-amz-server-side-encryption", "s3:x-amz-website-redirect-location",
+                                              "s3:if-match", "s3:if-none-match"};
   const S3Request& request = facts.request;
   if (key == "aws:sourceip") return make_values(request.client_host);
   if (key == "aws:securetransport") return Values{request.is_secure ? "true" : "false"};
@@ -106,6 +120,11 @@ std::optional<Values> read_values(const RequestFacts& facts, std::string_view ke
   if (key == "s3:delimiter" || key == "s3:max-keys") return make_values(request.find_parameter(key.substr(3)));
   if (key == "s3:versionid") return make_values(facts.version_id);
   if (key == "s3:x-amz-copy-source") return read_copy_source(facts);
+  if (key == "s3:x-amz-content-sha256")
+    return request.payload_hash.empty() ? Values() : make_values(request.payload_hash);
+  if (key == "s3:x-amz-metadata-directive") return request.is_copy ? read_header(facts, key.substr(3)) : Values();
+  // The gateway admits only this class, in any letter case.
+  if (key == "s3:x-amz-storage-class") return request.find_value(key.substr(3)) ? Values{"STANDARD"} : Values();
   if (key == "s3:x-amz-acl") {
     const CannedAcl acl = facts.written.acl;
     return acl == CannedAcl::owner_only ? read_header(facts, "x-amz-acl") : make_values(get_acl_name(acl));
@@ -195,29 +214,51 @@ S3Status PolicyCondition::add_value(std::string value) {
   return {};
 }
 
-bool PolicyCondition::matches_value(const std::string& value) const {
+std::optional<bool> PolicyCondition::match_value(const std::string& value, std::int64_t& step_budget) const {
   if (test_ == Test::address) {
-    const std::string address = file::parse_export_address(value).value_or("");
-    return std::ranges::any_of(networks_, [&](const auto& network) { return file::matches_address(network, address); });
+    const Result<std::string> address = file::parse_export_address(value);
+    if (!address) return std::nullopt;
+    return std::ranges::any_of(networks_,
+                               [&](const auto& network) { return file::matches_address(network, *address); });
   }
   if (test_ == Test::number || test_ == Test::date) {
     const std::optional<std::uint64_t> number = parse_operand(test_, value);
-    return number && std::ranges::any_of(numbers_, [&](std::uint64_t operand) {
-             return orders_.contains(*number < operand ? '<' : *number == operand ? '=' : '>');
-           });
+    if (!number) return std::nullopt;
+    return std::ranges::any_of(numbers_, [&](std::uint64_t operand) {
+      return orders_.contains(*number < operand ? '<' : *number == operand ? '=' : '>');
+    });
   }
-  if (test_ == Test::like)
-    return std::ranges::any_of(texts_, [&](const std::string& pattern) { return matches_wildcards(pattern, value); });
+  if (test_ == Test::like) {
+    return std::ranges::any_of(
+        texts_, [&](const std::string& pattern) { return matches_wildcards(pattern, value, step_budget); });
+  }
   return std::ranges::count(texts_, test_ == Test::equal ? value : convert_to_lower_case(value)) != 0;
 }
 
-bool PolicyCondition::is_met(const RequestFacts& facts) const {
+std::optional<bool> PolicyCondition::evaluate(const RequestFacts& facts, std::int64_t& step_budget) const {
+  if (step_budget < 0) return std::nullopt;
   const Values values = read_values(facts, key_, tag_key_).value_or(Values());
+  for (const std::string& value : values) step_budget -= std::ssize(value);
   if (test_ == Test::null) return std::ranges::count(texts_, values.empty() ? "true" : "false") != 0;
   if (values.empty() && allows_absence_) return true;
-  const auto passes = [&](const std::string& value) { return matches_value(value) != is_negated_; };
+  std::size_t passed_count = 0;
+  for (const std::string& value : values) {
+    const std::optional<bool> is_match = match_value(value, step_budget);
+    if (!is_match || step_budget < 0) return std::nullopt;
+    passed_count += *is_match != is_negated_ ? 1 : 0;
+  }
   const bool needs_all = quantifier_ == Quantifier::none ? is_negated_ : quantifier_ == Quantifier::all_values;
-  return needs_all ? std::ranges::all_of(values, passes) : std::ranges::any_of(values, passes);
+  return needs_all ? passed_count == values.size() : passed_count > 0;
+}
+
+bool PolicyCondition::is_supplied_by(std::string_view action) const {
+  const auto* entry = std::ranges::find_if(
+      kActionsByKey, [&](const auto& candidate) { return matches_wildcards(candidate.first, key_); });
+  if (entry == std::end(kActionsByKey)) return true;
+  for (std::string_view patterns = entry->second; !patterns.empty();) {
+    if (matches_wildcards(take_token(patterns, ' '), action)) return true;
+  }
+  return false;
 }
 
 bool PolicyCondition::restricts_principals() const {

@@ -8,6 +8,10 @@
 
 namespace fhv::s3 {
 
+// The steps that all evaluations of one request may take, besides those that the size of the policy bounds. It is about
+// 0.1 s, and suffices for 1,000 keys of 1 KiB against 15 patterns that each scan a whole key.
+inline constexpr std::int64_t kPolicyStepBudget = 32 << 20;
+
 // What a condition can test.
 struct RequestFacts {
   const S3Request& request;
@@ -28,7 +32,12 @@ class PolicyCondition {
   static S3Result<PolicyCondition> parse(std::string_view operator_name, std::string_view key,
                                          std::vector<std::string> values);
 
-  bool is_met(const RequestFacts& facts) const;
+  // Subtracts its work from `step_budget`. Returns nullopt if that is used up, or if the request has a value that the
+  // operator cannot read.
+  std::optional<bool> evaluate(const RequestFacts& facts, std::int64_t& step_budget) const;
+  // False if no request for `action`, which is in lower case and lacks "s3:", has a value for the key.
+  bool is_supplied_by(std::string_view action) const;
+  const std::string& get_key() const { return key_; }
   bool reads_existing_tags() const { return key_ == "s3:existingobjecttag/"; }
   // True if only named principals or networks can meet it, so that its statement is not public.
   bool restricts_principals() const;
@@ -39,7 +48,7 @@ class PolicyCondition {
   enum class Quantifier : std::uint8_t { none, any_value, all_values };
 
   S3Status add_value(std::string value);
-  bool matches_value(const std::string& value) const;
+  std::optional<bool> match_value(const std::string& value, std::int64_t& step_budget) const;
 
   std::string key_;  // In lower case, without tag_key_.
   std::string tag_key_;

@@ -1,6 +1,7 @@
 #include "gateway/s3/request.h"
 
 #include <algorithm>
+#include <boost/container/small_vector.hpp>
 
 #include "gateway/s3/text.h"
 
@@ -89,6 +90,24 @@ S3Result<S3Request> parse_request(const HttpRequest& http, std::span<const std::
   }
   FHV_TRY(return, parse_query(http.get_query(), request));
   return request;
+}
+
+S3Status check_unambiguous_headers(const S3Request& request) {
+  // These are lists, have no effect, or are read only by the signature.
+  constexpr std::string_view kRepeatableNames[] = {"x-amz-object-attributes", "x-amz-user-agent",
+                                                   "x-amz-content-sha256", "x-amz-date"};
+  boost::container::small_vector<const HttpHeader*, 8> headers;
+  request.visit_headers([&](const HttpHeader& header) {
+    if (header.name.starts_with("x-amz-") && !header.name.starts_with("x-amz-meta-") &&
+        std::ranges::count(kRepeatableNames, header.name) == 0)
+      headers.push_back(&header);
+  });
+  std::ranges::sort(headers, {}, &HttpHeader::name);
+  const auto conflict = std::ranges::adjacent_find(headers, [](const HttpHeader* first, const HttpHeader* second) {
+    return first->name == second->name && first->value != second->value;
+  });
+  if (conflict == headers.end()) return {};
+  return make_s3_error(kInvalidArgument, "The request has different values of {}.", (*conflict)->name);
 }
 
 S3Status validate_object_key(std::string_view key) {

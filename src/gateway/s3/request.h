@@ -23,6 +23,9 @@ struct S3Request {
   // As a trusted proxy states them, or else as the connection has them.
   std::string_view client_host;
   bool is_secure = false;
+  // What the router has made of the request. A policy tests these instead of the headers that they come from.
+  std::string_view payload_hash;
+  bool is_copy = false;
 
   std::optional<std::string_view> find_parameter(std::string_view name) const;
   std::optional<std::string_view> find_header(std::string_view lower_case_name) const;
@@ -43,6 +46,9 @@ struct S3Request {
 // or for a website any Host that is neither an IP address nor one of `domains`.
 S3Result<S3Request> parse_request(const HttpRequest& http, std::span<const std::string> domains,
                                   bool is_website = false);
+
+// Fails if `request` has different values of an x-amz-* header that takes one value, in its headers or its query.
+S3Status check_unambiguous_headers(const S3Request& request);
 
 // An object key is 1 to 1,024 bytes of UTF-8 without NUL.
 S3Status validate_object_key(std::string_view key);

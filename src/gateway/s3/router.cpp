@@ -47,6 +47,12 @@ Bytes report_error(const S3Error& error, const HttpRequest& http, std::string_vi
   return writer.finish();
 }
 
+// Some load balancers forward ADDRESS:PORT, or [ADDRESS]:PORT in IPv6.
+std::string_view remove_port(std::string_view host) {
+  if (host.starts_with('[')) return host.substr(1, host.find(']') - 1);
+  return std::ranges::count(host, ':') == 1 ? host.substr(0, host.find(':')) : host;
+}
+
 // The address of a request that came through trusted proxies is the last one that they did not add for each other.
 void apply_forwarded_headers(S3Request& request, const std::vector<file::ExportRule>& proxies) {
   const auto is_trusted = [&](std::string_view host) {
@@ -58,7 +64,7 @@ void apply_forwarded_headers(S3Request& request, const std::vector<file::ExportR
   for (const auto& [name, value] : request.http->headers) {
     if (name == "x-forwarded-proto") request.is_secure = value.ends_with("https");
     for (std::string_view rest = value; name == "x-forwarded-for" && !rest.empty();)
-      hosts.push_back(trim_spaces(take_token(rest, ',')));
+      hosts.push_back(remove_port(trim_spaces(take_token(rest, ','))));
   }
   for (; !hosts.empty() && is_trusted(request.client_host); hosts.pop_back()) request.client_host = hosts.back();
 }
@@ -89,7 +95,7 @@ Task<S3Status> answer_preflight(Gateway& gateway, HttpExchange& exchange, const 
   co_return S3Status();
 }
 
-Task<S3Status> run_operation(Gateway& gateway, HttpExchange& exchange, const S3Request& request,
+Task<S3Status> run_operation(Gateway& gateway, HttpExchange& exchange, S3Request& request,
                              std::string_view request_id) {
   FHV_TRY_VALUE(co_return, authentication,
                 gateway.authenticator.authenticate_request(request, get_unix_milliseconds() / 1000));
@@ -98,6 +104,8 @@ Task<S3Status> run_operation(Gateway& gateway, HttpExchange& exchange, const S3R
     co_return make_s3_error(kAccessDenied, "The access key is read-only, so it does not permit {}.", route->name);
   }
   FHV_TRY(co_return, check_supported_headers(request));
+  request.payload_hash = authentication.payload_hash;
+  request.is_copy = route->resource == Resource::copy;
   count_request(*route);
   if (route->handler == nullptr)
     co_return co_await receive_form(gateway, exchange, request, authentication, request_id);

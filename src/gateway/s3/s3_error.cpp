@@ -1,16 +1,27 @@
 #include "gateway/s3/s3_error.h"
 
 #include "client/client.h"
+#include "gateway/s3/text.h"
 
 namespace fhv::s3 {
+
+std::string shorten_message(std::string message) {
+  constexpr std::size_t kPartSize = 768;
+  if (message.size() <= 2 * kPartSize) return message;
+  return remove_invalid_utf8(
+      fmt::format("{} ... {}", message.substr(0, kPartSize), message.substr(message.size() - kPartSize)));
+}
+
+std::unexpected<S3Error> make_suspension_error() {
+  return make_s3_error(kAccountProblem, "The owner of the bucket or of the key is suspended.");
+}
 
 std::unexpected<S3Error> translate_error(const Error& error, std::string_view bucket_name, bool is_mutation) {
   if (error.code == ErrorCode::not_found) return translate_outcome(bucket::Outcome::bucket_closed, bucket_name);
   if (is_mutation && is_outcome_unknown(error.code)) {
     return make_s3_error(kInternalError, "The request may or may not have taken effect: {}", error.message);
   }
-  if (is_suspension(error))
-    return make_s3_error(kAccountProblem, "The owner of the bucket or of the key is suspended.");
+  if (is_suspension(error)) return make_suspension_error();
   const ErrorKind kind = error.code == ErrorCode::no_space           ? kInsufficientStorage
                          : error.code == ErrorCode::invalid_argument ? kInvalidArgument
                          : is_retryable(error)                       ? kSlowDown

@@ -86,12 +86,17 @@ template <typename T>
 using S3Result = std::expected<T, S3Error>;
 using S3Status = S3Result<void>;
 
+// Returns the start and the end of a long `message`, which may quote megabytes of a request.
+std::string shorten_message(std::string message);
+
 template <typename... Arguments>
 std::unexpected<S3Error> make_s3_error(ErrorKind kind, fmt::format_string<Arguments...> format,
                                        Arguments&&... arguments) {
-  return std::unexpected(S3Error{kind, fmt::format(format, std::forward<Arguments>(arguments)...), {}});
+  return std::unexpected(
+      S3Error{kind, shorten_message(fmt::format(format, std::forward<Arguments>(arguments)...)), {}});
 }
 
+std::unexpected<S3Error> make_suspension_error();
 // SlowDown is only for a request that never takes effect; a mutation with an unknown outcome is InternalError (R10).
 std::unexpected<S3Error> translate_error(const Error& error, std::string_view bucket_name, bool is_mutation);
 // Precondition: outcome != Outcome::ok.

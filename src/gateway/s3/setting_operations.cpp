@@ -82,6 +82,7 @@ S3Result<Bytes> convert_document(Context& context, std::string_view name, std::s
     if (!tags.empty()) value = format_tag_document(tags);
   } else if (name == kPolicySetting) {
     FHV_TRY_VALUE(return, policy, BucketPolicy::parse(text, get_original_name(context.request.bucket)));
+    FHV_TRY(return, policy.check_applicability());
     context.bucket.edit_access().sets_public_policy = policy.is_public();
     value = Bytes::copy_from(text);
   } else {
@@ -89,6 +90,7 @@ S3Result<Bytes> convert_document(Context& context, std::string_view name, std::s
     rules.day_ms = context.gateway.options.lifecycle_day_ms;
     value = encode(rules);
   }
+  FHV_TRY(return, check_setting(name, value, get_original_name(context.request.bucket)));
   return value;
 }
 

@@ -1,8 +1,10 @@
 #include "gateway/s3/settings.h"
 
 #include "base/codec.h"
+#include "base/log.h"
 #include "gateway/s3/acl.h"
 #include "gateway/s3/configuration_xml.h"
+#include "gateway/s3/text.h"
 
 namespace fhv::s3 {
 namespace {
@@ -37,15 +39,33 @@ S3Status parse_setting(BucketSettings& settings, std::string_view name, const By
   return {};
 }
 
+// An earlier release or an import can have stored such a setting. It then grants nothing, and its owner can replace it.
+// Returns false for a setting without which the bucket's data would be at risk.
+bool replace_unreadable_setting(BucketSettings& settings, std::string_view name) {
+  if (name == kPolicySetting) settings.policy = BucketPolicy::make_full_denial();
+  if (name == kOwnershipSetting) settings.are_acls_disabled = true;
+  if (name == kPublicAccessSetting) settings.public_access_block = {true, true, true, true};
+  return name != bucket::kVersioningSetting && name != bucket::kLifecycleSetting;
+}
+
 }  // namespace
+
+S3Status check_setting(std::string_view name, const Bytes& value, std::string_view bucket) {
+  BucketSettings settings;
+  return value.empty() ? S3Status() : parse_setting(settings, name, value, bucket);
+}
 
 S3Result<BucketSettings> parse_settings(bucket::GetSettings::Reply reply, std::string_view bucket) {
   BucketSettings settings{.epoch = reply.epoch, .are_grants_suspended = reply.are_grants_suspended};
   for (auto& [name, stored_value] : reply.settings) {
     Bytes value = Bytes::copy_from(stored_value.view());  // The reply can be a slice of a larger buffer.
     if (const S3Status parsed = parse_setting(settings, name, value, bucket); !parsed) {
-      return make_s3_error(kInternalError, "This gateway cannot apply the setting '{}' of the bucket '{}': {}", name,
-                           bucket, parsed.error().message);
+      const auto error =
+          make_s3_error(kInternalError, "This gateway cannot apply the setting '{}' of the bucket '{}': {}", name,
+                        bucket, parsed.error().message);
+      if (!replace_unreadable_setting(settings, name)) return error;
+      log_message(LogLevel::warning, "{}", error.error().message);
+      value = Bytes::copy_from(remove_invalid_utf8(value.view()));
     }
     settings.documents[name] = name == bucket::kLifecycleSetting ? settings.lifecycle.document : std::move(value);
   }

@@ -45,6 +45,8 @@ struct BucketSettings {
   bucket::LifecycleRules lifecycle;
 };
 
+// Fails unless parse_settings can apply `value`, the stored form of the setting `name`.
+S3Status check_setting(std::string_view name, const Bytes& value, std::string_view bucket);
 S3Result<BucketSettings> parse_settings(bucket::GetSettings::Reply reply, std::string_view bucket);
 
 // Each also sets `document`, unless it is null, to the form in which the setting is stored and returned.

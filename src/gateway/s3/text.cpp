@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <array>
+#include <boost/locale/encoding_utf.hpp>
 #include <boost/locale/utf.hpp>
 #include <charconv>
 #include <chrono>
@@ -84,12 +85,21 @@ bool is_valid_utf8(std::string_view text) {
   return true;
 }
 
+std::string remove_invalid_utf8(std::string_view text) {
+  return boost::locale::conv::utf_to_utf<char>(text.begin(), text.end());
+}
+
 std::size_t count_characters(std::string_view utf8_text) {
   return utf8_text.size() - std::ranges::count_if(utf8_text, is_continuation_byte);
 }
 
-// Only the latest '*' needs to be extended, so the cost is at most the product of the two sizes.
 bool matches_wildcards(std::string_view pattern, std::string_view utf8_text) {
+  std::int64_t step_budget = INT64_MAX;
+  return matches_wildcards(pattern, utf8_text, step_budget);
+}
+
+// Only the latest '*' needs to be extended, so the cost is at most the product of the two sizes.
+bool matches_wildcards(std::string_view pattern, std::string_view utf8_text, std::int64_t& step_budget) {
   const auto remove_character = [](std::string_view& text) {
     do {
       text.remove_prefix(1);
@@ -98,6 +108,7 @@ bool matches_wildcards(std::string_view pattern, std::string_view utf8_text) {
   std::optional<std::pair<std::string_view, std::string_view>> after_star;
   while (!utf8_text.empty()) {
     if (pattern == "*") return true;
+    if (after_star && --step_budget < 0) return false;
     if (pattern.starts_with('*')) {
       pattern.remove_prefix(1);
       after_star = {pattern, utf8_text};

@@ -18,9 +18,13 @@ std::string convert_to_lower_case(std::string_view text);
 // Returns the text before the first `separator`, and removes it and the separator from `text`.
 std::string_view take_token(std::string_view& text, char separator);
 bool is_valid_utf8(std::string_view text);
+std::string remove_invalid_utf8(std::string_view text);
 std::size_t count_characters(std::string_view utf8_text);
 // In `pattern`, '*' stands for any characters and '?' for one.
 bool matches_wildcards(std::string_view pattern, std::string_view utf8_text);
+// The same, for a pattern and a text whose sizes have a large product. It subtracts each step after the first '*' from
+// `step_budget`. Once that is negative, the result is meaningless.
+bool matches_wildcards(std::string_view pattern, std::string_view utf8_text, std::int64_t& step_budget);
 
 std::optional<std::uint64_t> parse_unsigned(std::string_view text, int base = 10);
 

@@ -57,7 +57,9 @@ class Site {
     co_return S3Status();
   }
 
+  // Precondition: the rules are current. Their read has also fetched the bucket's properties.
   Task<S3Status> send_redirect(HttpResponse response) {
+    if (rules_bucket_.get_volume()->get_configuration().properties.is_suspended) co_return make_suspension_error();
     add_cors_headers(rules_bucket_.get_settings().cors_rules, *request_.http, response.headers);
     std::ignore = co_await exchange_.send_response(response);
     co_return S3Status();

@@ -11,7 +11,8 @@ using std::string_view_literals::operator""sv;
 
 constexpr std::size_t kMaxTagCount = 200'000;  // Bounds the parser's memory; 10,000 parts need at most 80,000.
 
-// pugixml ends a string at a NUL, which would turn the key "a&#0;b" into "a", and wraps out-of-range references.
+// pugixml ends a string at a NUL, which would turn the key "a&#0;b" into "a", wraps out-of-range references, and
+// turns a reference to a surrogate into invalid UTF-8.
 bool has_invalid_character(std::string_view text) {
   if (text.contains('\0')) return true;
   for (std::size_t start = text.find("&#"); start != std::string_view::npos; start = text.find("&#", start + 2)) {
@@ -19,7 +20,7 @@ bool has_invalid_character(std::string_view text) {
     std::string_view digits = text.substr(start + (is_hex ? 3 : 2));
     digits = digits.substr(0, digits.find_first_not_of("0123456789abcdefABCDEF"));
     const std::uint64_t code_point = parse_unsigned(digits, is_hex ? 16 : 10).value_or(0);
-    if (code_point == 0 || code_point > 0x10ffff) return true;
+    if (code_point == 0 || code_point > 0x10ffff || (code_point >= 0xd800 && code_point <= 0xdfff)) return true;
   }
   return false;
 }

@@ -5,6 +5,7 @@
 #include <gtest/gtest.h>
 
 #include "gateway/s3/lifecycle_document.h"
+#include "gateway/s3/settings.h"
 #include "support/manual_scheduler.h"
 
 namespace fhv::s3 {
@@ -69,14 +70,105 @@ TEST(BucketPolicy, EvaluatesConditions) {
   const AccessKey key;
   const bucket::Attributes written{.tags = {{"a", "1"}, {"b", "2"}}};
   const RequestFacts facts{request, key, written, nullptr};
+  std::int64_t step_budget = kPolicyStepBudget;
   for (const auto& [condition, is_met, is_public] : test_cases) {
     SCOPED_TRACE(condition);
     const BucketPolicy policy = parse_condition(condition).value();
-    EXPECT_EQ(policy.evaluate("GetObject", "püb/a", facts) == BucketPolicy::Effect::allow, is_met);
-    EXPECT_EQ(policy.evaluate("GetObject", "puub/a", facts), BucketPolicy::Effect::none);
-    EXPECT_EQ(policy.evaluate("PutObject", "pub/a", facts), BucketPolicy::Effect::none);
+    EXPECT_EQ(policy.evaluate("GetObject", "püb/a", facts, step_budget) == BucketPolicy::Effect::allow, is_met);
+    EXPECT_EQ(policy.evaluate("GetObject", "puub/a", facts, step_budget), BucketPolicy::Effect::none);
+    EXPECT_EQ(policy.evaluate("PutObject", "pub/a", facts, step_budget), BucketPolicy::Effect::none);
     EXPECT_EQ(policy.is_public(), is_public);
   }
+}
+
+TEST(BucketPolicy, NewStatementMustApplyToItsActions) {
+  struct TestCase {
+    const char* effect;
+    const char* actions;
+    const char* key;
+    bool is_accepted;
+    const char* resource = "*";
+  };
+  const TestCase test_cases[] = {
+      {"Deny", R"("s3:GetObject")", "s3:ExistingObjectTag/a", true},
+      {"Deny", R"("s3:Get*")", "s3:ExistingObjectTag/a", true},
+      {"Deny", R"(["s3:GetObject", "s3:DeleteObject"])", "s3:ExistingObjectTag/a", false},
+      {"Deny", R"("s3:*")", "s3:ExistingObjectTag/a", false},
+      {"Allow", R"("s3:*")", "s3:ExistingObjectTag/a", true},
+      {"Allow", R"("s3:DeleteObject")", "s3:ExistingObjectTag/a", false},
+      {"Deny", R"("s3:*")", "s3:x-amz-acl", true},
+      {"Allow", R"(["s3:ListBucket", "s3:GetBucketLocation"])", "s3:prefix", true},
+      {"Deny", R"("s3:GetObject")", "s3:prefix", false},
+      {"Deny", R"("s3:DeleteObject")", "aws:Referer", true, "arn:aws:s3:::b/*"},
+      {"Deny", R"("s3:DeleteObject")", "aws:Referer", false, "arn:aws:s3:::b"},
+      {"Deny", R"("s3:DeleteBucket")", "aws:Referer", false, "arn:aws:s3:::b/*"},
+  };
+  const ManualScheduler scheduler;
+  for (const auto& [effect, actions, key, is_accepted, resource] : test_cases) {
+    const std::string statement = fmt::format(
+        R"("Effect": "{}", "Principal": "*", "Action": {}, "Resource": "{}", "Condition": {{"StringEquals": {{"{}": "a"}}}})",
+        effect, actions, resource, key);
+    EXPECT_EQ(parse_statement(statement).value().check_applicability().has_value(), is_accepted) << statement;
+  }
+}
+
+class PolicyBudget : public testing::Test {
+ protected:
+  // Returns the number of 2,000 evaluations, as a batch of deletions makes, that allow the request.
+  int count_allowed(const std::string& resources, const std::string& condition, const std::string& object_key) {
+    const BucketPolicy policy =
+        parse_statement(
+            fmt::format(R"("Effect": "Allow", "Principal": "*", "Action": "*", "Resource": [{}], "Condition": {{{}}})",
+                        resources, condition))
+            .value();
+    const HttpRequest http{.headers = {{"referer", std::string(2048, 'a')}}};
+    int allowed_count = 0;
+    for (int index = 0; index < 2000; ++index) {
+      const S3Request request{.http = &http};
+      const auto effect = policy.evaluate("DeleteObject", object_key, {request, key_, written_, nullptr}, step_budget_);
+      allowed_count += effect == BucketPolicy::Effect::allow ? 1 : 0;
+    }
+    return allowed_count;
+  }
+
+  const ManualScheduler scheduler_;
+  const AccessKey key_;
+  const bucket::Attributes written_;
+  std::int64_t step_budget_ = kPolicyStepBudget;
+};
+
+TEST_F(PolicyBudget, EndsTheEvaluationsOfACostlyPattern) {
+  const std::string condition = fmt::format(R"("StringNotLike": {{"aws:Referer": "*{}b"}})", std::string(1000, 'a'));
+  EXPECT_LT(count_allowed(R"("*")", condition, "key"), 40);
+  EXPECT_GT(step_budget_, -10'000);
+}
+
+TEST_F(PolicyBudget, SufficesForAFullPolicyOfPrefixesAndSuffixes) {
+  std::string resources;
+  for (int index = 0; index < 500; ++index) resources += fmt::format(R"("arn:aws:s3:::b/users/{}/*", )", index);
+  for (int index = 0; index < 50; ++index) resources += fmt::format(R"("arn:aws:s3:::b/*.x{}", )", index);
+  EXPECT_EQ(count_allowed(resources + R"("arn:aws:s3:::b/*.jpg")", "", "users/" + std::string(200, 'k') + ".jpg"),
+            2000);
+}
+
+TEST(BucketSettings, UnreadableSettingGrantsNothingAndLeavesTheBucketUsable) {
+  const ManualScheduler scheduler;
+  const auto parse_stored = [](std::string_view name, std::string_view text) {
+    return parse_settings({.settings = {{std::string(name), Bytes::copy_from(text)}}}, "b").value();
+  };
+  const BucketSettings settings =
+      parse_stored(kCorsSetting,
+                   "<CORSConfiguration><CORSRule><ID>\xed\xa0\xbd</ID><AllowedOrigin>*</AllowedOrigin>"
+                   "<AllowedMethod>GET</AllowedMethod></CORSRule></CORSConfiguration>");
+  EXPECT_TRUE(settings.cors_rules.empty());
+  EXPECT_TRUE(parse_cors_rules(settings.documents.at("cors").view()));
+  EXPECT_TRUE(parse_stored(kPublicAccessSetting, "<").public_access_block.restricts_policy);
+  const HttpRequest http;
+  const S3Request request{.http = &http};
+  std::int64_t step_budget = kPolicyStepBudget;
+  EXPECT_EQ(
+      parse_stored(kPolicySetting, "{").policy->evaluate("GetObject", "a", {request, {}, {}, nullptr}, step_budget),
+      BucketPolicy::Effect::deny);
 }
 
 TEST(LifecycleDocument, RefusesAFilterThatWouldSelectEverything) {
