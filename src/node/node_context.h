@@ -15,6 +15,7 @@
 #include "node/registry/registrar.h"
 #include "node/roles/position_signer.h"
 #include "replication/fair_share.h"
+#include "replication/peer_link.h"
 #include "replication/transfer/engine.h"
 #include "replication/write_queue.h"
 
@@ -44,6 +45,7 @@ struct NodeContext {
   std::uint64_t failover_count = 0;
   std::size_t mirror_count = 0;  // Of the instances of MirrorCredit.
   NeighbourTracker neighbours;
+  PeerLinks links{transport};
   WriteQueue write_queue;  // For the mutations that other nodes send.
   bool may_lack_records = true;
   Signal intent_changed;

@@ -15,6 +15,8 @@ constexpr std::size_t kBatchBytes = kMiB;
 constexpr Duration kMirrorSlowInterval = 400ms;
 // Ends a generation whose connection makes no progress although the mirror answers probes.
 constexpr Duration kMirrorStallLimit = 30s;
+// A request shows no progress until all of it has arrived, so that limit grows by its time at this rate.
+constexpr std::size_t kMinBytesPerSecond = 64 * kKiB;
 constexpr std::uint64_t kMaxResumptionCount = 8;  // Without an acknowledgement in between.
 constexpr Duration kMinResendDelay = 5ms, kMaxResendDelay = 1s;
 // An idle mirror learns the last commit after this delay, and can then release its tail's memory.
@@ -29,14 +31,13 @@ constexpr Duration kEmptyBacklogTimeout = 200ms;
 constexpr std::size_t kBusyReadCount = 8;
 constexpr Duration kBusyConfirmationInterval = 70us;
 constexpr CallOptions kConfirmOptions{Channel::control, Duration::max()};
-constexpr CallOptions kReplicateOptions{Channel::data, Duration::max()};
 
 }  // namespace
 
-OwnerPipeline::OwnerPipeline(Store& store, Transport& transport, NeighbourTracker& neighbours,
-                             Configuration configuration, Duration tombstone_retention, OwnerPipelineEvents events)
+OwnerPipeline::OwnerPipeline(Store& store, PeerLinks& links, NeighbourTracker& neighbours, Configuration configuration,
+                             Duration tombstone_retention, OwnerPipelineEvents events)
     : store_(store),
-      transport_(transport),
+      links_(links),
       neighbours_(neighbours),
       configuration_(std::move(configuration)),
       events_(std::move(events)),
@@ -60,8 +61,7 @@ void OwnerPipeline::start_stream() {
   if (!is_active_) {
     const StartGenerationRequest request{configuration_.mirror.id, configuration_, make_stream_start(get_copy()),
                                          clock_.get_time_ms(), CreditRequest()};
-    const auto reply = transport_.start_request(configuration_.mirror.name, request, kReplicateOptions);
-    scope_.spawn(track_replication(reply, committed_, !follows_handoff(configuration_)));
+    scope_.spawn(track_replication(mirror_link_.start_request(request), committed_, !follows_handoff(configuration_)));
     if (get_copy().tail.empty()) return;
   }
   send_mutations();
@@ -85,6 +85,7 @@ Duration OwnerPipeline::MirrorChannel::draw_resend_delay() const {
 
 void OwnerPipeline::stop() {
   is_stopped_ = true;
+  mirror_link_.release_bytes(std::exchange(unsent_bytes_, 0));
   for (const auto& [sequence, waiter] : commit_waiters_) waiter.set_value(false);
   commit_waiters_.clear();
   for (const Future<bool>& confirmation : confirmations_) confirmation.set_value(false);
@@ -103,8 +104,9 @@ Task<bool> OwnerPipeline::wait_until_drained() {
 
 void OwnerPipeline::start_seed_stream(const Member& destination, MoveId move, bool extends_stall_limit) {
   const Target target{configuration_.volume, destination.id, configuration_.generation};
-  seed_stream_ = std::make_unique<SeedStream>(transport_, target, destination, move, make_stream_start(get_copy()),
-                                              progress_, seed_stream_.get(), extends_stall_limit);
+  seed_stream_ =
+      std::make_unique<SeedStream>(links_.get_link(destination.name), target, destination.boot, move,
+                                   make_stream_start(get_copy()), progress_, seed_stream_.get(), extends_stall_limit);
   progress_.notify_all();
 }
 
@@ -215,7 +217,8 @@ void OwnerPipeline::send_mutations() {
   while (!is_stopped_ && !is_stream_interrupted_) {
     const CopyState& copy = get_copy();
     ReplicateRequest request{get_mirror_target(), committed_, copy.tombstone_horizon};
-    for (std::size_t byte_count = 0; sent_ < copy.get_last_sequence() && byte_count < kBatchBytes; ++sent_) {
+    std::size_t byte_count = 0;
+    for (; sent_ < copy.get_last_sequence() && byte_count < kBatchBytes; ++sent_) {
       byte_count += get_payload_size(request.mutations.emplace_back(copy.tail[sent_ - copy.applied]).operations);
     }
     announced_commit_ = committed_;
@@ -223,10 +226,10 @@ void OwnerPipeline::send_mutations() {
     request.volume_time_ms = clock_.get_time_ms();
     request.awaits_confirmation = !request.mutations.empty() && must_confirm_commits();
     request.credit = sent_ == copy.get_last_sequence() ? credit_.make_request(awaited_credit_bytes_) : CreditRequest();
-    const auto reply = transport_.start_request(configuration_.mirror.name, request, kReplicateOptions);
+    const auto reply = mirror_link_.start_request(request, byte_count);
     scope_.spawn(track_replication(reply, request.mutations.empty() ? committed_ : sent_,
                                    !request.mutations.empty() || !is_active_, request.awaits_confirmation));
-    if (sent_ == get_copy().get_last_sequence()) return;
+    if (sent_ == get_copy().get_last_sequence()) return mirror_link_.release_bytes(std::exchange(unsent_bytes_, 0));
   }
 }
 
@@ -272,7 +275,7 @@ Task<> OwnerPipeline::track_replication(Future<Result<Bytes>> reply, Sequence th
 
 Task<bool> OwnerPipeline::wait_for_acknowledgement(Future<Result<Bytes>> reply) {
   const std::uint64_t epoch = stream_epoch_;
-  co_await wait_for_mirror(stream_channel_, reply);
+  co_await wait_for_mirror(stream_channel_, reply, mirror_link_.get_sent_position());
   if (epoch != stream_epoch_) co_return false;
   if (check_mirror_reply(stream_channel_, reply)) {
     acknowledged_epoch_ = epoch;
@@ -283,16 +286,47 @@ Task<bool> OwnerPipeline::wait_for_acknowledgement(Future<Result<Bytes>> reply) 
   co_return false;
 }
 
-Task<> OwnerPipeline::wait_for_mirror(MirrorChannel& channel, Future<Result<Bytes>> reply) {
+// One request of the volume is in the link's queue, and the others wait for it.
+Task<bool> OwnerPipeline::wait_for_link(std::size_t byte_count) {
+  if (queued_count_ > 0) {
+    co_await progress_.wait();
+    co_return false;
+  }
+  const PeerLink::QueueEntry entry(mirror_link_, byte_count, progress_);
+  const ScopedAmount queued(queued_count_, 1, progress_);
+  for (Instant check_time = get_time() + kMirrorSlowInterval; is_serving() && !entry.is_admitted();) {
+    co_await progress_.wait_until(check_time);
+    if (get_time() < check_time || !is_serving()) continue;
+    check_time = get_time() + kMirrorSlowInterval;
+    mirror_link_.probe_if_silent();
+    // Only a request of the stream can time out, and the window may hold none but those of ended generations.
+    if (stream_channel_.silent_duration == 0s &&
+        get_time() > mirror_link_.get_last_delivery_time() + kMirrorStallLimit / 2)
+      schedule_flush();
+    events_.on_mirror_suspected();
+  }
+  co_return true;
+}
+
+Task<> OwnerPipeline::wait_for_mirror(MirrorChannel& channel, Future<Result<Bytes>> reply,
+                                      std::optional<PeerLink::Position> position) {
   if (channel.silent_duration == 0s) channel.update_time = get_time();
   while (!is_stopped_) {
+    const bool is_in_transit = position && mirror_link_.is_in_transit(*position);
     const bool is_ready = co_await reply.wait_for(kMirrorSlowInterval);
     if (is_stopped_ || (is_ready && reply.get_value())) break;
     const Instant now = get_time();
     channel.silent_duration += std::min(now - std::exchange(channel.update_time, now), kMirrorSlowInterval);
-    if (channel.silent_duration >= kMirrorStallLimit) {
-      transport_.disconnect(configuration_.mirror.name);
-      events_.on_failure(make_error(ErrorCode::timeout, "no reply for {} s", kMirrorStallLimit / 1s).error());
+    Duration stall_limit = kMirrorStallLimit;
+    if (is_in_transit && !is_ready) {
+      mirror_link_.probe_if_silent();
+      channel.silent_duration = std::min(channel.silent_duration, now - mirror_link_.get_last_delivery_time());
+      stall_limit += 1s * (mirror_link_.get_largest_request_size() / kMinBytesPerSecond);
+    }
+    if (channel.silent_duration >= stall_limit) {
+      // A connection that has delivered the request still serves the other volumes.
+      if (is_in_transit || !position) transport_.disconnect(configuration_.mirror.name);
+      events_.on_failure(make_error(ErrorCode::timeout, "no reply for {} s", stall_limit / 1s).error());
     } else if (!is_ready) {
       events_.on_mirror_suspected();
     }

@@ -40,7 +40,7 @@ struct OwnerPipelineEvents {
 // The owner's read and write path for one generation (R7 to R11). Precondition: the local copy has no gaps.
 class OwnerPipeline {
  public:
-  OwnerPipeline(Store& store, Transport& transport, NeighbourTracker& neighbours, Configuration configuration,
+  OwnerPipeline(Store& store, PeerLinks& links, NeighbourTracker& neighbours, Configuration configuration,
                 Duration tombstone_retention, OwnerPipelineEvents events);
 
   // Starts the generation on the mirror and sends it the unapplied tail (R12).
@@ -56,7 +56,7 @@ class OwnerPipeline {
   bool is_active() const { return is_active_ && !is_stopped_; }
   bool is_serving() const { return is_active() && !is_paused_; }
   // True if a mutation or a read waits for the mirror.
-  bool has_waiting_request() const { return !commit_waiters_.empty() || !confirmations_.empty(); }
+  bool has_waiting_request() const { return !commit_waiters_.empty() || !confirmations_.empty() || queued_count_ > 0; }
   bool is_mirror_complete() const { return is_mirror_complete_; }
   void mark_mirror_complete() { is_mirror_complete_ = true; }
   // Reports what the witness has just said of its space.
@@ -117,7 +117,8 @@ class OwnerPipeline {
   // The recent outcomes of the requests on one channel to the mirror.
   struct MirrorChannel {
     Instant last_reply_time;
-    // For how long requests have been unanswered since that reply. It omits the time in which this node did not run.
+    // For how long requests have been unanswered since that reply. It omits the time in which this node did not run,
+    // or in which the mirror's link delivered the requests ahead of them.
     Duration silent_duration{};
     Instant update_time;  // Of silent_duration.
     Duration draw_resend_delay() const;
@@ -137,6 +138,8 @@ class OwnerPipeline {
   Result<std::uint64_t> measure_credit(const std::vector<Operation>& operations);
   // Yields once the mirror has granted `byte_count`, or has reported less space.
   Task<> wait_for_credit(std::uint64_t byte_count);
+  // Yields true if the window of the mirror's link has admitted a mutation of `byte_count`.
+  Task<bool> wait_for_link(std::size_t byte_count);
   // Charges the time since `start_time` to the volume's share of a pass of the event loop.
   void charge_loop_time(Instant start_time);
   Task<> renew_time_slice();
@@ -178,8 +181,9 @@ class OwnerPipeline {
                            bool awaits_confirmation = false);
   // For a request of the stream. Yields false if the pipeline has stopped, or the request has been resent.
   Task<bool> wait_for_acknowledgement(Future<Result<Bytes>> reply);
-  // Yields once `reply` is ready or the pipeline has stopped.
-  Task<> wait_for_mirror(MirrorChannel& channel, Future<Result<Bytes>> reply);
+  // Yields once `reply` is ready or the pipeline has stopped. `position` is that of a request on the mirror's link.
+  Task<> wait_for_mirror(MirrorChannel& channel, Future<Result<Bytes>> reply,
+                         std::optional<PeerLink::Position> position = {});
   // Returns true if the mirror has granted the request, and otherwise reports the event. Call it after wait_for_mirror.
   bool check_mirror_reply(MirrorChannel& channel, const Future<Result<Bytes>>& reply);
   Task<> wait_for_stepped_reads();
@@ -192,9 +196,11 @@ class OwnerPipeline {
   }
 
   Store& store_;
-  Transport& transport_;
+  PeerLinks& links_;
+  Transport& transport_ = links_.get_transport();
   NeighbourTracker& neighbours_;
   const Configuration configuration_;
+  PeerLink& mirror_link_ = links_.get_link(configuration_.mirror.name);
   OwnerPipelineEvents events_;
   bool is_active_ = false;
   bool is_paused_ = false;
@@ -223,6 +229,8 @@ class OwnerPipeline {
   Sequence announced_commit_ = 0;
   Sequence logged_sequence_ = 0;  // The last in both logs that has awaited a confirmation.
   std::size_t uncommitted_bytes_ = 0;
+  std::size_t unsent_bytes_ = 0;  // Reserved on the mirror's link.
+  std::size_t queued_count_ = 0;  // Of the requests in that link's queue: 0 or 1.
   std::size_t reading_bytes_ = 0;
   std::size_t reading_count_ = 0;
   std::size_t delayed_commit_count_ = 0;  // Of those that wait for a stepped read.

@@ -45,16 +45,19 @@ Task<Result<IoReply>> OwnerPipeline::execute(IoRequest request) {
   if (priority == Priority::tenant && !request.is_background) neighbours_.record_foreground_request();
   CachedReads index_reads(store_);
   const Instant arrival_time = get_time();
-  for (bool needs_space = is_mutation;;) {
+  const bool uses_window = is_mutation && priority < Priority::control;
+  for (bool needs_space = is_mutation, needs_link = uses_window;;) {
     FHV_TRY(co_return, check_admission(request));
     const bool may_wait = priority != Priority::cut;
     Instant start = priority == Priority::tenant ? get_next_start() : Instant::min();
     if (is_mutation) start = std::max(start, cut_hold_.find_deadline().value_or(start));
     if (may_wait && start != Instant::min() && start > get_time()) {
+      needs_link = uses_window;
       co_await progress_.wait_until(start);
     } else if (may_wait && (must_wait(is_mutation, priority) ||
                             (is_mutation && priority != Priority::control && may_overfill_mirror(write.byte_count)) ||
                             (!request.data.empty() && get_copy().extent_bytes + uncommitted_bytes_ >= extent_limit_))) {
+      needs_link = uses_window;
       co_await progress_.wait();
     } else if (const auto stepped_read = store_.find_stepped_read(configuration_.volume);
                stepped_read && may_wait && !is_mutation && priority == Priority::tenant) {
@@ -64,6 +67,8 @@ Task<Result<IoReply>> OwnerPipeline::execute(IoRequest request) {
     } else if (may_wait && is_mutation && is_mirror_usage_outdated(arrival_time, write.byte_count)) {
       schedule_flush();
       co_await progress_.wait();
+    } else if (needs_link && !mirror_link_.can_send()) {
+      needs_link = !co_await wait_for_link(write.byte_count);
     } else if (may_wait && std::exchange(needs_space, false) && !write_queue_.try_admit(store_, write)) {
       co_await write_queue_.wait_for_admission(store_, write, [this] { return !is_serving(); });
     } else if (!is_mutation) {
@@ -283,6 +288,8 @@ void OwnerPipeline::append_mutation(Mutation mutation) {
   const std::size_t payload_bytes = get_payload_size(mutation.operations);
   uncommitted_bytes_ += payload_bytes;
   written_bytes_ += payload_bytes;
+  unsent_bytes_ += payload_bytes;
+  mirror_link_.reserve_bytes(payload_bytes);
   mutation.changes_snapshots = std::ranges::any_of(mutation.operations, is_snapshot_set_operation);
   pending_keys_.add_mutation(mutation);
   store_.append(configuration_.volume, std::move(mutation));

@@ -178,6 +178,13 @@ def test_s2_saturated_drain(run_scenario, arguments, count):
     assert report["sent_bytes_per_moved_byte"] < 1.5
 
 
+@pytest.mark.parametrize("arguments", [
+    pytest.param("--nodes 8 --racks 4 --moves 6 --tenants 2 --link-rate 5mbit --busy-disks-per-node 2", id="small"),
+    pytest.param("--busy-disks-per-node 1", id="large", marks=pytest.mark.large)])
+def test_s2_on_links_that_tenants_keep_full(run_scenario, arguments):
+    assert run_scenario(f"s2 {arguments}")["busy_written_bytes"] > 0
+
+
 @choose_sizes("--nodes 8 --racks 4 --moves 24 --volumes 50 --tenants 3", 24, 500)
 def test_s3_lost_orchestrator(run_scenario, arguments, count):
     assert run_scenario(f"s3 {arguments}")["moves_in_flight"] > count // 2

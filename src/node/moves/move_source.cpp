@@ -240,12 +240,16 @@ Task<> MoveSource::open_vote_channels() {
 
 Task<Result<EmptyReply>> MoveSource::prepare_destination() {
   SeedStream& stream = *pipeline_.get_seed_stream();
+  const Duration delivery_duration = stream.get_link().get_delivery_duration();
   const Duration wait_limit = kClientWaitLimit * (1 << get_move()->failed_handoff_count) +
-                              kAllowedReplyTimeCount * stream.get_last_reply_time();
+                              kAllowedReplyTimeCount * std::max(stream.get_last_reply_time(), delivery_duration);
+  const Duration timeout = kPrepareTimeout + kAllowedReplyTimeCount * delivery_duration;
+  const Instant deadline = get_time() + timeout;
   TaskScope scope;
   const Future<Result<EmptyReply>> prepared =
-      start_task(scope, stream.prepare_destination(volume_.get_copy().get_last_sequence(), kPrepareTimeout));
+      start_task(scope, stream.prepare_destination(volume_.get_copy().get_last_sequence()));
   while (!co_await prepared.wait_for(kClientCheckInterval)) {
+    if (get_time() >= deadline) co_return make_error(ErrorCode::timeout, "no reply within {} ms", timeout / 1ms);
     if (const std::optional<Instant> start = machine_.get_client_wait_start();
         start && get_time() >= *start + wait_limit) {
       machine_.record_failed_handoff();

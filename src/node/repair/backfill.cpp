@@ -23,8 +23,9 @@ bool needs_reverse_merge(const Volume& volume, const ExchangeReply& holder) {
 
 TransferJob make_job(const Volume& volume) {
   const Configuration& configuration = volume.get_configuration();
-  TransferJob job{
-      .volume = configuration.volume, .generation = configuration.generation, .is_repair = true, .is_backfill = true};
+  TransferJob job{.volume = configuration.volume,
+                  .generation = configuration.generation,
+                  .transfer_class = TransferClass::backfill};
   job.sources.push_back({.member = volume.get_other_copy()});
   for (const Member& source : configuration.backfill_sources) {
     if (!volume.get_node().is_banned(source.id))

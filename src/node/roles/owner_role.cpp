@@ -20,9 +20,8 @@ constexpr int kMaxFailedStartCount = 10;  // They are about a second apart.
 OwnerRole::OwnerRole(Volume& volume)
     : volume_(volume),
       node_(volume.get_node()),
-      pipeline_(std::make_shared<OwnerPipeline>(node_.store, node_.transport, node_.neighbours,
-                                                volume.get_configuration(), node_.options.tombstone_retention,
-                                                make_pipeline_events())),
+      pipeline_(std::make_shared<OwnerPipeline>(node_.store, node_.links, node_.neighbours, volume.get_configuration(),
+                                                node_.options.tombstone_retention, make_pipeline_events())),
       changer_(volume, *pipeline_),
       moves_(volume, *pipeline_, changer_),
       verbs_(volume, *pipeline_, changer_, moves_) {}

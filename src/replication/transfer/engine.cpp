@@ -95,7 +95,7 @@ Task<bool> TransferEngine::merge_gap_tombstones(TransferJob& job) {
 
 bool TransferEngine::is_backfilling(VolumeId volume) const {
   return std::ranges::any_of(jobs_, [&](const TransferJob* job) {
-    return job->volume == volume && job->is_repair && get_time() < job->last_progress + kMaxBackfillPause;
+    return job->volume == volume && job->is_repair() && get_time() < job->last_progress + kMaxBackfillPause;
   });
 }
 
@@ -118,7 +118,7 @@ WindowState TransferEngine::get_window_state() const {
     if (job->is_paused) continue;
     state.rate = receiver_.get_rate();
     state.remaining_bytes += job->remaining_bytes;
-    state.has_repair |= job->is_repair;
+    state.has_repair |= job->is_repair();
   }
   return state;
 }
@@ -141,7 +141,7 @@ double TransferEngine::compute_weight(const TransferJob& job) const {
   }
   const double own_bytes = static_cast<double>(job.remaining_bytes) + queued_bytes / std::max(running_count, 1.0);
   // Every write is forwarded until a job has caught up.
-  return own_bytes / total_bytes + kMinimumWeightShare + job.is_catching_up + kRepairWeight * job.is_repair;
+  return own_bytes / total_bytes + kMinimumWeightShare + job.is_catching_up + kRepairWeight * job.is_repair();
 }
 
 }  // namespace fhv

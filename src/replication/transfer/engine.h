@@ -32,13 +32,21 @@ struct JobSource {
   bool is_snapshot = false;  // Its snapshot at the gap's end does.
 };
 
+// The order of all copying on a node, from the least to the most urgent.
+enum class TransferClass : std::uint8_t {
+  balance,   // A move off a node that stays in service, or the return of a volume that has two complete copies.
+  drain,     // Any other planned move, and a clone.
+  repair,    // A move or a return that gives a volume its second complete copy.
+  backfill,  // The repair of a mirror's own copy.
+  merge,     // The same for an owner, which serves nothing until then.
+};
+
 // One volume's transfer. Its owner may change the limits and read the progress while it runs.
 struct TransferJob {
   VolumeId volume;
   Generation generation = 0;
   std::vector<JobSource> sources;  // In order of preference.
-  bool is_repair = false;
-  bool is_backfill = false;       // The repair of a member's own copy.
+  TransferClass transfer_class = TransferClass::drain;
   bool is_catching_up = false;    // Only what was written during the first pass remains.
   std::uint64_t total_bytes = 0;  // If 0, the first source supplies it.
   bool is_paused = false;
@@ -52,6 +60,8 @@ struct TransferJob {
   std::uint64_t remaining_bytes = 0;
   Instant last_progress;
   Sequence tombstones_through = 0;  // The gaps up to this sequence have received their tombstones ahead of the cursor.
+
+  bool is_repair() const { return transfer_class >= TransferClass::repair; }
 };
 
 // Schedules all bulk transfers into and out of one node.

@@ -72,7 +72,7 @@ std::vector<AddressRange> list_unrecovered_ranges(const std::vector<Change>& cha
   return ranges;
 }
 
-IoClass get_io_class(const TransferJob& job) { return job.is_repair ? IoClass::repair : IoClass::drain; }
+IoClass get_io_class(const TransferJob& job) { return job.is_repair() ? IoClass::repair : IoClass::drain; }
 
 Target get_target(const TransferJob& job, const JobSource& source) {
   return source.origin.value_or(Target{job.volume, source.member.id, job.generation});
@@ -280,7 +280,7 @@ Task<Status> GapFill::pull_chunk(Worker& worker, std::shared_ptr<Chunk> chunk) {
                                      .may_stage = true,
                                      .accepts_lost_extents = !worker.source.origin,
                                      .accepts_packed_changes = true,
-                                     .is_repair = job_.is_repair,
+                                     .is_repair = job_.is_repair(),
                                      .accepts_partial_key = true,
                                      .accepts_streamed_changes = chunk->may_stream};
     Result<PullChangesReply> reply = co_await engine_.transport_.call(source.name, request, kPullOptions);

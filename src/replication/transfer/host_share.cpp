@@ -8,6 +8,8 @@ namespace {
 constexpr Duration kPollInterval = 100ms;
 // Tenants go first until they receive this many times as much as the transfers.
 constexpr std::uint64_t kStarvationRatio = 4;
+// A request counts once all of it has arrived, which on a slow link takes many polls.
+constexpr std::uint64_t kAveragedPollCount = 32;
 constexpr std::uint64_t kLightLoadDivisor = 128;
 
 std::vector<std::string> list_siblings(const std::vector<NodeEntry>& nodes, const std::string& node_name) {
@@ -39,6 +41,7 @@ Task<> run_host_share(Transport& transport, std::string node_name, std::function
                       ShareObserver set_share) {
   const std::vector<std::string> sibling_names = list_siblings(transport.list_nodes(), node_name);
   std::uint64_t previous_foreground_bytes = UINT64_MAX;
+  std::uint64_t recent_tenant_bytes = 0;  // A moving sum.
   for (std::size_t previous_count = 0;;) {
     const Instant start = get_time();
     std::vector<Task<Result<WindowState>>> polls;
@@ -58,9 +61,12 @@ Task<> run_host_share(Transport& transport, std::string node_name, std::function
     const std::uint64_t bulk_bytes = (siblings.rate + states.front().rate) / (1s / kPollInterval);
     const bool is_comparable = std::exchange(previous_count, states.size()) == states.size();
     const std::uint64_t tenant_bytes = foreground_bytes - std::min(foreground_bytes, previous_foreground_bytes);
+    if (is_comparable) recent_tenant_bytes += tenant_bytes - recent_tenant_bytes / kAveragedPollCount;
     TenantLoad tenant_load = TenantLoad::busy;
-    if (is_comparable && tenant_bytes > kStarvationRatio * bulk_bytes) tenant_load = TenantLoad::starving;
     if (is_comparable && tenant_bytes * kLightLoadDivisor < bulk_bytes) tenant_load = TenantLoad::light;
+    if (is_comparable &&
+        std::max(tenant_bytes, recent_tenant_bytes / kAveragedPollCount) > kStarvationRatio * bulk_bytes)
+      tenant_load = TenantLoad::starving;
     previous_foreground_bytes = foreground_bytes;
     set_share(compute_share(states), siblings.rate, tenant_load);
     // The nodes of a host read one clock, so they poll together.

@@ -12,12 +12,12 @@ constexpr Duration kStallTime = 2s;
 
 double get_write_density(const TransferJob& job) { return job.write_rate / static_cast<double>(job.total_bytes + 1); }
 
-bool is_deferrable(const TransferJob& job) { return job.write_rate > 0 && !job.is_repair && !job.is_catching_up; }
+bool is_deferrable(const TransferJob& job) { return job.write_rate > 0 && !job.is_repair() && !job.is_catching_up; }
 
 // Enough sources to fill the incoming link while each of them also serves others.
 constexpr std::size_t kMaxRunningJobs = 16;
 
-std::pair<bool, bool> get_priority(const TransferJob& job) { return {job.is_repair, job.is_catching_up}; }
+std::pair<bool, bool> get_priority(const TransferJob& job) { return {job.is_repair(), job.is_catching_up}; }
 
 }  // namespace
 
@@ -29,7 +29,7 @@ bool may_run_job(const TransferJob& job, const std::list<TransferJob*>& jobs) {
     is_earlier &= other != &job;
     if (other == &job || other->is_paused || other->is_deferred) continue;
     total_bytes += other->total_bytes;
-    if (job.is_backfill && !other->is_backfill) continue;
+    if (job.transfer_class >= TransferClass::backfill && other->transfer_class < TransferClass::backfill) continue;
     if (get_priority(*other) == get_priority(job)) {
       preceding_count += other->is_running || (is_earlier && !job.is_running);
     } else {

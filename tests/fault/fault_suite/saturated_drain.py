@@ -5,6 +5,7 @@ import random
 import subprocess
 import time
 
+from fault_suite.busy_disks import BusyDisks
 from fault_suite.machines import FULL_LINK_RATE, open_machines, start_orchestrator
 from fault_suite.rack_drain import Rack, add_rack_options
 from fault_suite.workload import log_progress
@@ -17,6 +18,8 @@ def add_options(parser):
     parser.add_argument("--link-rate", default="2mbit", help="each link's rate during the drain")
     parser.add_argument("--nodes-per-link", type=int, default=1,
                         help="how many local nodes of a rack share a link, as if they ran on one machine")
+    parser.add_argument("--busy-disks-per-node", type=int, default=0,
+                        help="further disks that each node owns, and whose writes of 256 KiB keep the links full")
 
 
 def group_nodes(nodes, group_size):
@@ -72,10 +75,12 @@ def run(cluster, options, history):
     node_names = [node["name"] for node in rack.list_nodes()]
     workload = rack.create_workload(options, history)
     rack_bytes = rack.sum_allocated_bytes(workload.scan_volumes())
+    busy_disks = BusyDisks(cluster, workload.get_endpoint("block", workload.retry_timeouts[-1]),
+                           node_names * options.busy_disks_per_node, f"busy-{options.seed}")
     machines.throttle(node_names, options.link_rate)
     if shares_links:
         machines.share_links(group_nodes(rack.list_nodes(), options.nodes_per_link), options.link_rate)
-    with workload:
+    with workload, busy_disks:
         sent_bytes, failover_count = rack.sum_field("transfer_bytes_sent"), rack.sum_field("failover_count")
         start = time.monotonic()
         report = {**run_drain(cluster, rack, options), "drain_seconds": round(time.monotonic() - start, 1)}
@@ -87,4 +92,4 @@ def run(cluster, options, history):
     machines.throttle(node_names, FULL_LINK_RATE)
     cluster.run("drain", "--rack", rack.name, "--allow-shared-rack")
     rack.uncordon()
-    return {"rack_bytes": rack_bytes, **report, **workload.check(allows_errors=False)}
+    return {"rack_bytes": rack_bytes, **report, **busy_disks.check(), **workload.check(allows_errors=False)}

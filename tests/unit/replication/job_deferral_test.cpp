@@ -34,7 +34,8 @@ TEST_F(JobDeferralTest, JobsStartInTheOrderOfTheirWritesPerByte) {
 TEST_F(JobDeferralTest, NoJobIsDeferredOnALinkThatTheWritesHardlyUse) { EXPECT_FALSE(is_deferred(busiest_, 10'000)); }
 
 TEST_F(JobDeferralTest, RepairsAndCatchUpsAreNotDeferred) {
-  busy_.is_repair = busiest_.is_catching_up = true;
+  busy_.transfer_class = TransferClass::repair;
+  busiest_.is_catching_up = true;
   EXPECT_FALSE(is_deferred(busy_));
   EXPECT_FALSE(is_deferred(busiest_));
 }
@@ -52,14 +53,14 @@ TEST_F(JobDeferralTest, NoJobWaitsForAPausedLimitedOrStalledOne) {
 }
 
 TEST(JobOrder, BackfillWaitsForBackfillsButNotForEarlierReturns) {
-  std::vector<TransferJob> earlier_jobs(100, {.is_repair = true, .total_bytes = kMiB});
+  std::vector<TransferJob> earlier_jobs(100, {.transfer_class = TransferClass::repair, .total_bytes = kMiB});
   std::list<TransferJob*> jobs;
   for (TransferJob& job : earlier_jobs) jobs.push_back(&job);
-  TransferJob backfill{.is_repair = true, .is_backfill = true, .total_bytes = kMiB};
+  TransferJob backfill{.transfer_class = TransferClass::backfill, .total_bytes = kMiB};
   jobs.push_back(&backfill);
   EXPECT_TRUE(may_run_job(backfill, jobs));
   EXPECT_FALSE(may_run_job(earlier_jobs.back(), jobs));
-  for (TransferJob& job : earlier_jobs) job.is_backfill = true;
+  for (TransferJob& job : earlier_jobs) job.transfer_class = TransferClass::backfill;
   EXPECT_FALSE(may_run_job(backfill, jobs));
 }
 

@@ -14,11 +14,12 @@ TEST(RecordExpiry, IdleTreeFreesOnlyTheExpiredRecords) {
   ManualScheduler scheduler;
   MemoryStore store;
   AcknowledgingTransport transport;
+  PeerLinks links(transport);
   NeighbourTracker neighbours;
   Configuration configuration{.volume = VolumeId{1}, .generation = 1};
   configuration.properties = {.name = "tree", .kind = VolumeKind::file};
   configuration.history.push_back({.generation = 1});
-  OwnerPipeline pipeline(store, transport, neighbours, configuration, 10min, {.on_active = [] {}});
+  OwnerPipeline pipeline(store, links, neighbours, configuration, 10min, {.on_active = [] {}});
   pipeline.start();
   scheduler.advance_time(1s);
   const auto run_request = [&](std::uint32_t slot, std::uint64_t number) {

@@ -26,13 +26,14 @@ std::size_t fill_backlog(SeedStream& stream) {
 TEST(SeedStreamTest, RestartsWithASmallBacklogAfterAStall) {
   ManualScheduler scheduler;
   UnresponsiveTransport transport;
+  PeerLink link(transport, "destination");
   Signal progress;
-  SeedStream stalled(transport, {}, {}, {}, {}, progress, nullptr);
+  SeedStream stalled(link, {}, {}, {}, {}, progress, nullptr);
   EXPECT_GT(fill_backlog(stalled), 4 * kMiB);
   scheduler.advance_time(2s);
   ASSERT_TRUE(stalled.is_broken());
 
-  SeedStream restarted(transport, {}, {}, {}, {}, progress, &stalled);
+  SeedStream restarted(link, {}, {}, {}, {}, progress, &stalled);
   EXPECT_LT(fill_backlog(restarted), 64 * kKiB);
 }
 

@@ -61,7 +61,7 @@ class RequestWork : public DiskStoreTest {
     Configuration configuration{.volume = kVolume, .generation = 1};
     configuration.properties = {.name = "disk", .size_bytes = kGiB};
     configuration.history.push_back({.generation = 1});
-    pipeline_.emplace(*store_, transport_, neighbours_, configuration, 10min, OwnerPipelineEvents{.on_active = [] {}});
+    pipeline_.emplace(*store_, links_, neighbours_, configuration, 10min, OwnerPipelineEvents{.on_active = [] {}});
     pipeline_->start();
     ASSERT_TRUE(wait_until([&] { return pipeline_->is_active(); }));
   }
@@ -81,6 +81,7 @@ class RequestWork : public DiskStoreTest {
   }
 
   AcknowledgingTransport transport_;
+  PeerLinks links_{transport_};
   NeighbourTracker neighbours_;
   std::optional<OwnerPipeline> pipeline_;
   TaskScope scope_;
