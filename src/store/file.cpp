@@ -102,6 +102,21 @@ std::int64_t transfer_data(DiskOperation::Kind kind, int descriptor, std::uint64
       .execute_blocking();
 }
 
+// Returns the count of bytes before the end of the file, or nullopt if they are unreadable or `file` has no page cache.
+std::optional<std::int64_t> read_around_page_cache(const File& file, std::uint64_t offset, std::span<char> output) {
+  constexpr std::uint64_t kAlignment = 4 * kKiB;
+  if ((::fcntl(file.get_descriptor(), F_GETFL) & O_DIRECT) != 0) return std::nullopt;
+  const auto direct = File::open_essential(get_descriptor_path(file.get_descriptor()), O_RDONLY | O_DIRECT);
+  if (!direct) return std::nullopt;
+  const std::uint64_t skipped_size = offset % kAlignment;
+  Bytes buffer = Bytes::allocate((skipped_size + output.size() + kAlignment - 1) / kAlignment * kAlignment, kAlignment);
+  const std::int64_t size = transfer_data(DiskOperation::Kind::read, (*direct)->get_descriptor(), offset - skipped_size,
+                                          {buffer.mutable_data(), buffer.size()});
+  if (size < 0) return std::nullopt;
+  const std::string_view data = buffer.view().substr(0, size);
+  return data.copy(output.data(), output.size(), std::min(skipped_size, data.size()));
+}
+
 }  // namespace
 
 std::filesystem::path get_descriptor_path(int descriptor) { return fmt::format("{}{}", kDescriptorPrefix, descriptor); }
@@ -136,7 +151,10 @@ Result<std::uint64_t> File::get_size() const {
 }
 
 Result<std::size_t> File::read_once(std::uint64_t offset, std::span<char> output) const {
-  const std::int64_t size = transfer_data(DiskOperation::Kind::read, descriptor_, offset, output);
+  std::int64_t size = transfer_data(DiskOperation::Kind::read, descriptor_, offset, output);
+  // The page cache fails a whole folio, of up to megabytes, for one unreadable sector.
+  if (size < 0 && classify_disk_error(static_cast<int>(-size)) == DiskErrorKind::media)
+    size = read_around_page_cache(*this, offset, output).value_or(size);
   std::ranges::fill(output.subspan(std::max<std::int64_t>(size, 0)), 0);
   if (size >= 0) return size;
   const int error_number = static_cast<int>(-size);

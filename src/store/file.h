@@ -31,7 +31,7 @@ class File {
   std::filesystem::path get_path() const { return resolve_descriptor_paths(path_); }
   Result<std::uint64_t> get_size() const;
   // Fills `output` with one attempt, and with zeros beyond the end of the file. Returns the count of bytes before that
-  // end. Only DiskErrorKind::media fails with `corrupt`.
+  // end. Only DiskErrorKind::media in the blocks of `output` fails with `corrupt`.
   Result<std::size_t> read_once(std::uint64_t offset, std::span<char> output) const;
   // The same, but retries a media error after each of kReadRetryDelays.
   Result<std::size_t> read_with_retries(std::uint64_t offset, std::span<char> output) const;

@@ -162,10 +162,13 @@ struct CrashFileSystem::Handlers {
     fuse_reply_open(request, file);
   }
 
-  static void read_file(fuse_req_t request, fuse_ino_t number, std::size_t size, off_t offset, fuse_file_info*) {
+  static void read_file(fuse_req_t request, fuse_ino_t number, std::size_t size, off_t offset, fuse_file_info* file) {
     const CrashInode& inode = get_inode(request, number);
     const ReadPolicy& policy = get_state(request).read_policy_;
-    int error_number = policy ? policy(inode.name, offset, size) : 0;
+    const std::uint64_t folio_size = (file->flags & O_DIRECT) != 0 ? 1 : get_state(request).folio_size_;
+    const std::uint64_t start = offset / folio_size * folio_size;
+    const std::uint64_t end = (offset + size + folio_size - 1) / folio_size * folio_size;
+    int error_number = policy ? policy(inode.name, start, end - start) : 0;
     const auto unreadable = inode.unreadable_blocks.lower_bound(offset / kBlockSize);
     if (unreadable != inode.unreadable_blocks.end() && unreadable->first * kBlockSize < offset + size) {
       error_number = unreadable->second;

@@ -70,6 +70,8 @@ class CrashFileSystem {
   void mount(const std::filesystem::path& path, Policy policy);
   void unmount();
   void set_read_policy(ReadPolicy policy) { read_policy_ = std::move(policy); }
+  // A read without O_DIRECT then fails like all of its folios, as in a page cache.
+  void set_folio_size(std::uint64_t size) { folio_size_ = size; }
   std::uint64_t get_write_count() const { return write_count_; }
   // By number. They include deleted files until the next power loss.
   std::map<std::uint64_t, CrashInode>& get_inodes() { return inodes_; }
@@ -93,6 +95,7 @@ class CrashFileSystem {
   fuse_session* session_ = nullptr;
   Policy policy_;
   ReadPolicy read_policy_;
+  std::uint64_t folio_size_ = 1;
   std::uint64_t write_count_ = 0;
   std::multimap<Clock::time_point, std::function<void()>> completions_;
   bool is_failed_ = false;
