@@ -44,12 +44,16 @@ Task<Status> RangeRouter::locate_key(std::string key, std::uint32_t index, Insta
                        root_->get_configuration().properties.name);
 }
 
-void RangeRouter::follow_hint(std::string_view key, std::uint32_t index, const SliceHint& hint) {
+bool RangeRouter::follow_hint(std::string_view key, std::uint32_t index, const SliceHint& hint) {
+  if (!has_read_directory_) return false;
   const auto next = ranges_.upper_bound(key);
   const auto [start, guessed_index] = *std::prev(next);
-  if (guessed_index != index) return;
+  if (guessed_index != index) return true;
   assign_bounds({start, next == ranges_.end() ? hint.start : std::min(hint.start, next->first)}, hint.recipient);
+  return true;
 }
+
+void RangeRouter::start_refresh() { std::ignore = join_or_start(refreshes_, false, scope_, query_directory()); }
 
 void RangeRouter::connect_new_ranges() {
   const VolumeProperties& properties = root_->get_configuration().properties;
@@ -92,6 +96,7 @@ Task<Status> RangeRouter::query_directory() {
   FHV_TRY_VALUE(co_return, entries, co_await read_range_directory(*root_));
   std::ranges::sort(entries, {}, &RangeEntry::version);
   for (const RangeEntry& entry : entries) assign_bounds(entry.bounds, entry.shard);
+  has_read_directory_ = true;
   co_return Status();
 }
 

@@ -16,8 +16,11 @@ class RangeRouter {
   // Call it after range `index` has refused `key`. Yields once find_range names a range that has served the key since.
   // Fails with `busy` if the key is still between two ranges at `deadline`.
   Task<Status> locate_key(std::string key, std::uint32_t index, Instant deadline);
-  // The same without a query, for a refusal with a hint. The new guess can be wrong.
-  void follow_hint(std::string_view key, std::uint32_t index, const SliceHint& hint);
+  // The same without a query, for a refusal with a hint. The new guess can be wrong. Returns false, and changes
+  // nothing, until the directory has been read: the hint would then cover the keys of every earlier recipient.
+  bool follow_hint(std::string_view key, std::uint32_t index, const SliceHint& hint);
+  // Starts to read the directory. Call it after a range has failed, since such a range corrects no wrong guess.
+  void start_refresh();
   // Starts to locate the newest range shards and to connect to their owners, so that no request waits for that when
   // they receive their first keys.
   void connect_new_ranges();
@@ -34,6 +37,7 @@ class RangeRouter {
   const std::shared_ptr<VolumeClient> root_;
   // Each key belongs to the last entry at or below it.
   std::map<std::string, std::uint32_t, std::less<>> ranges_{{"", 0}};
+  bool has_read_directory_ = false;
   std::uint32_t connected_shard_count_ = 0;
   std::map<std::uint32_t, Future<Result<RangeStatus>>> descriptions_;
   std::map<bool, Future<Status>> refreshes_;

@@ -192,10 +192,9 @@ Task<S3Status> BucketHandle::locate_key(std::string object_key, std::optional<bu
                                         Attempts& attempts) {
   const std::uint32_t index = get_shard_index(attempts.range->get_configuration().properties);
   attempts.has_copied_settings = false;
-  if (hint && !std::exchange(attempts.has_followed_hint, true)) {
-    gateway_.routers.get_router(volume_).follow_hint(object_key, index, *hint);
+  if (hint && !std::exchange(attempts.has_followed_hint, true) &&
+      gateway_.routers.get_router(volume_).follow_hint(object_key, index, *hint))
     co_return S3Status();
-  }
   const Status located =
       co_await gateway_.routers.get_router(volume_).locate_key(object_key, index, get_range_deadline(attempts));
   if (located) co_return S3Status();
@@ -316,6 +315,8 @@ Task<S3Status> BucketHandle::recover_from_error(const Error& error, Attempts& at
 }
 
 Task<S3Status> BucketHandle::recover_from_shard_error(VolumeClient* shard, const Error& error, Attempts& attempts) {
+  if (is_retryable(error) && has_range_shards(volume_->get_configuration().properties))
+    gateway_.routers.get_router(volume_).start_refresh();
   if (error.code != ErrorCode::not_found) co_return co_await wait_before_resend(shard, error, attempts);
   // Only the root can say that the bucket does not exist.
   FHV_TRY_VALUE(co_return, is_replaced, co_await check_root());
