@@ -94,6 +94,19 @@ def test_header_does_not_make_a_batch_of_deletions_conditional(endpoint, tenant)
     assert get_status(endpoint, f"/{tenant.name}/a") == 200
 
 
+@pytest.mark.parametrize("is_conditional", [False, True])
+def test_batch_reports_its_denied_keys_at_a_gateway_that_lacks_the_policy(endpoint, tenant, is_conditional):
+    etag = tenant.client.put_object(Bucket=tenant.name, Key="plain")["ETag"]
+    put_policy(tenant.client, tenant.name, make_statement(tenant.name, "s3:DeleteObject", "/a", Effect="Deny"))
+    condition = f"<ETag>{etag}</ETag>" if is_conditional else ""
+    document = f"<Object><Key>plain</Key>{condition}</Object><Object><Key>a</Key></Object>"
+    response = S3Endpoint(endpoint.cluster).send_signed(tenant.key, "POST", f"/{tenant.name}?delete",
+                                                        body=f"<Delete>{document}</Delete>")
+    assert response.status == 200
+    assert b"<Deleted><Key>plain</Key>" in response.body and b"<Key>a</Key><Code>AccessDenied" in response.body
+    assert [entry["Key"] for entry in tenant.client.list_objects_v2(Bucket=tenant.name)["Contents"]] == ["a"]
+
+
 def test_denied_deletions_are_no_write(endpoint, tenant, tmp_path):
     """A write would resume the imported rule, which has expired every object."""
     cluster, name = endpoint.cluster, tenant.name

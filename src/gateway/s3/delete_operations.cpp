@@ -69,19 +69,26 @@ std::vector<Permission> list_permissions(const S3Request& request, const Deletio
   return permissions;
 }
 
-// Refuses single deletions by the current settings. If those change later, the rest of the request fails.
-Task<S3Status> refuse_unpermitted(Context& context, std::span<Deletion> deletions) {
-  const auto is_refused = [&](const Deletion& deletion) {
-    const auto is_permitted = std::bind_front(&BucketAccess::is_permitted, &context.bucket.get_access());
-    return deletion.status && !std::ranges::all_of(list_permissions(context.request, deletion), is_permitted);
-  };
+bool is_refused(const Context& context, const Deletion& deletion) {
+  const auto is_permitted = std::bind_front(&BucketAccess::is_permitted, &context.bucket.get_access());
+  return deletion.status && !std::ranges::all_of(list_permissions(context.request, deletion), is_permitted);
+}
+
+// By the settings that the handle has.
+void refuse_unpermitted(const Context& context, std::span<Deletion> deletions) {
+  for (Deletion& deletion : deletions) {
+    if (is_refused(context, deletion)) deletion.status = make_s3_error(kAccessDenied, "Access denied.");
+  }
+}
+
+// Cached settings may permit a deletion, since its command confirms them. A refusal needs the current ones.
+Task<S3Status> authorize_deletions(Context& context, std::span<Deletion> deletions) {
   const auto is_valid = [](const Deletion& deletion) { return deletion.status.has_value(); };
-  if (std::ranges::any_of(deletions, is_valid) && std::ranges::none_of(deletions, is_refused)) co_return S3Status();
+  const auto is_unpermitted = [&](const Deletion& deletion) { return is_refused(context, deletion); };
+  if (std::ranges::any_of(deletions, is_valid) && std::ranges::none_of(deletions, is_unpermitted)) co_return S3Status();
   // This read also checks the access key of a request that deletes nothing.
   FHV_TRY(co_return, co_await context.bucket.execute(bucket::GetBucket{}));
-  for (Deletion& deletion : deletions) {
-    if (is_refused(deletion)) deletion.status = make_s3_error(kAccessDenied, "Access denied.");
-  }
+  refuse_unpermitted(context, deletions);
   co_return S3Status();
 }
 
@@ -124,16 +131,29 @@ Task<S3Status> delete_group(Context& context, std::vector<Deletion*> group, bool
 }
 
 // Sets the status of each deletion. A failure that concerns the whole bucket fails the request, so that clients retry.
-Task<S3Status> execute_deletions(Context& context, std::span<Deletion> deletions) {
+// `judged_epoch` is that of the settings by which the statuses were set.
+Task<S3Status> execute_deletions(Context& context, std::span<Deletion> deletions, bucket::SettingsEpoch judged_epoch) {
   bool has_deleted = false;
-  for (const std::vector<Deletion*>& group : group_deletions(deletions)) {
-    S3Status result = co_await delete_group(context, group, has_deleted);
+  std::vector<std::vector<Deletion*>> groups = group_deletions(deletions);
+  const BucketAccess& access = context.bucket.get_access();
+  for (std::size_t index = 0; index < groups.size(); ++index) {
+    std::vector<Deletion*>& group = groups[index];
+    std::erase_if(group, [](const Deletion* deletion) { return !deletion->status; });
+    if (group.empty()) continue;
+    bool has_effect = false;
+    S3Status result = co_await delete_group(context, group, has_effect);
+    has_deleted |= has_effect;
     if (result) continue;
+    const bool is_denied = result.error().has_kind(kAccessDenied);
     if (result.error().has_kind(kPreconditionFailed) || result.error().has_kind(kNoSuchKey)) {
       group.front()->status = std::unexpected(std::move(result.error()));
+    } else if (is_denied && !has_effect && std::exchange(judged_epoch, access.get_epoch()) != access.get_epoch()) {
+      // The settings were outdated. The group is repeated without the deletions that the current ones refuse.
+      refuse_unpermitted(context, deletions.subspan(group.front() - deletions.data()));
+      --index;
     } else {
-      // SlowDown would say that nothing was deleted.
-      if (has_deleted && result.error().has_kind(kSlowDown)) result.error().kind = kInternalError;
+      // These two would say that nothing was deleted.
+      if (has_deleted && (is_denied || result.error().has_kind(kSlowDown))) result.error().kind = kInternalError;
       co_return std::unexpected(std::move(result.error()));
     }
   }
@@ -175,7 +195,8 @@ Task<S3Status> delete_objects(Context& context) {
     co_return make_s3_error(kInvalidRequest, "DeleteObjects takes an ETag for each object, not the header If-Match.");
   FHV_TRY(co_return, co_await context.bucket.open_volume());
   FHV_TRY_VALUE(co_return, batch, co_await read_deletions(context));
-  FHV_TRY(co_return, co_await refuse_unpermitted(context, batch.deletions));
+  FHV_TRY(co_return, co_await authorize_deletions(context, batch.deletions));
+  const bucket::SettingsEpoch judged_epoch = context.bucket.get_access().get_epoch();
   std::vector<std::string> keys;
   for (const Deletion& deletion : batch.deletions) {
     if (deletion.status) keys.push_back(deletion.key);
@@ -186,7 +207,7 @@ Task<S3Status> delete_objects(Context& context) {
     if (const Status confirmed = co_await context.confirm_connection(); !confirmed)
       co_return translate_error(confirmed.error(), context.request.bucket, false);
   }
-  FHV_TRY(co_return, co_await execute_deletions(context, batch.deletions));
+  FHV_TRY(co_return, co_await execute_deletions(context, batch.deletions, judged_epoch));
 
   XmlWriter writer("DeleteResult");
   for (const Deletion& deletion : batch.deletions) {
