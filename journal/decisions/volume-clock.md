@@ -32,7 +32,7 @@ previous generation forgets its value, which has missed the corrections.
 A mutation stores the time if the stored one is a second old, and an idle tree or bucket stores it hourly. After a restart of both
 copies, the clock resumes from there. It then lags, which postpones deadlines, and catches up by 1%: four days for one hour.
 
-A volume that has never stored the time takes it from its owner's wall clock, which may be wrong. Intervals are right even so. A
+A volume that has never stored the time takes it from its owner's wall clock, which may be wrong; a bucket [starts no earlier](period-starts.md) than its creation. Intervals are right even so. A
 deadline that a user gives as a date must therefore have passed on both clocks.
 
 ## Wall clocks that remain

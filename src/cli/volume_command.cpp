@@ -7,6 +7,7 @@
 #include "cli/deletion.h"
 #include "cli/fleet_output.h"
 #include "cli/units.h"
+#include "client/bucket_settings.h"
 #include "fleet/lost_shards.h"
 #include "fleet/volumes.h"
 #include "gateway/s3/shard_sweep.h"
@@ -119,6 +120,7 @@ Task<Status> run_delete(const Arguments& arguments, Transport& transport) {
   }
   DeletionMode mode = arguments.has_value("--with-snapshots") ? DeletionMode::with_snapshots : DeletionMode::plain;
   if (arguments.has_value("--force")) mode = DeletionMode::forced;
+  if (arguments.has_value("--ignore-compliance-locks")) mode = DeletionMode::unconditional;
   co_return co_await delete_in_order(arguments, names, [&](std::size_t index) {
     return delete_user_volume(transport, names[index], mode, get_initiator(), id);
   });
@@ -137,6 +139,17 @@ Task<Result<std::optional<std::uint64_t>>> sweep_volume(Transport& transport, co
                        configuration.properties.name, freed_count.error().message);
 }
 
+// The lost mutations are unknown, and can have enabled object lock.
+Task<std::string> describe_lost_locks(Transport& transport, const std::string& bucket_name) {
+  const std::unique_ptr<Client> client = create_client(transport, {.retry_timeout = 10s});
+  const auto root = co_await client->open_volume(bucket_name);
+  if (root && co_await bucket::has_object_lock(**root) == true) {
+    co_return "The bucket has object lock: the locked versions, retentions and legal holds among the lost writes are "
+        "lost too, also in compliance mode";
+  }
+  co_return "If the lost writes enabled object lock, their locked versions are lost too";
+}
+
 Task<Status> run_accept_loss(const Arguments& arguments, Transport& transport) {
   FHV_TRY(co_return, co_await restart_lost_shards(transport, arguments.get_text("NAME"), get_initiator()));
   const Result<VolumeStatus> status =
@@ -149,9 +162,14 @@ Task<Status> run_accept_loss(const Arguments& arguments, Transport& transport) {
     print_line(
         "The loss can include revocations, so this volume's own access keys are suspended: see `fhv key list`, "
         "and run `fhv key resume` or `fhv key revoke` for each");
+  std::string lock_warning;
+  if (status && status->configuration.properties.kind == VolumeKind::bucket)
+    lock_warning = co_await describe_lost_locks(transport, status->configuration.properties.name);
+  if (!lock_warning.empty() && !arguments.is_json) print_line(lock_warning);
   FHV_TRY_VALUE(co_return, freed_count, co_await sweep_volume(transport, record->configuration));
   if (!status && !freed_count) co_return std::unexpected(status.error());
   Json document = format_record(*record);
+  if (!lock_warning.empty()) document["lock_warning"] = lock_warning;
   if (freed_count) document["freed_blob_count"] = *freed_count;
   if (arguments.is_json) print_json(document);
   if (freed_count && !arguments.is_json)
@@ -214,6 +232,9 @@ const CommandRegistration kDelete({
         {{.name = "NAME", .help = "The volumes", .is_required = true, .is_repeated = true},
          {.name = "--with-snapshots", .help = "Also if it has snapshots, unless one is open", .type = ValueType::flag},
          {.name = "--force", .help = "Also if a client may use it, or it has snapshots", .type = ValueType::flag},
+         {.name = "--ignore-compliance-locks",
+          .help = "Like --force, and also if it has versions that are locked in compliance mode",
+          .type = ValueType::flag},
          {.name = "--id", .help = "The volume's id, needed if several volumes have the name"}},
     .run = run_with_transport<run_delete>,
 });

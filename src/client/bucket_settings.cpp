@@ -45,6 +45,14 @@ Task<Status> publish_settings(VolumeClient& root) {
                        root.get_configuration().properties.name, status.error().message);
 }
 
+Task<Result<bool>> has_object_lock(VolumeClient& root) {
+  FHV_TRY_VALUE(co_return, reply, co_await run_operation(root, GetSettings{}));
+  const auto setting = std::ranges::find(reply.settings, kVersioningSetting, &Setting::name);
+  if (setting == reply.settings.end()) co_return false;
+  FHV_TRY_VALUE(co_return, rules, decode<VersioningRules>(setting->value));
+  co_return rules.lock.has_value();
+}
+
 Task<Result<Outcome>> close_split_bucket(VolumeClient& root, KeyId key) {
   // An attempt interrupts the bucket, so it starts only if it can succeed.
   FHV_TRY_VALUE(co_return, statuses, co_await describe_ranges(root));

@@ -15,6 +15,8 @@ Task<Result<std::optional<SettingsEpoch>>> copy_settings(VolumeClient& root, Vol
 // It sends nothing for a bucket without range shards, and fails if one is unavailable.
 Task<Status> publish_settings(VolumeClient& root);
 
+Task<Result<bool>> has_object_lock(VolumeClient& root);
+
 // Closes a split bucket if no range has an object. Yields `ok`, `bucket_not_empty`, or the refusal of `key`.
 Task<Result<Outcome>> close_split_bucket(VolumeClient& root, KeyId key);
 

@@ -101,7 +101,7 @@ Error add_retirement_remedy(Error error, const LocatedVolume& located) {
 
 // Appends to `reservations` those that it makes for the volume's name.
 Task<Status> send_deletion(Transport& transport, LocatedVolume located, std::string initiator, DeletionMode mode,
-                           std::vector<NameEntry>& reservations) {
+                           ComplianceCheck compliance_check, std::vector<NameEntry>& reservations) {
   const VolumeProperties properties = located.get_configuration().properties;
   // The records of a lost disk's clients are lost too.
   if (properties.kind == VolumeKind::block && !has_parent(properties) && is_lost(located)) {
@@ -113,7 +113,8 @@ Task<Status> send_deletion(Transport& transport, LocatedVolume located, std::str
     const Result<VolumeStatus> reply = co_await send_owner_verb(transport, located, [&](VerbRequest& request) {
       request.verb = Verb::erase;
       request.deletes_snapshots = mode != DeletionMode::plain;
-      request.checks_clients = mode != DeletionMode::forced;
+      request.checks_clients = mode < DeletionMode::forced;
+      request.compliance_check = compliance_check;
       request.is_name_reserved = is_name_reserved;
       request.initiator = initiator;
     });
@@ -126,9 +127,11 @@ Task<Status> send_deletion(Transport& transport, LocatedVolume located, std::str
 }
 
 Task<Status> delete_located_volume(Transport& transport, LocatedVolume located, std::string initiator,
-                                   DeletionMode mode = DeletionMode::plain) {
+                                   DeletionMode mode = DeletionMode::plain,
+                                   ComplianceCheck compliance_check = ComplianceCheck::pending) {
   std::vector<NameEntry> reservations;
-  const Status status = co_await send_deletion(transport, std::move(located), std::move(initiator), mode, reservations);
+  const Status status =
+      co_await send_deletion(transport, std::move(located), std::move(initiator), mode, compliance_check, reservations);
   // After `not_found`, another caller has deleted the disk, possibly without a reservation.
   if (status || is_outcome_unknown(status.error().code) || status.error().code == ErrorCode::not_found)
     co_return status;
@@ -274,7 +277,7 @@ Task<Result<VolumeStatus>> send_update(Transport& transport, const LocatedVolume
 }
 
 // A range shard serves without its root, so it is closed before that is deleted, unless it cannot serve anyway.
-Task<Status> close_serving_ranges(Transport& transport, const LocatedVolume& root) {
+std::set<std::uint32_t> list_stopped_shards(const LocatedVolume& root) {
   std::set<std::uint32_t> stopped_indexes;
   for (const ShardSet set(root.view, root.get_volume()); const VolumeView* shard : set.get_shards()) {
     const bool is_stopped = is_reported(*shard)
@@ -284,7 +287,7 @@ Task<Status> close_serving_ranges(Transport& transport, const LocatedVolume& roo
                                 : root.view.nodes.list_unreachable().empty();
     if (is_stopped) stopped_indexes.insert(get_shard_index(shard->configuration.properties));
   }
-  return close_bucket_by_force(transport, root.get_configuration(), std::move(stopped_indexes));
+  return stopped_indexes;
 }
 
 std::vector<const VolumeView*> list_named_roots(const FleetView& view, const std::string& name) {
@@ -504,12 +507,20 @@ Task<Status> delete_volume(Transport& transport, std::string name, std::string i
   const bool has_shards = std::ranges::any_of(located->view.volumes, [](const auto& entry) {
     return is_live(entry.second) && is_sharded(entry.second.configuration.properties);
   });
+  Result<ComplianceCheck> compliance_check =
+      mode == DeletionMode::unconditional ? ComplianceCheck::waived : ComplianceCheck::pending;
+  if (properties.kind == VolumeKind::bucket && mode == DeletionMode::forced)
+    compliance_check =
+        co_await search_compliance_locks(transport, located->get_configuration(), list_stopped_shards(*located));
+  FHV_TRY(co_return, compliance_check);
   FHV_TRY(co_return, co_await record_name_state(transport, located->view.nodes, located->get_configuration(),
                                                 NameState::deleting));
   // Otherwise the root's owner refuses unless the bucket is closed, or no key opens it.
-  if (has_range_shards(properties) && mode == DeletionMode::forced)
-    FHV_TRY(co_return, co_await close_serving_ranges(transport, *located));
-  FHV_TRY(co_return, co_await delete_located_volume(transport, *located, initiator, mode));
+  if (has_range_shards(properties) && mode >= DeletionMode::forced) {
+    FHV_TRY(co_return, co_await close_bucket_by_force(transport, located->get_configuration(),
+                                                      list_stopped_shards(*located), *compliance_check));
+  }
+  FHV_TRY(co_return, co_await delete_located_volume(transport, *located, initiator, mode, *compliance_check));
   const Status recorded =
       co_await record_name_state(transport, located->view.nodes, located->get_configuration(), NameState::deleted);
   if (!recorded) {

@@ -84,7 +84,8 @@ Task<Result<Configuration>> fetch_history(Transport& transport, const VolumeView
 enum class DeletionMode : std::uint8_t {
   plain,           // Fails with `busy` if the volume has a client, or a snapshot other than a backup's unused base.
   with_snapshots,  // Fails with `busy` if it has a client.
-  forced,
+  forced,          // Fails with `busy` if it is a bucket that may have a retention in compliance mode.
+  unconditional,
 };
 
 // The following operations are sent to the owner, and retried for up to 10 s while the generation changes.

@@ -107,11 +107,11 @@ ApiHandler::Response ApiHandler::patch_volume(ApiRequest& request) {
 }
 
 ApiHandler::Response ApiHandler::delete_volume(ApiRequest& request) {
-  const bool is_forced = request.query.read_flag("force").value_or(false);
+  DeletionMode mode = request.query.read_flag("force").value_or(false) ? DeletionMode::forced : DeletionMode::plain;
+  if (request.query.read_flag("ignore_compliance_locks").value_or(false)) mode = DeletionMode::unconditional;
   FHV_TRY(co_return, request.query.finish());
-  FHV_TRY(co_return, co_await delete_user_volume(transport_, request.parameters[0],
-                                                 is_forced ? DeletionMode::forced : DeletionMode::plain,
-                                                 request.initiator, request.volume_id));
+  FHV_TRY(co_return,
+          co_await delete_user_volume(transport_, request.parameters[0], mode, request.initiator, request.volume_id));
   co_return ApiReply{dump_json({{"deleted", request.parameters}})};
 }
 

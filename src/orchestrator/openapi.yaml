@@ -147,7 +147,12 @@ paths:
       operationId: deleteVolume
       tags: [tenant]
       summary: Deletes a volume and its data. Without `force`, an open client or a snapshot gets 409 `busy`.
-      parameters: [{name: force, in: query, schema: {type: boolean}}]
+      parameters:
+        - {name: force, in: query, schema: {type: boolean}}
+        - name: ignore_compliance_locks
+          in: query
+          description: Like `force`, and also deletes a bucket with versions that are locked in compliance mode.
+          schema: {type: boolean}
       responses:
         "200": {$ref: "#/components/responses/Deleted"}
         default: {$ref: "#/components/responses/Error"}

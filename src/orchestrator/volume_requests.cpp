@@ -325,7 +325,7 @@ Task<Status> delete_user_volume(Transport& transport, std::string name, Deletion
                                                 name_check ? located.error() : name_check.error());
   if (!located) co_return std::unexpected(std::move(located.error()));
   if (!is_lost(*located)) FHV_TRY(co_return, name_check);
-  if (mode != DeletionMode::forced) FHV_TRY(co_return, co_await check_volume_unused(transport, *located));
+  if (mode < DeletionMode::forced) FHV_TRY(co_return, co_await check_volume_unused(transport, *located));
   if (mode == DeletionMode::with_snapshots) FHV_TRY(co_return, co_await check_snapshots_unused(transport, *located));
   FHV_TRY(co_return, co_await delete_volume(transport, std::move(name), std::move(initiator), located->id, mode));
   if (const VolumeProperties& properties = located->get_configuration().properties;

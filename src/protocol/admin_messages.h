@@ -132,6 +132,13 @@ enum class Verb : std::uint8_t {
   skip_member,       // Sent to a restarted member, which ends its catch-up without the member `node_name` (R33).
 };
 
+// What the caller of an erase has done about a bucket's retentions in compliance mode.
+enum class ComplianceCheck : std::uint8_t {
+  pending,   // The owner refuses unless it can rule them out without a search of the versions.
+  searched,  // The caller has found none, so the owner refuses only for a later one.
+  waived,
+};
+
 // Sent to the owner unless the verb says otherwise. Replies once the verb has taken effect.
 struct VerbRequest {
   static constexpr Method kMethod = Method::verb;
@@ -151,6 +158,7 @@ struct VerbRequest {
   bool is_copy_slow = false;    // With `is_planned`: that copy may be failing, so it gets only the usual grace period.
   bool checks_clients = false;  // With `deletes_snapshots`, which otherwise also erases a volume that is in use.
   bool skips_settling = false;  // The reply need not wait for the next owner to serve.
+  ComplianceCheck compliance_check = ComplianceCheck::pending;  // For the erase of a bucket.
 };
 
 struct VerifyReply {

@@ -2,6 +2,7 @@
 
 #include "base/codec.h"
 #include "replication/owner_transaction.h"
+#include "volume/kind_traits.h"
 
 namespace fhv {
 namespace {
@@ -38,7 +39,10 @@ std::uint64_t VolumeClock::read_time_ms(OwnerTransaction& transaction) {
   if (time_ == 0s) {
     const std::uint64_t stored_ms = load_time_ms(transaction);
     if (transaction.get_error()) return wall_time / 1ms;
-    time_ = stored_ms != 0 ? std::chrono::milliseconds(stored_ms) : wall_time;
+    const VolumeProperties& properties = transaction.get_properties();
+    const bool uses_creator_clock = get_kind_traits(properties.kind).has_dated_deadlines;
+    const std::chrono::milliseconds min_time(uses_creator_clock ? properties.created_unix_ms : 0);
+    time_ = stored_ms != 0 ? std::chrono::milliseconds(stored_ms) : std::max<Duration>(wall_time, min_time);
     reading_time_ = get_time();
   }
   const Instant now = get_time();

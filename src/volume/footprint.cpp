@@ -59,16 +59,23 @@ void add_file_ranges(const Bytes& command, const std::vector<Operation>& operati
   }
 }
 
-// The deletion of an absent object has no operation, but an earlier put from a closed connection conflicts with it.
+// A command that restates what is stored, such as the deletion of an absent object or setting, has no operation. An
+// earlier write from a closed connection conflicts with it all the same, so the footprint covers what it names.
 // The records of a slice would displace the recent writes, and compute_key_access covers them.
 void adjust_bucket_footprint(const Bytes& command, Footprint& footprint) {
   const Result<bucket::Command> decoded = decode<bucket::Command>(command);
   if (!decoded) return;
   if (bucket::manages_ranges(*decoded)) footprint.clear();
-  const auto* deletion = std::get_if<bucket::DeleteObjects>(&decoded->operation);
-  if (deletion == nullptr) return;
-  for (const std::string& key : deletion->keys)
-    footprint.push_back(make_key_range(bucket::make_key(bucket::Table::objects, key)));
+  const auto add_name = [&](bucket::Table table, std::string_view name) {
+    footprint.push_back(make_key_range(bucket::make_key(table, name)));
+  };
+  if (const auto* deletion = std::get_if<bucket::DeleteObjects>(&decoded->operation)) {
+    for (const std::string& key : deletion->keys) add_name(bucket::Table::objects, key);
+  } else if (const auto* update = std::get_if<bucket::UpdateObject>(&decoded->operation)) {
+    add_name(bucket::Table::objects, update->key);
+  } else if (const auto* change = std::get_if<bucket::PutSetting>(&decoded->operation)) {
+    add_name(bucket::Table::settings, change->setting.name);
+  }
 }
 
 void merge_ranges(Footprint& footprint) {

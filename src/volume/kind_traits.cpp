@@ -49,6 +49,7 @@ constexpr KindTraits kBucketTraits{
     .execute_command = execute_bucket_command,
     .classify_space = classify_bucket_space,
     .has_deadlines = true,
+    .has_dated_deadlines = true,
 };
 
 }  // namespace

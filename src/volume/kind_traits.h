@@ -26,6 +26,8 @@ struct KindTraits {
   bool has_deadlines = false;
   // Stored results count against its quota, so expired ones must be removed while the volume is idle too.
   bool charges_stored_results = false;
+  // Users' dates are compared with its VolumeClock. It corrects a fast start of that clock, but not a slow one (R39).
+  bool has_dated_deadlines = false;
 };
 
 const KindTraits& get_kind_traits(VolumeKind kind);

@@ -32,7 +32,7 @@ TenantRequest inspect_bucket_command(const bucket::Command& command, std::uint64
   const bool releases_space = holds_any<DiscardBlob, RenewBlob, ReclaimSpace>(operation);
   // A gateway states an epoch for every request, also for an anonymous one.
   return {((command.key || command.settings_epoch) && !releases_space) ||
-          holds_any<StageBlob, AdmitCreation>(operation)};
+          holds_any<StageBlob, AdmitCreation, ApplyLifecycle>(operation)};
 }
 
 bool is_tree_maintenance(const IoRequest& request) {

@@ -8,7 +8,10 @@ from .environment import wait_until
 
 @contextlib.contextmanager
 def lose_writes(cluster, volume_name, shard_index=0):
-    """Removes the writes of the `with` block from both copies of a shard, and accepts the loss."""
+    """Removes the writes of the `with` block from both copies of a shard, and accepts the loss.
+
+    It yields a list, which then receives the output of `accept-loss`.
+    """
     volume = cluster.get_volume(volume_name)
     volume = volume["shards"][shard_index] if shard_index else volume
     directories = {name: cluster.get_process(name)["data_directory"] for name in (volume["owner"], volume["mirror"])}
@@ -19,7 +22,8 @@ def lose_writes(cluster, volume_name, shard_index=0):
         shutil.copytree(directory, cluster.root / name)
     for name in directories:
         cluster.start(name)
-    yield
+    outputs = []
+    yield outputs
     # A new generation tells the witness the committed sequence.
     limit_command = ("volume", "limit", volume_name, "--iops", "10000")
     wait_until(lambda: cluster.run(*limit_command, expected_status=None).returncode == 0)
@@ -32,4 +36,4 @@ def lose_writes(cluster, volume_name, shard_index=0):
     for name in directories:
         cluster.start(name)
     wait_until(lambda: cluster.get_volume(volume_name)["lost_writes"] > 0)
-    cluster.run("volume", "accept-loss", volume_name)
+    outputs.append(cluster.run("volume", "accept-loss", volume_name).stdout)

@@ -99,9 +99,9 @@ def test_nbd_writes_to_separate_blocks_are_sent_once(cluster):
     assert all_metrics[1].read_sum("fhv_client_conflicts_total") == 2
 
 
-def send_s3_request(endpoint, key, method, target, headers=None, body=None):
+def send_s3_request(endpoint, key, method, target, headers=None, body=None, connection=None):
     """Returns the connection without waiting for the response."""
-    connection = endpoint.connect()
+    connection = connection or endpoint.connect()
     connection.request(method, target, body, dict(endpoint.sign_request(key, method, target, headers)[0].headers))
     return connection
 
@@ -135,6 +135,50 @@ def test_s3_request_in_a_frozen_gateway_never_overwrites_a_later_one(cluster, op
     expected = "NoSuchKey" if operation == "put_before_delete" else b"new"
     wait_until(lambda: metrics.read_sum("fhv_s3_errors_total") == 1 or read_object() != expected, "the request's end")
     assert read_object() == expected
+
+
+def test_s3_change_in_a_frozen_gateway_never_overwrites_a_later_one_that_changes_nothing(cluster):
+    tags = "<Tagging><TagSet><Tag><Key>state</Key><Value>{}</Value></Tag></TagSet></Tagging>"
+    rule = "<Rule><Status>Enabled</Status><Filter/><Expiration><Days>1</Days></Expiration></Rule>"
+    cors = "<CORSRule><AllowedMethod>GET</AllowedMethod><AllowedOrigin>*</AllowedOrigin></CORSRule>"
+    public_acl, private_acl = (("PUT", {"x-amz-acl": acl}, None) for acl in ("public-read", "private"))
+    deletion = ("DELETE", None, None)
+    # The target, the closed connection's request, and the later one. The bucket "plain" never had a setting.
+    cases = [("/plain?lifecycle", ("PUT", None, f"<LifecycleConfiguration>{rule}</LifecycleConfiguration>"), deletion),
+             ("/bucket?cors", ("PUT", None, f"<CORSConfiguration>{cors}</CORSConfiguration>"), deletion),
+             ("/bucket?tagging", ("PUT", None, tags.format("late")), deletion),
+             ("/bucket?acl", public_acl, private_acl),
+             ("/bucket/tagged?tagging", ("PUT", None, tags.format("late")), ("PUT", None, tags.format("kept"))),
+             ("/bucket/untagged?tagging", ("PUT", None, tags.format("late")), deletion),
+             ("/bucket/untagged?acl", public_acl, private_acl)]
+    metrics = Metrics()
+    endpoint, new_endpoint = S3Endpoint(cluster, *metrics.arguments), S3Endpoint(cluster)
+    key = cluster.run_json("key", "create", "--tenant", "acme")
+    client = endpoint.create_client(key)
+    for name in ("plain", "bucket"):
+        client.create_bucket(Bucket=name)
+    client.put_object(Bucket="bucket", Key="tagged", Tagging="state=kept", ACL="public-read")
+    client.put_object(Bucket="bucket", Key="untagged")
+
+    def read_value(target):
+        response = new_endpoint.send_signed(key, "GET", target)
+        return response.error_code or response.body
+
+    overwritten_targets = []
+    for index, (target, (late_method, *late_request), (later_method, *later_request)) in enumerate(cases):
+        # Only a connection whose earlier writes were answered needs no proof that it is open.
+        connection, bucket_name = endpoint.connect(), target[1:].replace("?", "/").partition("/")[0]
+        for _ in range(3):
+            send_s3_request(endpoint, key, "PUT", f"/{bucket_name}/other", connection=connection).getresponse().read()
+        with freeze_gateway(endpoint.gateway):
+            send_s3_request(endpoint, key, late_method, target, *late_request, connection=connection).close()
+            assert new_endpoint.send_signed(key, later_method, target, *later_request).status < 300
+            expected = read_value(target)
+        wait_until(lambda: metrics.read_sum("fhv_s3_errors_total") > index or read_value(target) != expected,
+                   "the request's end")
+        if read_value(target) != expected:
+            overwritten_targets.append(target)
+    assert overwritten_targets == []
 
 
 @pytest.mark.root

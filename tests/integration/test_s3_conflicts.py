@@ -49,6 +49,29 @@ def test_copy_in_place_never_erases_a_concurrent_put(endpoint, bucket, expected_
     assert response["Metadata"] == ({} if expected_code else {"step": "copy"})
 
 
+@pytest.mark.parametrize("bucket", ["current", "noncurrent"])
+def test_copy_of_the_null_version_to_its_key_never_erases_a_concurrent_put(endpoint, bucket):
+    def set_versioning(status):
+        client.put_bucket_versioning(Bucket=bucket, VersioningConfiguration={"Status": status})
+
+    client = endpoint.create_client(endpoint.create_bucket(bucket))
+    client.put_object(Bucket=bucket, Key="a", Body=os.urandom(24 * MIB))
+    set_versioning("Enabled")
+    if bucket == "noncurrent":
+        client.put_object(Bucket=bucket, Key="a", Body=b"successor")
+    set_versioning("Suspended")
+    endpoint.cluster.run("volume", "limit", bucket, "--bandwidth", "12M")
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        copy = executor.submit(client.copy_object, Bucket=bucket, Key="a", MetadataDirective="REPLACE",
+                               CopySource={"Bucket": bucket, "Key": "a", "VersionId": "null"},
+                               Metadata={"step": "copy"})
+        wait_until(lambda: get_used_bytes(client, bucket) >= 48 * MIB, "the start of the copy", interval=0.005)
+        client.put_object(Bucket=bucket, Key="a", Body=b"new")
+        copy.result()
+    response = client.get_object(Bucket=bucket, Key="a")
+    assert response["ContentLength"] == 3 and response["Metadata"] == {"step": "copy"}
+
+
 def test_copy_in_place_keeps_its_own_condition(endpoint):
     key = endpoint.create_bucket("matched")
     etag = endpoint.create_client(key).put_object(Bucket="matched", Key="a", Body=b"data")["ETag"]

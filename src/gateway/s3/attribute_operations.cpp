@@ -41,14 +41,13 @@ Task<S3Status> update_object(Context& context, bucket::UpdateObject command, int
   for (int attempt = 0; attempt < kMaxUpdateAttempts; ++attempt) {
     FHV_TRY_VALUE(co_return, object, co_await read_object(context));
     const bucket::Attributes& attributes = object.info.attributes;
-    // Before the cluster's upgrade is complete, this is the only case that succeeds.
+    // This needs no feature, but it is sent too, so that an update from a closed connection conflicts with it (R11).
     const bool is_unchanged = !command.retention && !command.has_legal_hold &&
                               command.tags.value_or(attributes.tags) == attributes.tags &&
                               command.acl.value_or(attributes.acl) == attributes.acl;
-    if (is_unchanged) co_return co_await context.send_response(describe_version(context, object.info, status));
     if (command.acl.value_or(CannedAcl::owner_only) != CannedAcl::owner_only)
       FHV_TRY(co_return, co_await context.enable_object_acls());
-    FHV_TRY(co_return, co_await context.bucket.enable_features());
+    if (!is_unchanged) FHV_TRY(co_return, co_await context.bucket.enable_features());
     if (context.request.find_parameter("versionId")) command.version = object.info.get_version_id();
     command.expected_info = object.info;
     command.authority.sender_unix_ms = get_unix_milliseconds();

@@ -67,12 +67,10 @@ Task<S3Status> Context::enable_object_acls() {
 }
 
 Task<S3Status> Context::store_setting(bucket::PutSetting command) {
-  if (command.setting.value.empty()) {
-    FHV_TRY(co_return, co_await bucket.execute(bucket::GetBucket{}));
-    if (bucket.get_settings().epoch == bucket::SettingsEpoch()) co_return S3Status();
-  }
-  FHV_TRY(co_return, co_await bucket.enable_features());
-  FHV_TRY(co_return, co_await bucket.execute(std::move(command)));
+  if (!command.setting.value.empty()) FHV_TRY(co_return, co_await bucket.enable_features());
+  // Even the deletion of an absent setting is a command, with which that of a closed connection conflicts (R11).
+  FHV_TRY_VALUE(co_return, stored, co_await bucket.execute(std::move(command)));
+  if (stored.reply == bucket::SettingsEpoch()) co_return S3Status();
   co_return co_await publish_settings();
 }
 

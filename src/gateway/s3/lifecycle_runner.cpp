@@ -15,6 +15,26 @@ constexpr Duration kMaxPause = 1s;
 constexpr Duration kRetryDelay = 2s;
 constexpr int kMaxFailureCount = 30;
 
+using StepResult = Result<bucket::ClientResult<bucket::ApplyLifecycle::Reply>>;
+
+// A range shard can have missed a change of the settings or a suspension, so the root confirms both for each step.
+// `known_epoch` is updated to the root's, and only spares the next call a transfer of the settings.
+Task<StepResult> send_step(const bucket::BucketRange& range, std::uint64_t runner, bucket::SettingsEpoch& known_epoch) {
+  // However long the step is delayed, it then expires only what was due while its rules were in force.
+  const bucket::ApplyLifecycle command{runner, get_unix_milliseconds()};
+  if (!has_parent(range.volume->get_configuration().properties))
+    co_return co_await bucket::execute_operation(*range.volume, command);
+  FHV_TRY_VALUE(co_return, settings, co_await bucket::run_operation(*range.root, bucket::GetSettings{known_epoch}));
+  known_epoch = settings.epoch;
+  if (const VolumeProperties& properties = range.root->get_configuration().properties; properties.is_suspended)
+    co_return make_error(ErrorCode::permission_denied, "the tenant of bucket '{}' is suspended", properties.name);
+  StepResult result =
+      co_await bucket::execute_operation(*range.volume, command, {}, std::nullopt, nullptr, settings.epoch);
+  if (result && result->outcome == bucket::Outcome::settings_differ)
+    FHV_TRY(co_return, co_await bucket::copy_settings(*range.root, *range.volume));
+  co_return result;
+}
+
 }  // namespace
 
 void LifecycleRunner::schedule_pass(const bucket::BucketRange& range, std::uint64_t delay_ms) {
@@ -50,14 +70,14 @@ Task<> LifecycleRunner::run_resumption(std::shared_ptr<VolumeClient> root) {
 Task<> LifecycleRunner::run_steps(bucket::BucketRange range, Schedule& schedule) {
   static Metric& expired_count = get_metric(MetricType::counter, "fhv_s3_expirations_total",
                                             "Objects, versions and uploads that lifecycle rules have expired");
+  bucket::SettingsEpoch known_epoch;
   for (int failure_count = 0; schedule.deadline != Instant::max();) {
     if (co_await schedule.changed.wait_until(schedule.deadline)) continue;
     while (active_step_count_ == kMaxActiveStepCount) co_await step_ended_.wait();
     schedule.deadline = Instant::max();
     active_step_count_ += 1;
     const Instant start_time = get_time();
-    const bucket::ApplyLifecycle command{id_, get_unix_milliseconds()};
-    const auto result = co_await bucket::execute_operation(*range.volume, command);
+    const StepResult result = co_await send_step(range, id_, known_epoch);
     const Duration pause = std::min(kPauseFactor * (get_time() - start_time), kMaxPause);
     active_step_count_ -= 1;
     step_ended_.notify_one();

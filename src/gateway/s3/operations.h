@@ -120,9 +120,14 @@ struct Content {
   std::uint64_t size = 0;  // For a form, an upper bound.
   ChecksumAlgorithm algorithm = ChecksumAlgorithm::none;
 };
-// Returns the new object. With `expected_object`, the content replaces only that one.
+// The source of a copy to its own key, which must be unchanged when the copy is published.
+struct InPlaceSource {
+  const bucket::ObjectInfo* info = nullptr;
+  bool must_be_current = true;
+};
+// Returns the new object.
 Task<S3Result<bucket::ObjectInfo>> store_object(Context& context, Content content, bucket::Attributes attributes,
-                                                const bucket::ObjectInfo* expected_object = nullptr);
+                                                InPlaceSource source = {});
 // Returns the response to the put of `info`.
 HttpResponse describe_stored_object(const Context& context, const bucket::ObjectInfo& info, int status = 200);
 Task<S3Status> put_object(Context& context);

@@ -138,12 +138,14 @@ Task<S3Status> send_copy_result(Context& context, bool is_part, const bucket::Ob
 }  // namespace
 
 Task<S3Result<bucket::ObjectInfo>> store_object(Context& context, Content content, bucket::Attributes attributes,
-                                                const bucket::ObjectInfo* expected_object) {
+                                                InPlaceSource source) {
   const std::string& key = context.request.key;
   FHV_TRY_VALUE(co_return, condition, parse_write_condition(context.request));
-  if (expected_object != nullptr) {
-    condition.if_unchanged = *expected_object;
-    if (condition.if_match.value_or("*") == "*") condition.if_match = expected_object->attributes.etag;
+  if (source.info != nullptr && source.must_be_current) {
+    condition.if_unchanged = *source.info;
+    if (condition.if_match.value_or("*") == "*") condition.if_match = source.info->attributes.etag;
+  } else if (source.info != nullptr) {
+    condition.if_version_unchanged = *source.info;
   }
   if (!attributes.tags.empty() || attributes.acl != bucket::CannedAcl::owner_only || attributes.lock)
     FHV_TRY(co_return, co_await context.admit_attributes(attributes));
@@ -205,9 +207,9 @@ Task<S3Status> copy_object(Context& context) {
   for (int attempt = 0; attempt < kMaxCopyAttempts; ++attempt) {
     FHV_TRY_VALUE(co_return, source, co_await open_copy_source(context, source_bucket, source_command));
     const bucket::ObjectInfo& info = source.reply.info;
-    // A named version is restored over whatever is current, unless the bucket has no versions.
-    const bool is_in_place = is_same_key && (!address.version_id || source_bucket.get_settings().versioning.status ==
-                                                                        bucket::VersioningStatus::never_enabled);
+    // A named version is restored over whatever is current. A write can still replace it, if it is the null version.
+    const bool must_be_current = !address.version_id || source_bucket.get_settings().versioning.status ==
+                                                            bucket::VersioningStatus::never_enabled;
     // With an unchanged source, it was the request's own condition that failed.
     if (previous_source == info) co_return translate_outcome(bucket::Outcome::precondition_failed, "");
     const Permission tag_permission{address.version_id ? "GetObjectVersionTagging" : "GetObjectTagging", address.key,
@@ -220,12 +222,12 @@ Task<S3Status> copy_object(Context& context) {
     ObjectReader reader(source_bucket, address.key, source);
     const Content content{reader, info.size,
                           algorithm == ChecksumAlgorithm::none ? info.attributes.checksum.algorithm : algorithm};
-    auto stored = co_await store_object(context, content, attributes, is_in_place ? &info : nullptr);
+    auto stored = co_await store_object(context, content, attributes, {is_same_key ? &info : nullptr, must_be_current});
     if (stored) {
       keepalive_scope.cancel();
       co_return co_await send_copy_result(context, /*is_part=*/false, *stored, info);
     }
-    if (!is_in_place || !stored.error().has_kind(kPreconditionFailed))
+    if (!is_same_key || !stored.error().has_kind(kPreconditionFailed))
       co_return std::unexpected(std::move(stored.error()));
     previous_source = info;
   }

@@ -226,7 +226,7 @@ Task<S3Status> create_upload(Context& context) {
   }
   attributes.checksum = checksum;
   FHV_TRY(co_return, co_await context.admit_attributes(attributes));
-  const bucket::CreateUpload command{context.request.key, std::move(attributes)};
+  const bucket::CreateUpload command{context.request.key, std::move(attributes), get_unix_milliseconds()};
   FHV_TRY_VALUE(co_return, result, co_await context.bucket.execute(command));
   HttpResponse response = context.create_response();
   if (algorithm != ChecksumAlgorithm::none) {

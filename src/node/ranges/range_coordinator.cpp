@@ -54,7 +54,7 @@ Task<Result<Progress>> RangeCoordinator::finish_deletion() {
   co_await sleep_for(kDeletionDelay);
   const Configuration root = root_.get_configuration();
   FHV_TRY(co_return, co_await delete_volume(transport_, root.properties.name, "interrupted deletion", root.volume,
-                                            DeletionMode::forced));
+                                            DeletionMode::unconditional));
   co_return Progress::idle;
 }
 

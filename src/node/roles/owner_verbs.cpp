@@ -4,8 +4,10 @@
 #include "node/leases/stored_clients.h"
 #include "ownership/shards.h"
 #include "placement/topology.h"
+#include "replication/owner_transaction.h"
 #include "store/cached_reads.h"
 #include "volume/block/writers.h"
+#include "volume/bucket/deletion_check.h"
 #include "volume/snapshot/readers.h"
 
 namespace fhv {
@@ -54,11 +56,30 @@ Task<Status> check_name_reusable(Volume& volume) {
       properties.name);
 }
 
+// The caller has searched a bucket that serves, which can have taken a locked version since.
+Task<Status> check_no_compliance_locks(Volume& volume, ComplianceCheck check) {
+  const VolumeProperties& properties = volume.get_configuration().properties;
+  if (properties.kind != VolumeKind::bucket || has_parent(properties) || check == ComplianceCheck::waived)
+    co_return Status();
+  Store& store = volume.get_node().store;
+  Status status = co_await run_cached_read(store, [&]() -> Status {
+    OwnerTransaction transaction(store, volume.get_configuration(), nullptr, 0);
+    Status checked = bucket::check_no_compliance_locks(transaction, check == ComplianceCheck::searched);
+    if (transaction.get_error()) return std::unexpected(*transaction.get_error());
+    return checked;
+  });
+  if (status) co_return status;
+  if (status.error().code != ErrorCode::busy)
+    status.error().message += "; --ignore-compliance-locks deletes the bucket without reading its locks";
+  co_return volume.attach_status(std::move(status.error()));
+}
+
 Task<Status> check_deletable(Volume& volume, const VerbRequest& request, Duration time_without_renewal) {
   if (!request.deletes_snapshots) FHV_TRY(co_return, co_await check_no_snapshots(volume));
   // A client can have arrived since the caller's check.
   if ((!request.deletes_snapshots || request.checks_clients) && !has_parent(volume.get_configuration().properties))
     FHV_TRY(co_return, co_await check_no_stored_clients(volume, time_without_renewal));
+  FHV_TRY(co_return, co_await check_no_compliance_locks(volume, request.compliance_check));
   if (request.is_name_reserved) co_return Status();
   co_return co_await check_name_reusable(volume);
 }

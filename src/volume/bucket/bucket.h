@@ -172,6 +172,8 @@ void free_object_data(Bucket& bucket, std::string_view key, const ObjectRecord& 
 // Dates the key's later objects after `record`. Call it while that is still the current object.
 void record_deletion(Bucket& bucket, std::string_view key, const ObjectRecord& record);
 const ObjectClock& advance_object_clock(Bucket& bucket);
+// The ObjectInfo::published_unix_ms of this mutation, after advance_object_clock.
+std::uint64_t get_publication_time_ms(Bucket& bucket);
 // `info` is null if there is no object.
 Handled<void> check_condition(const Condition& condition, const ObjectInfo* info);
 Status validate_object_key(std::string_view key);
@@ -267,6 +269,8 @@ Handled<NoReply> handle_command(Bucket& bucket, ReadShardChunk& command);
 Handled<NoReply> handle_command(Bucket& bucket, FreeShardBlobs& command);
 
 // reclamation.cpp
+// True if the next mutation would record that the tenant is suspended.
+bool is_suspension_unrecorded(Bucket& bucket);
 void reclaim_expired_blobs(Bucket& bucket);
 
 // recount.cpp

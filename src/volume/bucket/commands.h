@@ -137,7 +137,7 @@ struct ObjectInfo {
   BlobId blob = 0;
   std::uint32_t part_count = 0;         // 0 unless a multipart upload created the object.
   bool is_small_shard_blob = false;     // The object has at most kChunkSize bytes, but was staged for a data shard.
-  std::uint64_t published_unix_ms = 0;  // When it became visible; 0 before release 0.4.
+  std::uint64_t published_unix_ms = 0;  // When it became visible, which starts its age; 0 before release 0.4.
   std::optional<VersionId> version;     // Absent if the bucket never had versioning when the object was stored.
   bool is_delete_marker = false;
   std::uint64_t revision = 0;  // Changes with each UpdateObject.
@@ -156,6 +156,8 @@ struct Condition {
   bool requires_absence = false;
   std::optional<std::string> if_match;
   std::optional<ObjectInfo> if_unchanged;  // The current object must equal it. Requires if_match.
+  // For a write: the version with its id, which need not be current, must equal it. An owner of release 0.5 ignores it.
+  std::optional<ObjectInfo> if_version_unchanged;
 };
 
 // A byte range of a blob.
@@ -210,6 +212,8 @@ struct CloseBucket {
   using Reply = NoReply;
   SettingsEpoch attempt;   // A split bucket needs the attempt for which every range shard is prepared.
   bool is_forced = false;  // Sets RangeState::is_deleted instead. It takes no access key.
+  // With is_forced: a root with object lock needs the attempt during which no range had a compliance lock.
+  bool keeps_compliance_locks = false;
 };
 
 struct StoredReply {
@@ -347,7 +351,8 @@ struct UpdateObject {
   LockAuthority authority;
 };
 
-// Runs one step of a range's daily pass, unless that is not due, or another runner has sent a step recently.
+// Runs one step of a range's daily pass, unless that is not due, or another runner has sent a step recently. A
+// range shard needs the Command::settings_epoch that its root had after sender_unix_ms (R38).
 struct ApplyLifecycle {
   static constexpr bool kIsMutation = true;
   struct Reply {
@@ -356,6 +361,19 @@ struct ApplyLifecycle {
   };
   std::uint64_t runner = 0;  // A random id, not 0.
   std::uint64_t sender_unix_ms = 0;
+};
+
+// Searches one page of a range's versions for a retention in compliance mode that has not ended.
+struct FindComplianceLock {
+  static constexpr bool kIsMutation = false;
+  struct Reply {
+    bool has_object_lock = false;
+    std::uint64_t until_unix_ms = 0;  // The end of such a retention, or 0.
+    std::string next_cursor;          // Empty at the end.
+  };
+  std::uint64_t sender_unix_ms = 0;
+  // Without it, only the retentions that owners since release 0.6 have stored are found, and no version is read.
+  std::optional<std::string> cursor;
 };
 
 struct ListEntry {
@@ -506,6 +524,7 @@ struct CreateUpload {
   using Reply = BlobReply;
   std::string key;
   Attributes attributes;
+  std::uint64_t sender_unix_ms = 0;
 };
 
 // Publishes the staged `blob` as a part, replacing any part with that number.
@@ -765,7 +784,7 @@ struct Command {
                UpdateTenantQuota, AssignShard, ReportShardUsage, DescribeRange, FindLastKey, DetachSlice, ReadSlice,
                PinSlice, AttachSlice, FinishSlice, TrimRange, FenceRange, SetBounds, PublishRange, ListRanges,
                RecordProgress, PutSetting, GetSettings, ReadSettings, ApplySettings, BeginClosing, CancelClosing,
-               FindBounds, SetVersioning, UpdateObject, ApplyLifecycle, ListRetainingShards>
+               FindBounds, SetVersioning, UpdateObject, ApplyLifecycle, ListRetainingShards, FindComplianceLock>
       operation;
   bool supports_shards = true;  // Only an owner of release 0.4 reads it.
   // From GetSettings, or the default for a bucket that never had a named setting. Any other makes the command fail with
@@ -798,12 +817,12 @@ template <typename Operation>
 constexpr bool kManagesRanges =
     kIsOneOf<Operation, ReportShardUsage, ListRetainingShards, DescribeRange, FindLastKey, DetachSlice, ReadSlice,
              PinSlice, AttachSlice, FinishSlice, TrimRange, FenceRange, SetBounds, PublishRange, ListRanges,
-             RecordProgress, ReadSettings, ApplySettings, CancelClosing>;
+             RecordProgress, ReadSettings, ApplySettings, CancelClosing, FindComplianceLock>;
 
 // These neither read nor write objects or blobs, so they reclaim nothing, and can run during a restore.
 template <typename Operation>
-constexpr bool kIgnoresContent =
-    kIsOneOf<Operation, DescribeRange, PutKey, ListKeys, GetSettings, ReadSettings, ApplySettings>;
+constexpr bool kIgnoresContent = kIsOneOf<Operation, DescribeRange, PutKey, ListKeys, GetSettings, ReadSettings,
+                                          ApplySettings, BeginClosing, CancelClosing>;
 
 inline bool manages_ranges(const Command& command) {
   return std::visit([]<typename Operation>(const Operation&) { return kManagesRanges<Operation>; }, command.operation);

@@ -1,9 +1,11 @@
 #include "volume/bucket/deletion_check.h"
 
+#include <fmt/chrono.h>
+
 #include "base/codec.h"
 #include "base/try.h"
 #include "ownership/shards.h"
-#include "volume/bucket/records.h"
+#include "volume/bucket/versions.h"
 
 namespace fhv::bucket {
 namespace {
@@ -56,6 +58,35 @@ Status check_no_accessible_objects(Transaction& transaction) {
   if (!has_key) return {};
   return make_error(ErrorCode::busy, "a client with an access key may use objects in bucket '{}'; revoke its keys",
                     properties.name);
+}
+
+Status check_no_compliance_locks(Transaction& transaction, bool is_searched) {
+  const Bytes no_data;
+  Bucket bucket(transaction, no_data);
+  if (bucket.get_state().is_closed || bucket.get_range().is_deleted) return {};
+  FindComplianceLock command{.sender_unix_ms = UINT64_MAX};
+  const FindComplianceLock::Reply found = handle_command(bucket, command).value();
+  if (bucket.get_error()) return std::unexpected(*bucket.get_error());
+  const VolumeProperties& properties = transaction.get_properties();
+  // The range shards of a root that is not closed can still take locked versions.
+  const bool is_unknown =
+      found.has_object_lock &&
+      (has_range_shards(properties) ||
+       (!is_searched && (has_rows(transaction, Table::objects) || has_rows(transaction, Table::versions))));
+  if (found.until_unix_ms == 0 && !is_unknown) return {};
+  return make_compliance_error(properties.name, found.until_unix_ms);
+}
+
+std::unexpected<Error> make_compliance_error(std::string_view bucket_name, std::uint64_t until_unix_ms) {
+  constexpr std::uint64_t kMaxFormattedSeconds = 253'402'300'799;  // The end of the year 9999.
+  const auto seconds = static_cast<std::time_t>(std::min(until_unix_ms / 1000, kMaxFormattedSeconds));
+  const std::string cause =
+      until_unix_ms != 0
+          ? fmt::format("has a version that is locked in compliance mode until {:%FT%T}Z", fmt::gmtime(seconds))
+          : "has object lock, and its versions cannot be searched for compliance locks unless all its shards serve "
+            "and release 0.6 runs on their owners and here";
+  return make_error(ErrorCode::busy, "bucket '{}' {}; only an operator's --ignore-compliance-locks deletes it now",
+                    bucket_name, cause);
 }
 
 }  // namespace fhv::bucket

@@ -8,4 +8,10 @@ namespace fhv::bucket {
 // its key is the only record of it.
 Status check_no_accessible_objects(Transaction& transaction);
 
+// Fails with `busy` if the root of a bucket that is not closed may have a retention in compliance mode. `is_searched`
+// means that FindComplianceLock has found none in its versions.
+Status check_no_compliance_locks(Transaction& transaction, bool is_searched);
+// The refusal of a deletion for a retention that lasts to `until_unix_ms`, or with 0 for one that cannot be ruled out.
+std::unexpected<Error> make_compliance_error(std::string_view bucket_name, std::uint64_t until_unix_ms);
+
 }  // namespace fhv::bucket

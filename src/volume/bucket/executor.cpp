@@ -74,7 +74,7 @@ Handled<typename Operation::Reply> authorize_and_handle(Bucket& bucket, const Co
     if (kIsForDataShard<Operation> || kIsOneOf<Operation, ListReleases, ConfirmReleases, ListShardBlobs>)
       return bucket.reject("access key {:016X} cannot address data shards", key->value);
     if (kManagesRanges<Operation>) return bucket.reject("access key {:016X} cannot manage ranges", key->value);
-    if constexpr (kIsOneOf<Operation, CloseBucket>) {
+    if constexpr (kIsOneOf<Operation, CloseBucket, BeginClosing>) {
       if (operation.is_forced) return bucket.reject("access key {:016X} cannot force a deletion", key->value);
     }
     if (auto access = check_access_key(bucket, *key); !access) return std::unexpected(access.error());
@@ -85,7 +85,8 @@ Handled<typename Operation::Reply> authorize_and_handle(Bucket& bucket, const Co
     if (routing_key && is_closing(bucket)) return std::unexpected(Outcome::bucket_closing);
   }
   // An attempt to close a split bucket follows a CloseBucket with the epoch, and reports no refusal for the settings.
-  const bool has_epoch = command.settings_epoch || (command.key && !kIsOneOf<Operation, BeginClosing, CloseBucket>);
+  const bool has_epoch = command.settings_epoch || (command.key && !kIsOneOf<Operation, BeginClosing, CloseBucket>) ||
+                         (kIsOneOf<Operation, ApplyLifecycle> && has_parent(properties));
   if (has_epoch && !bucket.get_state().is_closed &&
       command.settings_epoch.value_or(SettingsEpoch()) != get_named_settings_epoch(bucket))
     return std::unexpected(Outcome::settings_differ);
@@ -116,7 +117,7 @@ Result<Bytes> execute_operation(Bucket& bucket, const Command& command, Operatio
   if (handled ? Operation::kIsMutation || kIsOneOf<Operation, GetBucket> : is_quota_refusal(result.outcome)) {
     const std::uint64_t expiry_ms = bucket.get_state().next_expiry_ms;
     if (expiry_ms != 0) result.reclaim_delay_ms = expiry_ms - std::min(expiry_ms, bucket.get_time_ms());
-    if (needs_recount(bucket)) result.reclaim_delay_ms = 0;
+    if (needs_recount(bucket) || (expiry_ms != 0 && is_suspension_unrecorded(bucket))) result.reclaim_delay_ms = 0;
     if (result.reclaim_delay_ms && !bucket.are_bounds_confirmed()) result.reclaim_delay_ms = kUnconfirmedReclaimDelayMs;
     result.has_releases = bucket.get_state().release_count != 0;
   }

@@ -121,7 +121,8 @@ class PassStep {
   bool expire_upload(std::string_view key, const KeyValue& row) {
     const auto record = bucket_.parse<UploadRecord>(row.value);
     const auto is_due = [&](const LifecycleRule& rule) {
-      return key.starts_with(rule.prefix) && has_passed(record->created_unix_ms, rule.upload_day_count);
+      return key.starts_with(rule.prefix) &&
+             has_passed(std::max(record->created_unix_ms, record->age_start_unix_ms), rule.upload_day_count);
     };
     if (!record || std::ranges::none_of(rules_.rules, is_due)) return false;
     const BlobId id = parse_number(std::string_view(row.key).substr(key.size() + 2));

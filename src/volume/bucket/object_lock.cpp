@@ -1,14 +1,11 @@
-// Retentions, legal holds, and the clock that ends a retention (R39).
+// Retentions and legal holds (R39).
 
 #include "volume/bucket/versions.h"
 
 namespace fhv::bucket {
 namespace {
 
-// The delay of a command or a slice, and the skew of correct clocks, must not accumulate as a lead.
-constexpr std::uint64_t kClockToleranceMs = 60'000;
-// The lead shrinks as fast as the volume's clock approaches a correct wall clock.
-constexpr std::uint64_t kLeadDecayDivisor = 100;
+constexpr std::size_t kSearchPageSize = 512;
 
 bool is_retained(Bucket& bucket, const Retention& retention, const LockAuthority& authority) {
   if (retention.mode == RetentionMode::none) return false;
@@ -18,39 +15,20 @@ bool is_retained(Bucket& bucket, const Retention& retention, const LockAuthority
 
 }  // namespace
 
-std::uint64_t get_retention_time_ms(Bucket& bucket) {
-  const std::uint64_t time_ms = bucket.get_time_ms();
-  const FeatureState features = bucket.get_features();
-  const std::uint64_t decay_ms = (time_ms - std::min(time_ms, features.clock_lead_time_ms)) / kLeadDecayDivisor;
-  return time_ms - std::min(time_ms, features.clock_lead_ms - std::min(features.clock_lead_ms, decay_ms));
-}
-
-// A volume's clock starts at its first owner's wall clock, which can be fast.
-void limit_retention_time(Bucket& bucket, std::uint64_t unix_ms) {
-  if (unix_ms == 0 || get_retention_time_ms(bucket) <= unix_ms + kClockToleranceMs) return;
-  FeatureState& features = bucket.edit_features();
-  features.clock_lead_time_ms = bucket.get_time_ms();
-  features.clock_lead_ms = features.clock_lead_time_ms - unix_ms;
-}
-
-std::uint64_t get_agreed_time_ms(Bucket& bucket, std::uint64_t sender_unix_ms) {
-  return std::min({get_retention_time_ms(bucket), bucket.get_unix_ms(), sender_unix_ms});
-}
-
 bool is_locked(Bucket& bucket, const ObjectInfo& info, const LockAuthority& authority) {
   const std::optional<ObjectLock>& lock = info.attributes.lock;
   return lock && (lock->has_legal_hold.value_or(false) || is_retained(bucket, lock->retention, authority));
 }
 
-void apply_default_retention(Bucket& bucket, Attributes& attributes, std::uint64_t sender_unix_ms) {
-  const std::optional<LockRules>& rules = bucket.get_versioning().lock;
-  if (!rules) return;
-  ObjectLock lock = attributes.lock.value_or(ObjectLock{});
-  if (lock.retention.mode == RetentionMode::none && rules->default_mode != RetentionMode::none) {
-    lock.retention = {rules->default_mode, sender_unix_ms + rules->default_day_count * kDayMs};
-    attributes.lock = lock;
-  }
-  if (lock.retention.mode != RetentionMode::none) limit_retention_time(bucket, sender_unix_ms);
+void start_retention(Bucket& bucket, Attributes& attributes, std::uint64_t sender_unix_ms) {
+  const LockRules rules = bucket.get_versioning().lock.value_or(LockRules{});
+  const bool has_retention = attributes.lock && attributes.lock->retention.mode != RetentionMode::none;
+  const bool has_default = rules.default_mode != RetentionMode::none;
+  compare_clocks(bucket, sender_unix_ms, /*sets_retention=*/has_retention || has_default);
+  if (has_retention || !has_default) return;
+  if (!attributes.lock) attributes.lock.emplace();
+  attributes.lock->retention = {rules.default_mode,
+                                get_median_time_ms(bucket, sender_unix_ms) + rules.default_day_count * kDayMs};
 }
 
 Handled<void> change_lock(Bucket& bucket, ObjectInfo& info, const UpdateObject& command) {
@@ -62,11 +40,38 @@ Handled<void> change_lock(Bucket& bucket, ObjectInfo& info, const UpdateObject& 
     if (!is_extension && is_retained(bucket, lock.retention, command.authority))
       return std::unexpected(Outcome::object_locked);
     lock.retention = *next;
-    limit_retention_time(bucket, command.authority.sender_unix_ms);
+    compare_clocks(bucket, command.authority.sender_unix_ms, /*sets_retention=*/true);
   }
   if (command.has_legal_hold) lock.has_legal_hold = command.has_legal_hold;
   info.attributes.lock = lock;
   return {};
+}
+
+std::uint64_t get_compliance_end_ms(const ObjectInfo& info) {
+  const std::optional<ObjectLock>& lock = info.attributes.lock;
+  return lock && lock->retention.mode == RetentionMode::compliance ? lock->retention.until_unix_ms : 0;
+}
+
+Handled<FindComplianceLock::Reply> handle_command(Bucket& bucket, FindComplianceLock& command) {
+  FindComplianceLock::Reply reply{.has_object_lock = bucket.get_versioning().lock.has_value()};
+  std::uint64_t until_ms = bucket.get_features().compliance_until_ms;
+  // An accepted loss can remove the setting and keep a version.
+  const bool may_have_locks =
+      reply.has_object_lock || (bucket.may_have_versions() && bucket.get_transaction().get_loss_generation() != 0);
+  for (const Table table : kObjectTables) {
+    if (!command.cursor || !may_have_locks || !reply.next_cursor.empty()) break;
+    const std::string end = get_prefix_end(make_key(table));
+    if (*command.cursor >= end) continue;
+    const std::vector<KeyValue> rows =
+        bucket.get_transaction().scan_keys(std::max(*command.cursor, make_key(table)), end, kSearchPageSize);
+    for (const KeyValue& row : rows) {
+      if (const auto record = bucket.parse<ObjectRecord>(row.value))
+        until_ms = std::max(until_ms, get_compliance_end_ms(record->info));
+    }
+    if (rows.size() == kSearchPageSize) reply.next_cursor = rows.back().key + '\0';
+  }
+  if (until_ms > get_agreed_time_ms(bucket, command.sender_unix_ms)) reply.until_unix_ms = until_ms;
+  return reply;
 }
 
 }  // namespace fhv::bucket

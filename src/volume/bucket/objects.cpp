@@ -44,12 +44,13 @@ Handled<void> check_fill(Bucket& bucket, const PutObject& command, bool grows_he
 std::uint64_t get_next_second(std::uint64_t time_ms) { return (time_ms / 1000 + 1) * 1000; }
 
 // An object has the time at which its upload began, so a source file that changes during the upload is newer. HTTP
-// dates have whole seconds, so the time advances past the second of `replaced` and of its latest copy, as far as the
-// clock has.
+// dates have whole seconds, so the time advances past the second of `replaced`, which can be a delete marker, and of
+// its latest copy, as far as the clock has.
 std::uint64_t choose_modification_time(Bucket& bucket, std::string_view key, std::uint64_t start_ms,
-                                       std::uint64_t copied_ms, const std::optional<ObjectRecord>& replaced) {
-  const std::uint64_t latest_ms =
-      replaced ? std::max({replaced->info.modified_unix_ms, replaced->copied_unix_ms, copied_ms}) : copied_ms;
+                                       std::uint64_t copied_ms, const ObjectRecord* replaced) {
+  const std::uint64_t latest_ms = replaced != nullptr
+                                      ? std::max({replaced->info.modified_unix_ms, replaced->copied_unix_ms, copied_ms})
+                                      : copied_ms;
   std::uint64_t earliest_ms = latest_ms != 0 ? get_next_second(latest_ms) : 0;
   const ObjectClock& clock = advance_object_clock(bucket);
   // A lead over the volume's clock remains from a wall clock that was fast. Sync tools skip the changes of a file
@@ -179,6 +180,10 @@ const ObjectClock& advance_object_clock(Bucket& bucket) {
   return clock = {wall_ms + lead_ms, lead_ms, generation};
 }
 
+std::uint64_t get_publication_time_ms(Bucket& bucket) {
+  return get_age_start_ms(bucket, bucket.get_state().object_clock.time_ms);
+}
+
 void free_object_data(Bucket& bucket, std::string_view key, const ObjectRecord& record) {
   if (has_blob_record(record.info)) {
     retire_blob(bucket, key, record.info);
@@ -204,6 +209,8 @@ void charge_record(Bucket& bucket, std::string_view row_key, const ObjectInfo& i
   StateRecord& state = bucket.get_state();
   state.object_count += 1;
   state.used_bytes += get_charge(key, info);
+  if (const std::uint64_t until_ms = get_compliance_end_ms(info); until_ms != 0)
+    bucket.edit_features().compliance_until_ms = std::max(bucket.get_features().compliance_until_ms, until_ms);
   if (state.movable_bytes) {
     state.is_paced = state.is_paced || !is_overfull(bucket);
     *state.movable_bytes += get_movable_bytes(key, info);
@@ -274,17 +281,24 @@ Handled<std::optional<ObjectRecord>> find_replaced_object(Bucket& bucket, std::s
   if (auto valid = check_object_key(bucket, key); !valid) return std::unexpected(valid.error());
   auto record = bucket.load<ObjectRecord>(make_key(Table::objects, key));
   FHV_TRY(return, check_condition(condition, record ? &record->info : nullptr));
+  if (const std::optional<ObjectInfo>& expected = condition.if_version_unchanged) {
+    const std::optional<StoredVersion> version = find_version(bucket, key, expected->get_version_id());
+    if (!version || version->record.info != *expected) return std::unexpected(Outcome::precondition_failed);
+  }
   return record;
 }
 
 StoredReply publish_object(Bucket& bucket, std::string_view key, ObjectRecord record,
                            const std::optional<ObjectRecord>& replaced, std::uint64_t start_ms,
                            std::uint64_t copied_ms) {
-  record.info.modified_unix_ms = choose_modification_time(bucket, key, start_ms, copied_ms, replaced);
+  std::optional<StoredVersion> marker = replaced ? std::nullopt : find_current_marker(bucket, key);
+  const ObjectRecord* predecessor = replaced ? &*replaced : nullptr;
+  if (marker) predecessor = &marker->record;
+  record.info.modified_unix_ms = choose_modification_time(bucket, key, start_ms, copied_ms, predecessor);
   // An upload that is still open must follow a predecessor's copy too.
   record.copied_unix_ms = std::max(copied_ms, replaced ? replaced->copied_unix_ms : 0);
-  record.info.published_unix_ms = bucket.get_state().object_clock.time_ms;
-  push_version(bucket, key, record, replaced);
+  record.info.published_unix_ms = get_publication_time_ms(bucket);
+  push_version(bucket, key, record, replaced, std::move(marker));
   return {.modified_unix_ms = record.info.modified_unix_ms, .version = record.info.version};
 }
 
@@ -292,7 +306,7 @@ Handled<StoredReply> handle_command(Bucket& bucket, PutObject& command) {
   if (auto valid = check_attributes(bucket, command.attributes); !valid) return std::unexpected(valid.error());
   const auto replaced = find_replaced_object(bucket, command.key, command.condition);
   if (!replaced) return std::unexpected(replaced.error());
-  apply_default_retention(bucket, command.attributes, command.start_unix_ms.value_or(0) + command.elapsed_ms);
+  start_retention(bucket, command.attributes, command.start_unix_ms ? *command.start_unix_ms + command.elapsed_ms : 0);
   if (command.blob != 0) return put_staged_object(bucket, command, *replaced);
 
   const Bytes& data = bucket.get_request_data();

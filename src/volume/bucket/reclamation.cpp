@@ -81,6 +81,9 @@ void reclaim_blob(Bucket& bucket, BlobId id, BlobRecord& blob, std::int64_t& bud
   // Only the range that serves the key may end the blob (R23).
   if (!blob.object_key.empty() && is_in_transit(bucket, blob.object_key))
     return store_blob(bucket, id, blob, bucket.get_time_ms() + kMinRetirementGraceMs);
+  if (const std::uint64_t min_expiry_ms = bucket.get_state().min_upload_expiry_ms;
+      blob.state == State::upload && min_expiry_ms > bucket.get_time_ms())
+    return store_blob(bucket, id, blob, std::min(min_expiry_ms, bucket.get_time_ms() + kUploadIdleMs));
   // The second period starts only now, so a reader can still renew its lease after an outage of the bucket.
   if (blob.state == State::retired && std::exchange(blob.reader_expiry_ms, 0) != 0 &&
       blob.expiry_ms < blob.retired_ms + kMaxRetirementMs) {
@@ -105,9 +108,25 @@ void reclaim_blob(Bucket& bucket, BlobId id, BlobRecord& blob, std::int64_t& bud
   budget -= kRecordCost;
 }
 
+// A suspended tenant cannot continue its uploads, so their idle time starts again once it can.
+void record_suspension(Bucket& bucket) {
+  std::uint64_t& min_expiry_ms = bucket.get_state().min_upload_expiry_ms;
+  if (bucket.get_transaction().get_properties().is_suspended) {
+    min_expiry_ms = UINT64_MAX;
+  } else if (min_expiry_ms == UINT64_MAX) {
+    min_expiry_ms = bucket.get_time_ms() + kUploadIdleMs;
+  }
+}
+
 }  // namespace
 
+bool is_suspension_unrecorded(Bucket& bucket) {
+  return bucket.get_transaction().get_properties().is_suspended &&
+         bucket.get_state().min_upload_expiry_ms != UINT64_MAX;
+}
+
 void reclaim_expired_blobs(Bucket& bucket) {
+  record_suspension(bucket);
   // After an accepted loss, an object can refer to a blob that still has an expiration, until the recount reaches it.
   const Generation loss_generation = bucket.get_transaction().get_loss_generation();
   if (loss_generation != 0 && bucket.get_state().counted_generation != loss_generation) return;

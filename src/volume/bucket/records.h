@@ -144,6 +144,9 @@ struct FeatureState {
   std::uint64_t clock_lead_ms = 0;
   std::uint64_t clock_lead_time_ms = 0;
   bool has_imported_suspension = false;  // An import has suspended the grants, as an accepted loss does.
+  // The lead of the retention clock over the volume's at clock_lead_time_ms. Only one of the two leads is not 0.
+  std::uint64_t clock_lag_ms = 0;
+  std::uint64_t compliance_until_ms = 0;  // The latest end of a retention in compliance mode, since release 0.6.
   bool operator==(const FeatureState&) const = default;
 };
 
@@ -180,7 +183,10 @@ struct StateRecord {
   SettingsEpoch settings_epoch;
   std::optional<SplitState> split;
   std::optional<FeatureState> features;
-  std::uint64_t last_restore = 0;  // The number of the latest restore of a snapshot.
+  std::uint64_t last_restore = 0;   // The number of the latest restore of a snapshot.
+  bool is_clock_confirmed = false;  // A sender's clock has shown that the retention clock is not fast.
+  // No upload expires before it. UINT64_MAX while the latest mutation has found the tenant suspended.
+  std::uint64_t min_upload_expiry_ms = 0;
   bool operator==(const StateRecord&) const = default;
 };
 
@@ -272,7 +278,8 @@ struct UploadRecord {
   std::uint8_t version = kFormatVersion;
   Attributes attributes;
   std::uint64_t created_unix_ms = 0;
-  std::uint64_t copied_unix_ms = 0;  // Of an object of its key that was deleted since.
+  std::uint64_t copied_unix_ms = 0;     // Of an object of its key that was deleted since.
+  std::uint64_t age_start_unix_ms = 0;  // For lifecycle rules; 0 before release 0.6.
 };
 
 struct PartRecord {

@@ -129,6 +129,8 @@ Handled<SettingsEpoch> handle_command(Bucket& bucket, PutSetting& command) {
                          kMaxSettingNameSize, kMaxSettingSize, name.size(), value.size());
   }
   if (name == kVersioningSetting) return bucket.reject("only SetVersioning changes the setting '{}'", name);
+  // The bucket stays without an epoch, which spares its gateways every read of the settings.
+  if (value.empty() && get_named_settings_epoch(bucket) == SettingsEpoch()) return SettingsEpoch();
   std::string key = make_key(Table::settings, name);
   if (value.empty()) {
     if (bucket.get_transaction().get_value(key)) bucket.get_transaction().delete_key(std::move(key));
@@ -207,8 +209,9 @@ Handled<ApplySettings::Reply> handle_command(Bucket& bucket, ApplySettings& comm
                                   page.closing_attempt && !is_repair_pending(bucket) && is_range_empty(bucket)};
 }
 
-Handled<SettingsEpoch> handle_command(Bucket& bucket, BeginClosing&) {
-  if (snapshot::has_retained_snapshot(bucket.get_transaction())) return std::unexpected(Outcome::has_snapshots);
+Handled<SettingsEpoch> handle_command(Bucket& bucket, BeginClosing& command) {
+  if (!command.is_forced && snapshot::has_retained_snapshot(bucket.get_transaction()))
+    return std::unexpected(Outcome::has_snapshots);
   SplitState& split = bucket.get_split_state();
   if (!split.closing_attempt) {
     split.closing_attempt = raise_settings_epoch(bucket);
@@ -226,7 +229,11 @@ Handled<SettingsEpoch> handle_command(Bucket& bucket, CancelClosing& command) {
 
 Handled<NoReply> handle_command(Bucket& bucket, CloseBucket& command) {
   if (command.is_forced) {
-    if (!bucket.get_range().is_deleted) bucket.edit_range().is_deleted = true;
+    if (bucket.get_range().is_deleted) return {};
+    if (command.keeps_compliance_locks && !bucket.get_state().is_closed && bucket.get_versioning().lock &&
+        bucket.get_split_state().closing_attempt != command.attempt)
+      return std::unexpected(Outcome::settings_changed);
+    bucket.edit_range().is_deleted = true;
     return {};
   }
   if (has_parent(bucket.get_transaction().get_properties()))

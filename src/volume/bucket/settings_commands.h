@@ -28,7 +28,7 @@ struct Setting {
   bool operator==(const Setting&) const = default;
 };
 
-// To the root. An empty value removes the setting.
+// To the root. An empty value removes the setting. Yields the default epoch if the bucket still never had one.
 struct PutSetting {
   static constexpr bool kIsMutation = true;
   using Reply = SettingsEpoch;
@@ -87,6 +87,7 @@ struct ApplySettings {
 struct BeginClosing {
   static constexpr bool kIsMutation = true;
   using Reply = SettingsEpoch;
+  bool is_forced = false;  // Snapshots do not prevent it. It takes no access key.
 };
 
 struct CancelClosing {

@@ -203,7 +203,7 @@ bool import_page(Bucket& bucket, const SliceRecords& page, Bytes data) {
   // Otherwise a key could return to rules that the donor has stopped to apply, such as those without versions.
   if (page.named_settings_epoch > get_named_settings_epoch(bucket)) return false;
   if (page.named_settings_epoch) bucket.edit_features();
-  limit_retention_time(bucket, page.retention_time_ms);
+  adopt_retention_time(bucket, page.retention_time_ms);
   for (const SliceRecord& row : page.records) {
     const Table table = get_table(row.key);
     if (is_object_table(table)) {

@@ -139,6 +139,8 @@ bool is_allowed_during_restore(Transaction& transaction, const Bytes& command) {
   const Result<Command> decoded = decode<Command>(command);
   if (!decoded) return false;
   if (const auto* closing = std::get_if<CloseBucket>(&decoded->operation)) return closing->is_forced;
+  // A restore changes no version that is locked.
+  if (std::holds_alternative<FindComplianceLock>(decoded->operation)) return true;
   // The bounds of a restored range can overlap those of one that is not, so only a deletion may learn them.
   if (std::holds_alternative<DescribeRange>(decoded->operation)) {
     bool is_deleted = false;

@@ -52,8 +52,11 @@ Handled<BlobReply> handle_command(Bucket& bucket, CreateUpload& command) {
   BlobRecord upload{.state = State::upload, .range = {id}, .charged_bytes = charge, .object_key = command.key};
   bucket.get_state().used_bytes += upload.charged_bytes;
   store_leased_blob(bucket, id, upload, bucket.get_time_ms() + kUploadIdleMs);
+  compare_clocks(bucket, command.sender_unix_ms);
   bucket.store(make_upload_key(command.key, id),
-               UploadRecord{.attributes = std::move(command.attributes), .created_unix_ms = bucket.get_unix_ms()});
+               UploadRecord{.attributes = std::move(command.attributes),
+                            .created_unix_ms = bucket.get_unix_ms(),
+                            .age_start_unix_ms = get_age_start_ms(bucket, bucket.get_unix_ms())});
   return BlobReply{id};
 }
 
@@ -137,7 +140,7 @@ Handled<StoredReply> handle_command(Bucket& bucket, CompleteUpload& command) {
   const std::uint64_t start_ms = record ? record->created_unix_ms : bucket.get_unix_ms();
   bucket.delete_named_key(upload_key);
   queue_reclamation(bucket, State::part_index, {command.upload});
-  apply_default_retention(bucket, command.attributes, command.sender_unix_ms);
+  start_retention(bucket, command.attributes, command.sender_unix_ms);
   ObjectInfo info{.attributes = std::move(command.attributes),
                   .size = size,
                   .blob = command.upload,
@@ -150,7 +153,7 @@ Handled<StoredReply> handle_command(Bucket& bucket, CompleteUpload& command) {
                ManifestRecord{.segments = std::move(command.segments), .part_digests = command.part_digests});
   const StoredReply reply = publish_object(bucket, command.key, {.info = std::move(info)}, *replaced, start_ms,
                                            record ? record->copied_unix_ms : 0);
-  if (may_be_repeated) upload->completed_unix_ms = bucket.get_state().object_clock.time_ms;
+  if (may_be_repeated) upload->completed_unix_ms = get_publication_time_ms(bucket);
   release_blob(bucket, command.upload, *upload, State::published, 0);
   return reply;
 }

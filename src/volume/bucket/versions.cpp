@@ -88,10 +88,13 @@ void store_row(Bucket& bucket, std::string row_key, const ObjectRecord& record) 
 std::optional<StoredVersion> find_version(Bucket& bucket, std::string_view key, std::optional<VersionId> id) {
   auto current = load_row(bucket, make_key(Table::objects, key));
   if (current && (!id || current->record.info.get_version_id().matches(*id))) return current;
-  if (!bucket.may_have_versions()) return std::nullopt;
-  if (id) return find_listed_version(bucket, key, *id);
-  auto marker = find_first_row(bucket, key, make_key(Table::versions, key));
+  if (id) return bucket.may_have_versions() ? find_listed_version(bucket, key, *id) : std::nullopt;
+  auto marker = find_current_marker(bucket, key);
   return marker && marker->record.info.is_delete_marker ? marker : std::nullopt;
+}
+
+std::optional<StoredVersion> find_current_marker(Bucket& bucket, std::string_view key) {
+  return bucket.may_have_versions() ? find_first_row(bucket, key, make_key(Table::versions, key)) : std::nullopt;
 }
 
 std::optional<StoredVersion> find_previous_version(Bucket& bucket, std::string_view key, VersionId id) {
@@ -106,7 +109,7 @@ std::uint64_t get_replaced_charge(Bucket& bucket, std::string_view key, const st
 }
 
 void push_version(Bucket& bucket, std::string_view key, ObjectRecord& record,
-                  const std::optional<ObjectRecord>& current) {
+                  const std::optional<ObjectRecord>& current, std::optional<StoredVersion> marker) {
   std::string object_key = make_key(Table::objects, key);
   const bool is_null = is_next_version_null(bucket, key, current);
   const bool frees_current = current && is_null && current->info.get_version_id().is_null();
@@ -119,9 +122,9 @@ void push_version(Bucket& bucket, std::string_view key, ObjectRecord& record,
     } else {
       previous = {make_version_key(key, current->info.get_version_id().ordinal), *current};
     }
-  } else if (bucket.may_have_versions()) {
-    previous = find_first_row(bucket, key, make_key(Table::versions, key));
-    if (previous) uncharge_record(bucket, previous->row_key, previous->record.info);
+  } else if (marker) {
+    uncharge_record(bucket, marker->row_key, marker->record.info);
+    previous = std::move(marker);
   }
   std::uint64_t previous_ordinal = current ? current->info.get_version_id().ordinal : 0;
   if (previous) {
@@ -150,8 +153,10 @@ std::optional<VersionId> delete_current_version(Bucket& bucket, std::string_view
   if (current) record_deletion(bucket, key, *current);
   if (needs_marker(bucket, current) || (current && current->info.attributes.lock)) {
     const std::uint64_t now_ms = advance_object_clock(bucket).time_ms;
-    ObjectRecord marker{.info = {.modified_unix_ms = now_ms, .published_unix_ms = now_ms, .is_delete_marker = true}};
-    push_version(bucket, key, marker, current);
+    ObjectRecord marker{.info = {.modified_unix_ms = now_ms,
+                                 .published_unix_ms = get_publication_time_ms(bucket),
+                                 .is_delete_marker = true}};
+    push_version(bucket, key, marker, current, current ? std::nullopt : find_current_marker(bucket, key));
     return marker.info.version;
   }
   if (!current) return std::nullopt;  // compute_footprint covers the key without a tombstone.
@@ -213,6 +218,7 @@ Handled<UpdateObject::Reply> handle_command(Bucket& bucket, UpdateObject& comman
   if (command.tags) info.attributes.tags = std::move(*command.tags);
   if (command.acl) info.attributes.acl = *command.acl;
   FHV_TRY(return, change_lock(bucket, info, command));
+  if (info == old_info) return {};  // compute_footprint covers the key.
   FHV_TRY(return, check_attributes(bucket, info.attributes));
   FHV_TRY(return, bucket.check_quota(get_charge(command.key, info), get_charge(command.key, old_info)));
   info.revision = make_range_shard_id(bucket.get_transaction());

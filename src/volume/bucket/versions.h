@@ -22,9 +22,13 @@ std::optional<StoredVersion> find_version(Bucket& bucket, std::string_view key, 
 std::optional<StoredVersion> find_previous_version(Bucket& bucket, std::string_view key, VersionId id);
 // The quota that a new version of `key` returns.
 std::uint64_t get_replaced_charge(Bucket& bucket, std::string_view key, const std::optional<ObjectRecord>& current);
-// Gives `record` its version id, and stores it as the current version. A null version replaces the key's null version.
+// Returns the current version of a key that has no row in Table::objects. Only after an accepted loss can that be
+// other than a delete marker.
+std::optional<StoredVersion> find_current_marker(Bucket& bucket, std::string_view key);
+// Gives `record` its version id, and stores it as the successor of `current`, or else of `marker`. A null version
+// replaces the key's null version.
 void push_version(Bucket& bucket, std::string_view key, ObjectRecord& record,
-                  const std::optional<ObjectRecord>& current);
+                  const std::optional<ObjectRecord>& current, std::optional<StoredVersion> marker);
 // Returns the id of the delete marker, if the bucket keeps versions.
 std::optional<VersionId> delete_current_version(Bucket& bucket, std::string_view key,
                                                 const std::optional<ObjectRecord>& current);
@@ -38,18 +42,29 @@ Handled<UpdateObject::Reply> handle_command(Bucket& bucket, UpdateObject& comman
 void list_versions(Bucket& bucket, const ListEntries& command, const std::string& start, const std::string& end,
                    ListReply& reply);
 
-// object_lock.cpp
-// The clock of retentions and lifecycle rules (R39): the volume's clock, less any lead that another clock has revealed.
+// retention_clock.cpp. A `sender_unix_ms` of 0 is unknown.
+// The clock of retentions and lifecycle rules (R39): the volume's clock, less any error that other clocks have
+// revealed.
 std::uint64_t get_retention_time_ms(Bucket& bucket);
-// Sets that clock back to `unix_ms`, if it is clearly ahead of it.
-void limit_retention_time(Bucket& bucket, std::uint64_t unix_ms);
-// The latest time that the retention clock, the owner's wall clock and the sender's have all reached.
+// Precedes the start of an age or a retention. Confirms the retention clock, or sets it back if it is fast.
+void compare_clocks(Bucket& bucket, std::uint64_t sender_unix_ms, bool sets_retention = false);
+// Precedes the arrival of keys from a range whose retention clock showed `donor_unix_ms`.
+void adopt_retention_time(Bucket& bucket, std::uint64_t donor_unix_ms);
+// The start of an age that begins at `unix_ms` by the owner's clock. No slow wall clock shortens the age.
+std::uint64_t get_age_start_ms(Bucket& bucket, std::uint64_t unix_ms);
+// The median of the retention clock, the owner's wall clock and the sender's. It must not end a period.
+std::uint64_t get_median_time_ms(Bucket& bucket, std::uint64_t sender_unix_ms);
+// The latest time that those three have all reached.
 std::uint64_t get_agreed_time_ms(Bucket& bucket, std::uint64_t sender_unix_ms);
+
+// object_lock.cpp
 bool is_locked(Bucket& bucket, const ObjectInfo& info, const LockAuthority& authority);
-// Adds the bucket's default retention to a new version that has none. It starts at the gateway's time, which the
-// request's signature has confirmed to 15 minutes, and which nothing confirms for the owner's.
-void apply_default_retention(Bucket& bucket, Attributes& attributes, std::uint64_t sender_unix_ms);
+// Calls compare_clocks for a new version, and adds the bucket's default retention if it has none.
+void start_retention(Bucket& bucket, Attributes& attributes, std::uint64_t sender_unix_ms);
 Handled<void> change_lock(Bucket& bucket, ObjectInfo& info, const UpdateObject& command);
+// Returns 0 unless `info` has a retention in compliance mode.
+std::uint64_t get_compliance_end_ms(const ObjectInfo& info);
+Handled<FindComplianceLock::Reply> handle_command(Bucket& bucket, FindComplianceLock& command);
 
 // lifecycle.cpp
 // The time until ApplyLifecycle has work for a new runner, if the bucket has rules.

@@ -145,5 +145,23 @@ TEST_F(BucketClock, UploadIsDatedAfterTheCopyOfAPredecessorThatWasReplacedBefore
   EXPECT_EQ(execute_ok(CompleteUpload{"key", upload, 1, {{0, 100}}}).reply.modified_unix_ms / 1000, copy_ms / 1000 + 1);
 }
 
+TEST_F(BucketClock, IdleTimeOfAnUploadStartsAgainAfterASuspension) {
+  // The suspensions end before and after the upload's first deadline.
+  for (const std::uint64_t suspension_ms : {kUploadIdleMs - kDayMs, 3 * kUploadIdleMs}) {
+    const BlobId upload = execute_ok(CreateUpload{"key"}).reply.blob;
+    bucket_.edit_configuration().properties.is_suspended = true;
+    for (std::uint64_t elapsed_ms = 0; elapsed_ms < suspension_ms; elapsed_ms += kDayMs) {
+      if (execute_ok(GetBucket{}).reclaim_delay_ms == 0) reclaim_after(0);
+      scheduler_.advance_time(24h);
+    }
+    bucket_.edit_configuration().properties.is_suspended = false;
+    reclaim_after(0);
+    reclaim_after(kUploadIdleMs - 1);
+    EXPECT_EQ(get_outcome(ListParts{"key", upload}), Outcome::ok);
+    reclaim_after(1);
+    expect_empty();
+  }
+}
+
 }  // namespace
 }  // namespace fhv::bucket

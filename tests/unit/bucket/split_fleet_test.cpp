@@ -1,5 +1,7 @@
 // What the owners of a split bucket finish without a gateway or an operator, and what a scan finds.
 
+#include "client/bucket_settings.h"
+#include "fleet/split_buckets.h"
 #include "gateway_fixture.h"
 
 namespace fhv::s3 {
@@ -84,6 +86,58 @@ TEST_F(SplitFleet, RecipientFreesABlobThatExpiresAfterItsArrival) {
   EXPECT_EQ(execute(0, listing).reply.blobs.size(), 1U);
   cluster->simulator.run_for(2 * std::chrono::milliseconds(bucket::kLeaseMs));
   EXPECT_EQ(execute(0, listing).reply.blobs.size(), 0U);
+}
+
+class LockedFleet : public SplitFleet {
+ protected:
+  void enable_object_lock() {
+    execute(0, bucket::SetVersioning{bucket::VersioningStatus::enabled, bucket::LockRules{}});
+    ASSERT_TRUE(process->caller->run_task(bucket::publish_settings(*root)));
+  }
+  void put_locked_version(std::uint32_t index) {
+    const ProcessContext context(caller->get_process());
+    const bucket::ObjectLock lock{{bucket::RetentionMode::compliance, get_unix_milliseconds() + 5min / 1ms}};
+    ASSERT_EQ(execute(index, bucket::PutObject{"a", {.lock = lock}}).outcome, bucket::Outcome::ok);
+  }
+  Status close_bucket(ComplianceCheck check) {
+    return caller->run_task(close_bucket_by_force(get_transport(), scan_root().configuration, {}, check));
+  }
+  void expect_deletion_only_after_retention(std::uint32_t index) {
+    const auto delete_bucket = [&] {
+      return caller->run_task(delete_volume(get_transport(), "data", "test", {}, DeletionMode::forced));
+    };
+    const Status refused = delete_bucket();
+    ASSERT_FALSE(refused);
+    EXPECT_TRUE(refused.error().message.contains("locked in compliance mode until")) << refused.error().message;
+    EXPECT_EQ(execute(index, bucket::PutObject{"a"}).outcome, bucket::Outcome::ok);
+    cluster->simulator.run_for(6min);
+    EXPECT_TRUE(delete_bucket());
+  }
+};
+
+TEST_F(LockedFleet, LockThatFollowsTheSearchOfASplitBucketStopsItsClosing) {
+  split_root();
+  enable_object_lock();
+  put_locked_version(1);
+  // The search has run before the lock, or even before object lock was enabled.
+  EXPECT_FALSE(close_bucket(ComplianceCheck::searched));
+  EXPECT_FALSE(close_bucket(ComplianceCheck::pending));
+  expect_deletion_only_after_retention(1);
+}
+
+TEST_F(LockedFleet, OwnerOfAWholeBucketChecksItsLocks) {
+  const auto send_erase = [&](ComplianceCheck check) {
+    const Configuration current = scan_root().configuration;
+    const VerbRequest request{
+        .target = get_owner_target(current), .verb = Verb::erase, .deletes_snapshots = true, .compliance_check = check};
+    return caller->call_node(current.owner.name, request);
+  };
+  enable_object_lock();
+  execute(0, bucket::PutObject{"unlocked"});
+  EXPECT_FALSE(send_erase(ComplianceCheck::pending));
+  put_locked_version(0);
+  EXPECT_FALSE(send_erase(ComplianceCheck::searched));
+  expect_deletion_only_after_retention(0);
 }
 
 }  // namespace

@@ -2,6 +2,8 @@
 
 #include "bucket_fixture.h"
 #include "client/bucket_settings.h"
+#include "gateway/s3/lifecycle_runner.h"
+#include "volume/bucket/lifecycle_rules.h"
 
 namespace fhv::bucket {
 namespace {
@@ -146,6 +148,67 @@ TEST_F(BucketSplit, FencedRangeDecidesNoSlice) {
   execute_on_shard(FenceRange{execute_ok(FenceRange{}).reply.state.fence});
   EXPECT_EQ(execute_on_shard(page).reply.verdict, Verdict::undecided);
   EXPECT_EQ(execute_on_shard(GetObject{"key"}).outcome, Outcome::wrong_range);
+}
+
+TEST_F(BucketSplit, SpareShardWithASlowClockTakesThatOfItsDonor) {
+  scheduler_.advance_time(std::chrono::days(100));
+  execute_ok(SetVersioning{VersioningStatus::enabled, LockRules{RetentionMode::compliance, 1}});
+  const auto id = execute_ok(PutObject{.key = "key", .start_unix_ms = get_unix_milliseconds()}).reply.version;
+  EXPECT_TRUE(scheduler_.run_task(copy_settings(bucket_, shard_)));
+  scheduler_.wall_clock_offset = -std::chrono::days(40);
+  execute_on_shard(GetBucket{});
+  scheduler_.wall_clock_offset = 0s;
+  EXPECT_EQ(execute_on_shard(detach_slice("b")).reply.verdict, Verdict::accepted);
+  const DeleteObjects deletion{{"key"}, {}, {id}, {UINT64_MAX}};
+  scheduler_.advance_time(23h);
+  EXPECT_TRUE(execute_on_shard(deletion).reply.results.at(0).is_locked);
+  scheduler_.advance_time(2h);
+  EXPECT_FALSE(execute_on_shard(deletion).reply.results.at(0).is_locked);
+}
+
+// The shard has "key", and a rule by which that is due. It misses every later change of the root.
+class OutdatedRange : public BucketSplit {
+ protected:
+  OutdatedRange() {
+    const LifecycleRules rules{{{.expiration_day_count = 1}}};
+    execute_ok(PutSetting{{std::string(kLifecycleSetting), encode(rules)}});
+    EXPECT_TRUE(scheduler_.run_task(copy_settings(bucket_, shard_)));
+    execute_ok(PutObject{"key"});
+    EXPECT_EQ(execute_on_shard(detach_slice("b")).reply.verdict, Verdict::accepted);
+    scheduler_.advance_time(72h);
+  }
+
+  void run_pass() {
+    const StepObserver observer;
+    Reclaimer reclaimer(observer);
+    s3::LifecycleRunner runner(reclaimer);
+    runner.schedule_pass({std::shared_ptr<VolumeClient>(&bucket_, [](VolumeClient*) {}), &shard_}, 0);
+    scheduler_.advance_time(10s);
+  }
+};
+
+TEST_F(OutdatedRange, AppliesNoWithdrawnRule) {
+  execute_ok(PutSetting{{std::string(kLifecycleSetting)}});
+  // A gateway of release 0.5 states no epoch.
+  EXPECT_EQ(execute_on_shard(ApplyLifecycle{1, get_unix_milliseconds()}).outcome, Outcome::settings_differ);
+  run_pass();
+  EXPECT_EQ(execute_on_shard(GetObject{"key"}).outcome, Outcome::ok);
+}
+
+TEST_F(OutdatedRange, KeepsTheExpiredVersionOnceVersioningIsEnabled) {
+  execute_ok(SetVersioning{VersioningStatus::enabled});
+  run_pass();
+  EXPECT_TRUE(execute_on_shard(GetObject{"key"}).reply.info.is_delete_marker);
+  EXPECT_EQ(execute_on_shard(GetObject{.key = "key", .version = VersionId()}).outcome, Outcome::ok);
+}
+
+TEST_F(OutdatedRange, AppliesNoRuleWhileItsRootIsSuspended) {
+  bucket_.edit_configuration().properties.is_suspended = true;
+  run_pass();
+  EXPECT_EQ(execute_on_shard(GetObject{"key"}).outcome, Outcome::ok);
+  bucket_.edit_configuration().properties.is_suspended = false;
+  run_pass();
+  EXPECT_EQ(execute_on_shard(GetObject{"key"}).outcome, Outcome::no_such_object);
 }
 
 }  // namespace

@@ -138,5 +138,40 @@ TEST_F(BucketVersions, AcceptedLossSuspendsGrantsAndInvalidatesCachedSettings) {
   EXPECT_FALSE(execute_ok(GetSettings{}).reply.are_grants_suspended);
 }
 
+TEST_F(BucketVersions, UploadIsDatedAfterADeleteMarkerThatPrecedesItsCompletion) {
+  put_version("key");
+  scheduler_.advance_time(5s);
+  const BlobId upload = execute_ok(CreateUpload{"key"}).reply.blob;
+  put_part(upload, 1, 100, 'a');
+  scheduler_.advance_time(5s);
+  execute_ok(DeleteObjects{{"key"}});
+  const std::uint64_t marker_ms = execute_ok(GetObject{"key"}).reply.info.modified_unix_ms;
+  scheduler_.advance_time(5s);
+  EXPECT_EQ(execute_ok(CompleteUpload{"key", upload, 1, {{0, 100}}}).reply.modified_unix_ms / 1000,
+            marker_ms / 1000 + 1);
+}
+
+TEST_F(BucketVersions, SearchFindsAComplianceLockThatAnEarlierReleaseHasStored) {
+  for (int index = 0; index < 600; ++index) put_version(fmt::format("a{}", index / 2));
+  for (int index = 0; index < 600; ++index) put_version(fmt::format("b{}", index));
+  const std::uint64_t until_ms = get_true_time_ms() + 10 * kDayMs;
+  put_retained_version(RetentionMode::compliance);
+  put_version("key", ObjectLock{{RetentionMode::governance, until_ms + kDayMs}});
+  const std::string state_key = make_key(Table::state);
+  auto state = decode<StateRecord>(bucket_.list_rows(state_key, get_prefix_end(state_key)).at(0).value).value();
+  EXPECT_EQ(std::exchange(state.features.value().compliance_until_ms, 0), until_ms);
+  bucket_.apply_operation({.key = state_key, .data = encode(state)});
+  const auto search_versions = [&] {
+    for (FindComplianceLock command{get_true_time_ms(), ""};;) {
+      const FindComplianceLock::Reply reply = execute_ok(command).reply;
+      if (reply.until_unix_ms != 0 || reply.next_cursor.empty()) return reply.until_unix_ms;
+      command.cursor = reply.next_cursor;
+    }
+  };
+  EXPECT_EQ(search_versions(), until_ms);
+  scheduler_.advance_time(10 * 24h);
+  EXPECT_EQ(search_versions(), 0U);
+}
+
 }  // namespace
 }  // namespace fhv::bucket
