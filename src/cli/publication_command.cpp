@@ -45,12 +45,22 @@ Task<Status> check_first_publication(Transport& transport) {
                                     FeatureLevel::release_0_5, "a published inventory");
 }
 
+// The addresses of a pinned file are valid only on its machine.
+Status check_not_pinned(const Inventory& inventory) {
+  if (!inventory.is_pinned) return {};
+  return make_error(ErrorCode::wrong_state,
+                    "this {} has 'pinned = true', so its addresses must not reach other machines: run the command on "
+                    "one without that setting",
+                    kInventoryFileName);
+}
+
 // Publishes the nodes of `local`, which was loaded before the transport could replace the file.
 Task<Result<PublishedInventory>> publish_file(const Arguments& arguments, Transport& transport, Inventory local,
                                               bool is_forced) {
   if (LocalCluster::exists(arguments.cluster_directory))
     co_return make_error(ErrorCode::unsupported, "the processes of a local cluster already share one {}",
                          kInventoryFileName);
+  FHV_TRY(co_return, check_not_pinned(local));
   if (transport.get_inventory_version() == 0) FHV_TRY(co_return, co_await check_first_publication(transport));
   const auto replace_nodes = [&](const PublishedInventory& base) -> Result<std::vector<NodeEntry>> {
     if (base.version != local.published_version && base.nodes != local.nodes) {
@@ -92,6 +102,7 @@ Task<Status> create_join_token(const Arguments& arguments, Transport& transport)
     co_return make_error(ErrorCode::invalid_argument, "--lifetime {} exceeds 24h", arguments.get_text("--lifetime"));
   FHV_TRY_VALUE(co_return, administrator, load_administrator_credential(arguments.cluster_directory));
   FHV_TRY_VALUE(co_return, inventory, load_inventory(arguments.cluster_directory));
+  FHV_TRY(co_return, check_not_pinned(inventory));
   if (transport.get_inventory_version() == 0)
     FHV_TRY(co_return, co_await publish_file(arguments, transport, inventory, false));
   const std::string name = fmt::format("join-{:016x}", draw_random());
