@@ -180,10 +180,11 @@ def test_outdated_and_pinned_files(fleet):
     assert error["error"] == "stale_generation" and "d1" in list_names(outdated)
     cluster.run("node", "list", "--cluster", pinned)
     assert "d1" not in list_names(pinned)
-    for command in ("publish", "join-token"):
-        assert "pinned = true" in cluster.run("cluster", command, "--cluster", pinned, expected_status=3).stderr
     (hosts["b1"].directory / "cluster.toml").write_text(original_text)
     wait_until(lambda: "d1" in list_names(hosts["b1"].directory), "the node to restore its file")
+    (cluster.directory / "cluster.toml").write_text("pinned = true\n" + original_text)
+    for command in ("publish", "join-token"):
+        assert "pinned = true" in cluster.run("cluster", command, expected_status=3).stderr
 
 
 def test_join_refuses_bad_tokens_and_conflicts_and_can_be_repeated(fleet):
