@@ -8,16 +8,34 @@
 
 namespace fhv::backup {
 
+// Applies a tenant's rules to one import. A failure refuses it.
+class ImportAdmission {
+ public:
+  virtual ~ImportAdmission() = default;
+
+  // Precedes any change. `properties` are those that the volume will have, and a new one gets what this sets in them.
+  // `current_size` is absent for a new volume.
+  virtual Task<Status> admit_volume(VolumeProperties& properties, std::optional<std::uint64_t> current_size) = 0;
+  // Precedes the commit. `added_bytes` is the data that a disk or a tree gets, or the growth of a bucket's used bytes.
+  virtual Task<Status> admit_content(std::uint64_t added_bytes) = 0;
+};
+
 struct ImportOptions {
   std::string initiator;
   // Lets an increment remove a bucket's versions that have a legal hold, or a retention in governance mode.
   bool bypasses_governance = false;
+  ImportAdmission* admission = nullptr;  // Null admits everything.
+
+  Task<Status> admit_content(std::uint64_t added_bytes) const {
+    if (admission == nullptr) co_return Status();
+    co_return co_await admission->admit_content(added_bytes);
+  }
 };
 
 // Creates the volume `spec` from a full stream, together with the stream's snapshot. The size and the limits come from
 // `header`, as do the tenant and the shard size unless `spec` has them.
 Task<Status> import_new_volume(Transport& transport, StreamInput& input, const StreamHeader& header, VolumeSpec spec,
-                               std::string initiator);
+                               ImportOptions options);
 
 // Applies an incremental stream to volume `name`, and adds the stream's snapshot. Fails with `wrong_state` unless the
 // volume has the base snapshot and the same content as that, and with `busy` if a client has it open.
@@ -27,6 +45,9 @@ Task<Status> import_increment(Transport& transport, StreamInput& input, const St
 // Reads the header from `input`, calls one of the above, and yields the header.
 Task<Result<StreamHeader>> import_stream(Transport& transport, StreamInput& input, VolumeSpec spec,
                                          ImportOptions options);
+
+// import_stream, or a function that calls it.
+using StreamImporter = Task<Result<StreamHeader>> (*)(Transport&, StreamInput&, VolumeSpec, ImportOptions);
 
 // Without `cut` and `shard_count`.
 inline snapshot::SnapshotInfo make_snapshot_info(const StreamHeader& header) {

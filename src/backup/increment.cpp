@@ -9,6 +9,7 @@
 #include "fleet/feature_level.h"
 #include "fleet/scan.h"
 #include "fleet/snapshots.h"
+#include "fleet/tenant_sizes.h"
 #include "io/partial_effect.h"
 #include "ownership/shards.h"
 
@@ -100,8 +101,8 @@ class ShardComparison {
 class IncrementImporter {
  public:
   IncrementImporter(Transport& transport, std::shared_ptr<VolumeClient> root, const StreamHeader& header,
-                    bool bypasses_governance)
-      : transport_(transport), root_(std::move(root)), header_(header), bypasses_governance_(bypasses_governance) {}
+                    const ImportOptions& options)
+      : transport_(transport), root_(std::move(root)), header_(header), options_(options) {}
 
   // Checks what needs neither the stream's data nor the lock.
   Task<Status> check_volume() {
@@ -134,6 +135,7 @@ class IncrementImporter {
     renewals.spawn(run_renewals());
     Status status = co_await lock_shards();
     if (status && input != nullptr) status = co_await write_stream(*input);
+    if (status && input != nullptr) status = co_await admit_content();
     if (status && input != nullptr) status = co_await confirm_locks();
     const ImportStage outcome = status && input != nullptr ? ImportStage::committed : ImportStage::aborted;
     const Status decided = co_await advance_stage(outcome);
@@ -251,6 +253,13 @@ class IncrementImporter {
                       get_noun(), get_name(), base_.name, format_path(base_.name));
   }
 
+  Task<Status> admit_content() {
+    if (!is_bucket() || properties_.tenant.empty()) co_return co_await options_.admit_content(data_bytes_);
+    FHV_TRY_VALUE(co_return, base_bytes, co_await measure_bucket_cut(*root_, base_.cut, base_.shard_count));
+    FHV_TRY_VALUE(co_return, used_bytes, co_await measure_bucket_cut(*root_, number_, count_cut_shards(properties_)));
+    co_return co_await options_.admit_content(used_bytes - std::min(used_bytes, base_bytes));
+  }
+
   Task<Status> confirm_locks() {
     std::vector<Task<Status>> confirmations;
     confirmations.reserve(shards_.size());
@@ -274,13 +283,14 @@ class IncrementImporter {
     if (bucket_) {
       const BucketSource source = [&input] { return input.read_bucket_items(); };
       const WriteWindow window{kWindowBytes, kMaxBucketCommandCount};
-      co_return co_await write_bucket_items(source, *bucket_, window, bypasses_governance_);
+      co_return co_await write_bucket_items(source, *bucket_, window, options_.bypasses_governance);
     }
     // Restores, clones and later increments rely on a snapshot having only holes beyond its size.
     std::optional<StreamExtent> hole;
     if (!is_tree() && header_.size_bytes < base_.size_bytes)
       hole = {header_.size_bytes, base_.size_bytes - header_.size_bytes};
     const StreamInput::BatchWriter writer = [this](ShardBatch batch) {
+      data_bytes_ += get_total_size(batch.payload);
       defer_punches(batch);
       return write_batch(std::move(batch));
     };
@@ -339,11 +349,12 @@ class IncrementImporter {
   Transport& transport_;
   const std::shared_ptr<VolumeClient> root_;
   const StreamHeader& header_;
-  const bool bypasses_governance_;
+  const ImportOptions& options_;
   SnapshotInfo base_;
   CutNumber number_ = 0;
   bool has_read_input_ = false;
-  VolumeProperties properties_;  // As of the lock.
+  std::uint64_t data_bytes_ = 0;  // That a disk or a tree has got.
+  VolumeProperties properties_;   // As of the lock.
   std::vector<std::shared_ptr<VolumeClient>> shards_;
   std::vector<ShardPunches> deferred_punches_;
   bool do_shards_defer_punches_ = false;
@@ -362,10 +373,16 @@ Task<Status> import_increment(Transport& transport, StreamInput& input, const St
     co_return make_error(ErrorCode::invalid_argument, "volume '{}' has kind {}, but the stream has kind {}", name,
                          get_kind_name(kind), get_kind_name(header.kind));
   }
-  IncrementImporter importer(transport, *root, header, options.bypasses_governance);
+  IncrementImporter importer(transport, *root, header, options);
   FHV_TRY(co_return, co_await importer.check_volume());
   const Configuration& configuration = (*root)->get_configuration();
   const bool grows_disk = header.kind == VolumeKind::block && header.size_bytes > configuration.properties.size_bytes;
+  if (options.admission != nullptr) {
+    VolumeProperties properties = configuration.properties;
+    const std::uint64_t current_size = properties.size_bytes;
+    if (grows_disk) properties.size_bytes = header.size_bytes;
+    FHV_TRY(co_return, co_await options.admission->admit_volume(properties, current_size));
+  }
   if (!grows_disk) {
     FHV_TRY(co_return, co_await input.verify_ahead(kVerifiedPrefixBytes));
   } else {

@@ -146,6 +146,8 @@ Task<Status> clone_bucket(Transport& transport, std::shared_ptr<VolumeClient> ro
                           const CloneObserver& observer) {
   FHV_TRY(co_return, check_volume_id(source, root->get_configuration().volume));
   FHV_TRY_VALUE(co_return, info, co_await snapshot::find_snapshot(*root, source.snapshot_name));
+  if (clone.expected_cut != 0 && clone.expected_cut != info.cut)
+    co_return make_error(ErrorCode::busy, "snapshot '{}' was replaced", format_snapshot_path(source));
   FHV_TRY(co_return, inherit_clone_properties(clone, root->get_configuration().properties, info.size_bytes,
                                               format_snapshot_path(source)));
   FHV_TRY_VALUE(co_return, settings, co_await read_bucket_settings(*root));

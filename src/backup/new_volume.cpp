@@ -7,6 +7,7 @@
 #include "base/try.h"
 #include "base/visible_text.h"
 #include "ownership/bucket_names.h"
+#include "volume/bucket/bucket.h"
 #include "volume/file/snapshot_support.h"
 
 namespace fhv::backup {
@@ -16,9 +17,11 @@ constexpr Sequence kImportSequence = 1;
 constexpr std::size_t kWindowBytes = 24 * kMiB;
 
 Task<Status> fill_with_extents(Transport& transport, StreamInput& input, const StreamHeader& header,
-                               const VolumeClaims& claims) {
+                               const VolumeClaims& claims, const ImportOptions& options) {
   ClaimWriter writer(transport, claims, kImportSequence);
+  std::uint64_t data_bytes = 0;
   const auto write_batch = [&](ShardBatch batch) {
+    data_bytes += get_total_size(batch.payload);
     std::erase_if(batch.operations,
                   [](const Operation& operation) { return operation.type == Operation::Type::punch_extent; });
     return writer.write_operations(batch.shard_index, std::move(batch.operations), std::move(batch.payload));
@@ -29,7 +32,20 @@ Task<Status> fill_with_extents(Transport& transport, StreamInput& input, const S
     ShardBatch batch{.operations = {{.key = std::move(record.key), .data = std::move(record.value)}}};
     FHV_TRY(co_return, co_await write_batch(std::move(batch)));
   }
+  FHV_TRY(co_return, co_await options.admit_content(data_bytes));
   co_return co_await writer.complete_claims(make_snapshot_info(header));
+}
+
+// The end of the stream is passed on only if the bucket's `used_bytes` are admitted.
+Task<Result<std::vector<BucketItem>>> read_admitted_items(StreamInput& input, const ImportOptions& options,
+                                                          std::uint64_t& used_bytes) {
+  FHV_TRY_VALUE(co_return, items, co_await input.read_bucket_items());
+  for (const BucketItem& item : items) {
+    if (const auto* change = std::get_if<bucket::VersionChange>(&item))
+      used_bytes += bucket::get_charge(change->version.size, change->version.key, change->version.attributes);
+  }
+  if (items.empty()) FHV_TRY(co_return, co_await options.admit_content(used_bytes));
+  co_return std::move(items);
 }
 
 // A gateway would refuse every request to a bucket whose policy names another. The policy can have limited the grants
@@ -47,7 +63,7 @@ void remove_foreign_policy(StreamHeader& header, std::string_view name) {
 }  // namespace
 
 Task<Status> import_new_volume(Transport& transport, StreamInput& input, const StreamHeader& header, VolumeSpec spec,
-                               std::string initiator) {
+                               ImportOptions options) {
   FHV_TRY(co_return, snapshot::validate_snapshot_name(header.snapshot.name));
   spec.properties.kind = header.kind;
   spec.properties.size_bytes = header.size_bytes;
@@ -56,15 +72,18 @@ Task<Status> import_new_volume(Transport& transport, StreamInput& input, const S
   if (spec.properties.tenant.empty()) spec.properties.tenant = header.tenant;
   FHV_TRY(co_return, validate_visible_text("tenant", spec.properties.tenant));
   if (spec.properties.shard_size == 0 && !spec.properties.is_kept_whole) spec.properties.shard_size = header.shard_size;
+  if (options.admission != nullptr)
+    FHV_TRY(co_return, co_await options.admission->admit_volume(spec.properties, std::nullopt));
   if (header.kind == VolumeKind::bucket) {
-    NewBucketContent content{[&] { return input.read_bucket_items(); }, header.bucket_settings,
+    std::uint64_t used_bytes = 0;
+    NewBucketContent content{[&] { return read_admitted_items(input, options, used_bytes); }, header.bucket_settings,
                              header.large_object_bytes, make_snapshot_info(header)};
-    co_return co_await create_filled_bucket(transport, std::move(spec), std::move(content), std::move(initiator));
+    co_return co_await create_filled_bucket(transport, std::move(spec), std::move(content), options.initiator);
   }
   const auto fill_claims = [&](const VolumeClaims& claims) {
-    return fill_with_extents(transport, input, header, claims);
+    return fill_with_extents(transport, input, header, claims, options);
   };
-  co_return co_await create_written_volume(transport, std::move(spec), fill_claims, std::move(initiator));
+  co_return co_await create_written_volume(transport, std::move(spec), fill_claims, options.initiator);
 }
 
 Task<Result<StreamHeader>> import_stream(Transport& transport, StreamInput& input, VolumeSpec spec,
@@ -74,7 +93,7 @@ Task<Result<StreamHeader>> import_stream(Transport& transport, StreamInput& inpu
   if (header.base) {
     FHV_TRY(co_return, co_await import_increment(transport, input, header, spec.properties.name, options));
   } else {
-    FHV_TRY(co_return, co_await import_new_volume(transport, input, header, spec, options.initiator));
+    FHV_TRY(co_return, co_await import_new_volume(transport, input, header, spec, options));
   }
   co_return header;
 }

@@ -5,7 +5,6 @@
 
 #include <future>
 
-#include "backup/import.h"
 #include "base/try.h"
 #include "io/event_loop.h"
 #include "rpc/cluster.h"
@@ -29,23 +28,23 @@ Status run_export(const std::filesystem::path& directory, const snapshot::Snapsh
   return loop.run(export_snapshot(*client, path, base_name, descriptor.get(), ignore_progress));
 }
 
-Status run_import(const std::filesystem::path& directory, const std::string& name, bool bypasses_governance,
-                  UniqueDescriptor descriptor) {
+Status run_import(const std::filesystem::path& directory, const std::string& name, StreamImporter import,
+                  bool bypasses_governance, UniqueDescriptor descriptor) {
   EventLoop loop;
   FHV_TRY_VALUE(return, transport, open_transport(directory));
   StreamInput input(descriptor.get(), ignore_progress);
-  FHV_TRY(return, loop.run(import_stream(*transport, input, {{.name = name}}, {"backup run", bypasses_governance})));
+  FHV_TRY(return, loop.run(import(*transport, input, {{.name = name}}, {"backup run", bypasses_governance})));
   return {};
 }
 
 }  // namespace
 
 Task<Status> transfer_snapshot(std::filesystem::path source_directory, std::filesystem::path standby_directory,
-                               bool bypasses_governance, SnapshotTransfer transfer) {
+                               StreamImporter import, bool bypasses_governance, SnapshotTransfer transfer) {
   int descriptors[2];
   if (::pipe2(descriptors, O_CLOEXEC) != 0) co_return make_system_error(errno, "create a pipe");
   std::future<Status> importer = std::async(std::launch::async, run_import, standby_directory, transfer.standby_name,
-                                            bypasses_governance, UniqueDescriptor(descriptors[0]));
+                                            import, bypasses_governance, UniqueDescriptor(descriptors[0]));
   std::future<Status> exporter = std::async(std::launch::async, run_export, source_directory, transfer.path,
                                             transfer.base_name, UniqueDescriptor(descriptors[1]));
   while (importer.wait_for(0s) != std::future_status::ready || exporter.wait_for(0s) != std::future_status::ready)

@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 #include <set>
 
+#include "base/log.h"
 #include "base/try.h"
 #include "cli/fleet_output.h"
 #include "orchestrator/audit_json.h"
@@ -38,10 +39,16 @@ Task<Status> run_audit(const Arguments& arguments, Transport& transport) {
     const std::uint64_t now_ms = get_unix_milliseconds();
     return now_ms - std::min<std::uint64_t>(now_ms, arguments.get_duration(option) / 1ms);
   };
-  AuditQuery query{.subject = arguments.get_text("NAME"), .max_count = arguments.get_number("--limit")};
+  AuditQuery query{.subject = arguments.get_text("NAME")};
+  query.max_count =
+      arguments.find_number("--limit").value_or(arguments.has_value("--since") ? kMaxAuditPageSize : query.max_count);
   if (arguments.has_value("--since")) query.start_unix_ms = get_time_before("--since");
   if (arguments.has_value("--until")) query.end_unix_ms = get_time_before("--until");
   FHV_TRY_VALUE(co_return, page, co_await read_audit_log(transport, query));
+  if (page.is_truncated && arguments.has_value("--since") && !arguments.has_value("--limit")) {
+    log_message(LogLevel::warning, "these are only the latest {} events of the period: list the others with --until",
+                query.max_count);
+  }
   if (arguments.is_json) {
     print_json(format_audit_page(page));
     co_return Status();
@@ -54,6 +61,7 @@ Task<Status> run_audit(const Arguments& arguments, Transport& transport) {
                     fmt::format("{} {}", event.action, fmt::join(event.arguments, " "))});
   }
   print_table({"TIME", "WHO", "OUTCOME", "REQUEST"}, rows);
+  if (page.is_truncated) print_line("Earlier events are omitted: see --limit");
   if (!page.unreachable_names.empty()) print_line("Unreachable: " + join_names(page.unreachable_names));
   co_return Status();
 }
@@ -61,11 +69,12 @@ Task<Status> run_audit(const Arguments& arguments, Transport& transport) {
 const CommandRegistration kAudit({
     .name = "audit",
     .summary = "Show who has requested the latest changes, through commands or the HTTP API",
-    .parameters =
-        {{.name = "NAME", .help = "Only the events that mention this volume, node, tenant, user or token"},
-         {.name = "--since", .help = "Only those of this last period", .type = ValueType::duration},
-         {.name = "--until", .help = "Only those that are older than this", .type = ValueType::duration},
-         {.name = "--limit", .help = "The number of events", .type = ValueType::integer, .default_value = "100"}},
+    .parameters = {{.name = "NAME", .help = "Only the events that mention this volume, node, tenant, user or token"},
+                   {.name = "--since", .help = "Only those of this last period", .type = ValueType::duration},
+                   {.name = "--until", .help = "Only those that are older than this", .type = ValueType::duration},
+                   {.name = "--limit",
+                    .help = "The number of events; by default 100, or 100000 with --since",
+                    .type = ValueType::integer}},
     .run = run_with_transport<run_audit>,
 });
 

@@ -4,11 +4,11 @@
 #include <nlohmann/json.hpp>
 
 #include "backup/export.h"
-#include "backup/import.h"
 #include "base/size_format.h"
 #include "base/try.h"
 #include "cli/fleet_output.h"
 #include "fleet/reserved_names.h"
+#include "orchestrator/import_requests.h"
 #include "ownership/bucket_names.h"
 
 namespace fhv {
@@ -59,7 +59,7 @@ Task<Status> run_import(const Arguments& arguments, Transport& transport) {
   ProgressLine progress;
   const backup::ImportOptions options{get_initiator(), arguments.has_value("--bypass-governance")};
   backup::StreamInput input(STDIN_FILENO, make_progress_observer(progress));
-  FHV_TRY_VALUE(co_return, header, co_await backup::import_stream(transport, input, spec, options));
+  FHV_TRY_VALUE(co_return, header, co_await import_user_stream(transport, input, spec, options));
   progress.clear();
   print_result(arguments.is_json,
                {{"name", name},

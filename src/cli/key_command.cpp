@@ -6,6 +6,7 @@
 #include "gateway/s3/key_secrets.h"
 #include "gateway/s3/s3_error.h"
 #include "orchestrator/key_json.h"
+#include "orchestrator/tenant_requests.h"
 #include "rpc/cluster_secret.h"
 
 namespace fhv {
@@ -53,8 +54,13 @@ Task<Status> create_key(const Arguments& arguments, Transport& transport) {
 Task<Status> list_keys(const Arguments& arguments, Transport& transport) {
   FHV_TRY_VALUE(co_return, scope, parse_scope(arguments));
   const std::unique_ptr<Client> client = create_client(transport, kClientOptions);
-  FHV_TRY_VALUE(co_return, entries, co_await s3::list_access_keys(transport, *client, scope));
-  const Json document = format_keys(entries);
+  Result<std::vector<bucket::KeyEntry>> entries = co_await s3::list_access_keys(transport, *client, scope);
+  if (!entries && entries.error().code == ErrorCode::not_found && scope.scope == s3::AccessKey::Scope::tenant) {
+    FHV_TRY(co_return, co_await check_tenant_exists(transport, scope.name));
+    entries.emplace();
+  }
+  FHV_TRY(co_return, entries);
+  const Json document = format_keys(*entries);
   std::vector<TableRow> rows;
   for (const Json& key : document.at("keys")) {
     const char* scope_name = key.at("tenant").is_null() ? "volume" : "tenant";

@@ -11,6 +11,7 @@
 #include "io/socket_address.h"
 #include "orchestrator/api.h"
 #include "orchestrator/operations.h"
+#include "orchestrator/suspension_repair.h"
 
 namespace fhv {
 namespace {
@@ -75,6 +76,7 @@ Task<Status> run_process(const Arguments& arguments, Transport& transport) {
   if (!server) co_return std::unexpected(server.error());
   TaskScope scope;
   scope.spawn(run_orchestrator(reconciler));
+  scope.spawn(run_suspension_repairs(transport, reconciler));
   notify_readiness();
   co_await EventLoop::get_current().wait_for_termination();
   co_return Status();

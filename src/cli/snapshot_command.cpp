@@ -10,6 +10,7 @@
 #include "cli/units.h"
 #include "fleet/snapshots.h"
 #include "orchestrator/snapshot_json.h"
+#include "orchestrator/snapshot_requests.h"
 
 namespace fhv {
 namespace {
@@ -59,7 +60,8 @@ Task<Status> run_delete(const Arguments& arguments, Transport& transport) {
 
 Task<Status> run_restore(const Arguments& arguments, Transport& transport) {
   FHV_TRY_VALUE(co_return, path, snapshot::parse_snapshot_path(arguments.get_text(kPathArgument)));
-  FHV_TRY(co_return, co_await snapshot::restore_snapshot(transport, path, create_step_observer("restore")));
+  Task<Status> restore = snapshot::restore_snapshot(transport, path, create_step_observer("restore"));
+  FHV_TRY(co_return, co_await run_admitted_restore(transport, path, std::move(restore)));
   print_result(arguments.is_json, {{"restored", format_snapshot_path(path)}}, "Restored " + format_snapshot_path(path));
   co_return Status();
 }

@@ -9,6 +9,7 @@
 #include "cli/metrics_server.h"
 #include "cli/service_manager.h"
 #include "gateway/s3/key_replication.h"
+#include "orchestrator/import_requests.h"
 #include "store/packed_changes.h"
 #include "volume/snapshot/commands.h"
 
@@ -69,7 +70,7 @@ Task<Status> run_backups(const Arguments& arguments, Transport& source) {
   const std::unique_ptr<Client> standby_client = create_client(**standby, {kRetryTimeout});
   backup::BackupPolicy policy{make_snapshot_prefix(standby_directory), keep_count,
                               std::bind_front(backup::transfer_snapshot, arguments.cluster_directory, standby_directory,
-                                              arguments.has_value("--bypass-governance"))};
+                                              import_backup_stream, arguments.has_value("--bypass-governance"))};
   policy.copy_access_keys =
       std::bind_front(s3::copy_access_keys, std::ref(*source_client), std::ref(**standby), std::ref(*standby_client));
   backup::BackupScheduler scheduler({source, *source_client}, {**standby, *standby_client}, std::move(policy),

@@ -9,14 +9,16 @@ namespace {
 
 constexpr std::size_t kMaxMessageLength = 1024;
 constexpr std::size_t kMaxListBytes = kMaxAuditEventSize / 3;
+// All tenants share one retention limit, so a large request must not displace more events than a few small ones do.
+constexpr std::size_t kMaxTenantTextBytes = kKiB;
 constexpr std::size_t kTextOverhead = 8;
 
 // Returns the number of texts that it has removed from the end.
-std::size_t truncate_list(std::vector<std::string>& texts) {
+std::size_t truncate_list(std::vector<std::string>& texts, std::size_t max_bytes) {
   std::size_t byte_count = 0;
   return std::erase_if(texts, [&](const std::string& text) {
     byte_count += kTextOverhead + text.size();
-    return byte_count > kMaxListBytes;
+    return byte_count > max_bytes;
   });
 }
 
@@ -27,7 +29,14 @@ AuditRecorder::AuditRecorder(EntryWriter& writer, AuditEvent event, std::vector<
   AuditEvent& stored = request_.event;
   stored.id = draw_id<AuditEventId>();
   stored.unix_ms = get_unix_milliseconds();
-  if (const std::size_t removed_count = truncate_list(stored.arguments); removed_count > 0)
+  if (!stored.tenant.empty()) {
+    const auto truncate_text = [](std::string& text) {
+      if (text.size() > kMaxTenantTextBytes) text.replace(kMaxTenantTextBytes, std::string::npos, "...");
+    };
+    truncate_text(stored.action);
+    std::ranges::for_each(stored.arguments, truncate_text);
+  }
+  if (const std::size_t removed_count = truncate_list(stored.arguments, kMaxListBytes); removed_count > 0)
     stored.arguments.push_back(fmt::format("({} further arguments)", removed_count));
   subjects.insert(subjects.begin(), {stored.user, stored.token, stored.tenant});
   std::set<std::string> known_subjects{""};
@@ -37,7 +46,7 @@ AuditRecorder::AuditRecorder(EntryWriter& writer, AuditEvent event, std::vector<
       if (known_subjects.insert(label).second) request_.subjects.push_back(label);
     }
   }
-  truncate_list(request_.subjects);
+  truncate_list(request_.subjects, stored.tenant.empty() ? kMaxListBytes : kMaxTenantTextBytes);
 }
 
 Task<> AuditRecorder::record_start() {
@@ -69,7 +78,7 @@ Task<Result<AuditPage>> read_audit_log(Transport& transport, AuditQuery query) {
   for (const EntryType type : {EntryType::operator_audit, EntryType::tenant_audit}) {
     reads.push_back(
         read_fleet_entries(transport, {make_audit_key(type, query.start_unix_ms),
-                                       make_audit_key(type, query.end_unix_ms), query.subject, query.max_count}));
+                                       make_audit_key(type, query.end_unix_ms), query.subject, query.max_count + 1}));
   }
   AuditPage page;
   std::set<std::string> unreachable_names;
@@ -82,7 +91,8 @@ Task<Result<AuditPage>> read_audit_log(Transport& transport, AuditQuery query) {
     }
   }
   std::ranges::sort(page.events, {}, [](const AuditEvent& event) { return std::pair(event.unix_ms, event.id); });
-  if (page.events.size() > query.max_count)
+  page.is_truncated = page.events.size() > query.max_count;
+  if (page.is_truncated)
     page.events.erase(page.events.begin(), page.events.end() - static_cast<std::ptrdiff_t>(query.max_count));
   page.unreachable_names.assign(unreachable_names.begin(), unreachable_names.end());
   co_return page;

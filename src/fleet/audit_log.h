@@ -34,6 +34,7 @@ struct AuditQuery {
 struct AuditPage {
   std::vector<AuditEvent> events;  // The latest ones that the query selects, oldest first.
   std::vector<std::string> unreachable_names;
+  bool is_truncated = false;  // The query selects earlier events too.
 };
 
 inline constexpr std::uint64_t kMaxAuditPageSize = 100'000;

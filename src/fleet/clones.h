@@ -11,6 +11,7 @@ struct CloneSpec {
   // The kind comes from the source, and so do a size and a shard size of 0. A larger disk ends with zeros.
   VolumeSpec volume;
   std::optional<VolumeKind> expected_kind;
+  std::uint64_t expected_cut = 0;  // Unless 0, the clone of a bucket fails with `busy` if the snapshot has another cut.
 };
 
 // Sets what `clone` leaves to its source.

@@ -130,8 +130,8 @@ Task<Result<Catalog>> list_snapshots(Transport& transport, std::string volume_na
   co_return co_await fetch_catalog(*root.volume);
 }
 
-Task<Result<SnapshotInfo>> create_snapshot(Transport& transport, SnapshotPath path, SnapshotId id,
-                                           bool is_backup_base) {
+Task<Result<SnapshotInfo>> create_snapshot(Transport& transport, SnapshotPath path, SnapshotId id, bool is_backup_base,
+                                           std::uint64_t charged_bytes) {
   FHV_TRY(co_return, validate_snapshot_name(path.snapshot_name));
   if (!id) id = draw_id<SnapshotId>();
   FHV_TRY_VALUE(co_return, root, co_await open_root(transport, path));
@@ -143,7 +143,8 @@ Task<Result<SnapshotInfo>> create_snapshot(Transport& transport, SnapshotPath pa
     FHV_TRY(co_return, co_await enable_bucket_snapshots(transport, path.volume_name));
   FHV_TRY(co_return, initial_catalog);
   FHV_TRY(co_return, check_no_open_import(*initial_catalog, path));
-  FHV_TRY(co_return, co_await execute_command(*root.volume, Create{path.snapshot_name, id, is_backup_base}));
+  FHV_TRY(co_return,
+          co_await execute_command(*root.volume, Create{path.snapshot_name, id, is_backup_base, charged_bytes}));
 
   const std::string text = format_snapshot_path(path);
   const auto has_ended = [&](const Catalog& catalog) {

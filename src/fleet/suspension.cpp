@@ -33,7 +33,32 @@ Task<Status> send_suspension(Transport& transport, const FleetView& view, Volume
   co_return Status();
 }
 
+// By tenant, whether its key volume is suspended. It omits those whose latest generation may be unknown.
+std::map<std::string, bool> list_recorded_states(const FleetView& view) {
+  std::map<std::string, bool> states;
+  for (const auto& [id, volume] : view.volumes) {
+    const VolumeProperties& properties = volume.configuration.properties;
+    if (properties.name.starts_with(kKeyVolumePrefix) && !has_parent(properties) && is_live(volume) &&
+        volume.state != VolumeState::unknown)
+      states[properties.name.substr(kKeyVolumePrefix.size())] = properties.is_suspended;
+  }
+  return states;
+}
+
 }  // namespace
+
+std::set<std::string> list_partial_suspensions(const FleetView& view) {
+  const std::map<std::string, bool> states = list_recorded_states(view);
+  std::set<std::string> tenants;
+  for (const auto& [id, volume] : view.volumes) {
+    const VolumeProperties& properties = volume.configuration.properties;
+    const auto state = states.find(properties.tenant);
+    if (state != states.end() && state->second != properties.is_suspended && is_live(volume) &&
+        volume.state != VolumeState::unknown)
+      tenants.insert(properties.tenant);
+  }
+  return tenants;
+}
 
 Task<Status> set_suspension(Transport& transport, std::string tenant, std::optional<bool> requested_state,
                             std::string initiator) {
@@ -44,10 +69,10 @@ Task<Status> set_suspension(Transport& transport, std::string tenant, std::optio
     const Result<FleetView> view = co_await scan_tenant(transport, tenant);
     if (!view) co_return make_partial_failure(view.error(), effect);
     const std::vector<const VolumeView*> volumes = list_live_volumes(*view);
-    const bool is_suspended = requested_state.value_or(std::ranges::any_of(volumes, [&](const VolumeView* volume) {
-      const VolumeProperties& properties = volume->configuration.properties;
-      return properties.is_suspended && properties.name == get_key_volume_name(tenant);
-    }));
+    const std::map<std::string, bool> recorded_states = list_recorded_states(*view);
+    if (!requested_state && !recorded_states.contains(tenant))
+      co_return make_error(ErrorCode::unreachable, "volume '{}' is unavailable", get_key_volume_name(tenant));
+    const bool is_suspended = requested_state ? *requested_state : recorded_states.at(tenant);
     std::map<int, std::vector<Task<Status>>> updates_by_rank;
     Status status;
     for (const VolumeView* volume : volumes) {

@@ -1,5 +1,7 @@
 #include "fleet/tenant_scope.h"
 
+#include "base/try.h"
+#include "base/visible_text.h"
 #include "fleet/reserved_names.h"
 
 namespace fhv {
@@ -37,6 +39,7 @@ class TenantClient final : public Client {
 }  // namespace
 
 Status validate_tenant_name(const std::string& tenant) {
+  FHV_TRY(return, validate_visible_text("tenant", tenant));
   if (validate_properties({.name = tenant, .kind = VolumeKind::bucket}) &&
       get_key_volume_name(tenant).size() <= kMaxVolumeNameLength)
     return {};

@@ -1,11 +1,19 @@
 // The routes under /api/v1/volumes/NAME/snapshots.
 
 #include "base/try.h"
-#include "fleet/snapshots.h"
 #include "orchestrator/api.h"
 #include "orchestrator/snapshot_json.h"
+#include "orchestrator/snapshot_requests.h"
 
 namespace fhv {
+namespace {
+
+Task<Status> start_restore(Transport& transport, snapshot::SnapshotPath path) {
+  FHV_TRY(co_return, co_await snapshot::begin_restore(transport, std::move(path)));
+  co_return Status();
+}
+
+}  // namespace
 
 ApiHandler::Response ApiHandler::get_snapshots(ApiRequest& request) {
   FHV_TRY_VALUE(co_return, catalog,
@@ -18,8 +26,11 @@ ApiHandler::Response ApiHandler::post_snapshot(ApiRequest& request) {
   const snapshot::SnapshotPath path{request.parameters[0], body.read_text("name"), request.volume_id};
   FHV_TRY(co_return, body.finish());
   const CreationTag tag = request.compute_creation_tag();
-  const Result<snapshot::SnapshotInfo> created =
-      co_await snapshot::create_snapshot(transport_, path, apply_creation_tag(draw_id<snapshot::SnapshotId>(), tag));
+  const snapshot::SnapshotId id = apply_creation_tag(draw_id<snapshot::SnapshotId>(), tag);
+  Task<Result<snapshot::SnapshotInfo>> creation = request.caller.tenant.empty()
+                                                      ? snapshot::create_snapshot(transport_, path, id)
+                                                      : create_tenant_snapshot(transport_, path, id);
+  const Result<snapshot::SnapshotInfo> created = co_await creation;
   if (created) co_return ApiReply{dump_json(format_snapshot(*created)), 201};
   if (tag == 0 || is_outcome_unknown(created.error().code)) co_return std::unexpected(created.error());
   FHV_TRY_VALUE(co_return, catalog, co_await snapshot::list_snapshots(transport_, path.volume_name, path.volume_id));
@@ -44,7 +55,7 @@ ApiHandler::Response ApiHandler::delete_snapshot(ApiRequest& request) {
 ApiHandler::Response ApiHandler::post_restore(ApiRequest& request) {
   FHV_TRY(co_return, FieldReader::from_body(request.body).finish());
   const snapshot::SnapshotPath path{request.parameters[0], request.parameters[1], request.volume_id};
-  FHV_TRY(co_return, co_await snapshot::begin_restore(transport_, path));
+  FHV_TRY(co_return, co_await run_admitted_restore(transport_, path, start_restore(transport_, path)));
   co_return ApiReply{dump_json({{"restoring", format_snapshot_path(path)}}), 202};
 }
 

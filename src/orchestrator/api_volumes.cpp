@@ -2,6 +2,7 @@
 
 #include "base/try.h"
 #include "fleet/move.h"
+#include "fleet/scan.h"
 #include "fleet/tenant_scan.h"
 #include "fleet/tenant_scope.h"
 #include "orchestrator/api.h"
@@ -40,6 +41,17 @@ bool is_created_by(const Result<LocatedVolume>& volume, const ApiRequest& reques
   return request.caller.tenant.empty() || volume->get_configuration().properties.tenant == request.caller.tenant;
 }
 
+// True if a claim or a volume with the name and the tag of `spec` exists. It counts against the quota of a repetition.
+Task<bool> has_earlier_attempt(Transport& transport, const VolumeSpec& spec) {
+  const ScanOptions options{.names = {spec.properties.name}, .waits_for_all = true};
+  const FleetView view = co_await scan_fleet(transport, options);
+  co_return std::ranges::any_of(view.volumes, [&](const auto& entry) {
+    const Configuration& configuration = entry.second.configuration;
+    return has_creation_tag(entry.first, spec.creation_tag) && !configuration.is_deleted &&
+           configuration.properties.name == spec.properties.name;
+  });
+}
+
 }  // namespace
 
 ApiHandler::Response ApiHandler::get_volumes(ApiRequest& request) {
@@ -63,8 +75,10 @@ ApiHandler::Response ApiHandler::post_volume(ApiRequest& request) {
   // A repetition can fail for other causes than the name, such as a deleted source.
   Result<LocatedVolume> created = co_await inspect_volume(transport_, spec.properties.name);
   if (!status && !is_created_by(created, request)) {
-    if (created || status.error().code != ErrorCode::exists) co_return std::unexpected(std::move(status.error()));
-    co_return make_error(ErrorCode::busy, "{}, and may be that of an earlier attempt: repeat the request",
+    if (created || is_outcome_unknown(status.error().code) ||
+        (status.error().code != ErrorCode::exists && !co_await has_earlier_attempt(transport_, spec)))
+      co_return std::unexpected(std::move(status.error()));
+    co_return make_error(ErrorCode::busy, "{}, possibly because of an earlier attempt: repeat the request",
                          status.error().message);
   }
   if (created && !request.caller.tenant.empty() &&

@@ -25,7 +25,7 @@ Json format_audit_page(const AuditPage& page) {
                       {"outcome", get_outcome_name(event)},
                       {"message", format_nullable(event.outcome ? event.outcome->message : "")}});
   }
-  return {{"events", std::move(events)}, {"unreachable", page.unreachable_names}};
+  return {{"events", std::move(events)}, {"unreachable", page.unreachable_names}, {"truncated", page.is_truncated}};
 }
 
 }  // namespace fhv

@@ -62,9 +62,10 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [events, unreachable]
+                required: [events, unreachable, truncated]
                 properties:
                   events: {type: array, items: {$ref: "#/components/schemas/AuditEvent"}}
+                  truncated: {type: boolean, description: The limit has excluded earlier events.}
                   unreachable: {$ref: "#/components/schemas/Names"}
         default: {$ref: "#/components/responses/Error"}
   /nodes:

@@ -3,9 +3,10 @@
 #include "base/log.h"
 #include "base/size_format.h"
 #include "base/try.h"
-#include "client/bucket_client.h"
+#include "client/bucket_allowances.h"
 #include "fleet/feature_level.h"
 #include "fleet/names.h"
+#include "fleet/suspension.h"
 #include "fleet/tenant_scan.h"
 #include "fleet/tenant_scope.h"
 #include "gateway/s3/key_management.h"
@@ -18,29 +19,15 @@ constexpr Duration kRetryTimeout = 10s;
 constexpr Duration kHoldRetryDelay = 100ms;
 constexpr Duration kRenewalInterval = std::chrono::milliseconds(bucket::kHoldLifetimeMs / 4);
 
-// Includes the claims, which may still be activated.
-std::vector<const VolumeView*> list_sized_volumes(const FleetView& view, const std::string& tenant) {
-  std::vector<const VolumeView*> volumes;
-  for (const auto& [id, volume] : view.volumes) {
-    const VolumeProperties& properties = volume.configuration.properties;
-    if (properties.tenant == tenant && properties.kind != VolumeKind::bucket && !has_parent(properties) &&
-        !volume.configuration.is_deleted)
-      volumes.push_back(&volume);
-  }
-  return volumes;
-}
-
-std::uint64_t add_sizes(const FleetView& view, const std::string& tenant) {
-  std::uint64_t byte_count = 0;
-  for (const VolumeView* volume : list_sized_volumes(view, tenant))
-    byte_count += get_counted_bytes(view, *volume, volume->configuration.properties.size_bytes);
-  return byte_count;
-}
-
 std::unexpected<Error> refuse_unbounded_tree(const VolumeProperties& tree) {
   return make_error(ErrorCode::invalid_argument,
                     "file tree '{}' needs a size, with which it counts towards the total quota of tenant '{}'",
                     tree.name, tree.tenant);
+}
+
+// The caller has changed nothing yet, and a hold that it does not know of expires.
+std::unexpected<Error> refuse_unchecked(const std::string& tenant, const Error& cause) {
+  return make_error(ErrorCode::unreachable, "cannot check the quota of tenant '{}': {}", tenant, cause.message);
 }
 
 // A search for an absent volume would ask the whole fleet.
@@ -53,11 +40,6 @@ Task<bool> may_have_volume(Transport& transport, std::string name) {
 
 }  // namespace
 
-std::uint64_t get_counted_bytes(const FleetView& view, const VolumeView& root, std::uint64_t size_bytes) {
-  if (root.configuration.properties.kind != VolumeKind::file) return size_bytes;
-  return std::max(size_bytes, ShardSet(view, root).merge_shards().allocated_bytes);
-}
-
 TenantAccount::TenantAccount(Transport& transport, std::string tenant)
     : transport_(transport), tenant_(std::move(tenant)), client_(create_client(transport, {kRetryTimeout})) {}
 
@@ -68,7 +50,11 @@ Task<Result<std::unique_ptr<TenantAccount>>> TenantAccount::open_account(Transpo
   Result<std::shared_ptr<VolumeClient>> volume = co_await account->client_->open_volume(name);
   if (volume) account->key_volume_ = *volume;
   const Status status = volume ? co_await account->read_quota() : std::unexpected(volume.error());
-  if (status) co_return account;
+  if (status) {
+    account->was_suspended_ = account->is_suspended();
+    account->had_total_quota_ = account->quota_.total_quota != 0;
+    co_return account;
+  }
   if (status.error().code == ErrorCode::not_found) {
     account->key_volume_.reset();
     co_return account;
@@ -116,12 +102,13 @@ Task<Status> TenantAccount::set_total_quota(std::uint64_t quota) {
   const std::uint64_t added_bytes = quota_.added_bytes;
   FHV_TRY_VALUE(co_return, view, co_await scan_whole_tenant(transport_, tenant_));
   FHV_TRY(co_return, require_upgraded_nodes(view.nodes, FeatureLevel::release_0_5, "a total quota"));
-  for (const VolumeView* volume : list_sized_volumes(view, tenant_)) {
+  for (const VolumeView* volume : list_counted_volumes(view, tenant_)) {
     const VolumeProperties& properties = volume->configuration.properties;
-    if (quota != 0 && properties.size_bytes == 0) co_return refuse_unbounded_tree(properties);
+    if (quota != 0 && properties.kind == VolumeKind::file && properties.size_bytes == 0)
+      co_return refuse_unbounded_tree(properties);
   }
-  FHV_TRY(co_return,
-          co_await update_quota({.total_quota = quota, .recount = {{add_sizes(view, tenant_), added_bytes}}}));
+  const std::uint64_t byte_count = co_await count_tenant_sizes(transport_, view, tenant_);
+  FHV_TRY(co_return, co_await update_quota({.total_quota = quota, .recount = {{byte_count, added_bytes}}}));
   if (quota == 0) co_return Status();
   // A creation that saw no quota has ended before this scan, or recounts by itself.
   if (const Result<std::uint64_t> counted = co_await recount_sizes(); !counted)
@@ -131,63 +118,94 @@ Task<Status> TenantAccount::set_total_quota(std::uint64_t quota) {
 
 Task<Result<std::uint64_t>> TenantAccount::recount_sizes() {
   if (quota_.total_quota == 0) co_return 0;
-  const std::uint64_t added_bytes = quota_.added_bytes;
-  FHV_TRY_VALUE(co_return, view, co_await scan_whole_tenant(transport_, tenant_));
-  const std::uint64_t byte_count = add_sizes(view, tenant_);
-  FHV_TRY(co_return, co_await update_quota({.recount = {{byte_count, added_bytes}}}));
-  co_return byte_count;
+  co_return co_await recount_tenant_sizes(transport_, *key_volume_, tenant_, quota_);
 }
 
-Task<Status> TenantAccount::hold_bytes(std::uint64_t byte_count) {
-  if (quota_.total_quota == 0 || byte_count == 0) co_return Status();
-  // The caller has changed nothing yet, and a hold that it does not know of expires.
-  const auto refuse = [this](const Error& error) {
-    return make_error(ErrorCode::unreachable, "cannot check the quota of tenant '{}': {}", tenant_, error.message);
-  };
+Task<Result<std::uint64_t>> TenantAccount::measure_used_bytes() {
+  const Result<std::uint64_t> sizes = co_await recount_sizes();
+  if (!sizes) co_return refuse_unchecked(tenant_, sizes.error());
+  const Result<std::uint64_t> buckets = co_await s3::fetch_tenant_usage(transport_, *client_, tenant_);
+  if (!buckets) co_return refuse_unchecked(tenant_, buckets.error());
+  if (const Status status = co_await s3::collect_allowances(transport_, *client_, tenant_); !status)
+    co_return refuse_unchecked(tenant_, status.error());
+  co_return *sizes + *buckets;
+}
+
+Status TenantAccount::check_limit(std::uint64_t used_bytes, std::uint64_t added_bytes) const {
+  const std::uint64_t limit = get_limit();
+  if (limit == 0 || added_bytes <= limit - std::min(limit, used_bytes)) return {};
+  return make_error(ErrorCode::no_space, "tenant '{}' uses {} of its quota of {}, so it cannot add {}", tenant_,
+                    format_size(used_bytes), format_size(limit), format_size(added_bytes));
+}
+
+Task<Status> TenantAccount::hold_bytes(QuotaDemand demand) {
+  const std::uint64_t byte_count = demand.object_bytes + (quota_.total_quota != 0 ? demand.sized_bytes : 0);
+  if (get_limit() == 0 || byte_count == 0) co_return Status();
   const bucket::QuotaHold hold{draw_id<bucket::HoldId>(), byte_count};
   const Instant deadline = get_time() + kRetryTimeout;
   for (Duration delay{};; delay = kHoldRetryDelay) {
-    if (const Status status = co_await update_quota({.hold = hold}); !status) co_return refuse(status.error());
+    if (const Status status = co_await update_quota({.hold = hold}); !status)
+      co_return refuse_unchecked(tenant_, status.error());
     if (!quota_.is_hold_refused) break;
     if (get_time() >= deadline)
       co_return make_error(ErrorCode::busy, "other requests hold the rest of the quota of tenant '{}'", tenant_);
     co_await sleep_for(draw_jitter(delay));
-    const Result<std::uint64_t> sizes = co_await recount_sizes();
-    if (!sizes) co_return refuse(sizes.error());
-    const Result<s3::TenantUsage> buckets = co_await s3::fetch_tenant_usage(transport_, *client_, tenant_);
-    if (!buckets) co_return refuse(buckets.error());
-    if (const std::uint64_t used_bytes = *sizes + buckets->used_bytes;
-        quota_.total_quota != 0 && used_bytes + byte_count > quota_.total_quota) {
-      co_return make_error(ErrorCode::no_space, "tenant '{}' uses {} of its quota of {}, so it cannot add {}", tenant_,
-                           format_size(used_bytes), format_size(quota_.total_quota), format_size(byte_count));
-    }
-    if (const Status status = co_await s3::collect_allowances(transport_, *client_, tenant_); !status)
-      co_return refuse(status.error());
+    FHV_TRY_VALUE(co_return, used_bytes, co_await measure_used_bytes());
+    FHV_TRY(co_return, check_limit(used_bytes, byte_count));
   }
-  hold_ = hold;
-  renewal_.spawn(renew_hold());
+  hold_ids_.push_back(hold.id);
+  renewal_.spawn(renew_hold(hold));
   co_return Status();
 }
 
-Task<> TenantAccount::renew_hold() {
+Task<> TenantAccount::renew_hold(bucket::QuotaHold hold) {
   while (true) {
     co_await sleep_for(kRenewalInterval);
-    std::ignore = co_await update_quota({.hold = hold_});
+    std::ignore = co_await update_quota({.hold = hold});
   }
+}
+
+Task<> TenantAccount::complete_growth(bool is_fully_used, std::vector<std::string> bucket_names,
+                                      std::string initiator) {
+  Status status;
+  if (get_limit() == 0) bucket_names.clear();
+  for (const std::string& name : bucket_names) {
+    const Result<std::shared_ptr<VolumeClient>> root = co_await client_->open_volume(name);
+    if (!root && root.error().code != ErrorCode::not_found) status = std::unexpected(root.error());
+    if (!root || (*root)->get_configuration().properties.kind != VolumeKind::bucket ||
+        (*root)->get_configuration().properties.tenant != tenant_)
+      continue;
+    if (const Result<bool> applied = co_await bucket::apply_tenant_quota(*key_volume_, **root); !applied)
+      status = std::unexpected(applied.error());
+  }
+  co_await end_hold(is_fully_used && bucket_names.empty());
+  if (const Status applied = co_await apply_changes(std::move(initiator)); !applied) status = applied;
+  if (!status) {
+    log_message(LogLevel::warning, "a volume of tenant '{}' may have missed its suspension or quota: {}", tenant_,
+                status.error().message);
+  }
+}
+
+Task<Status> TenantAccount::apply_changes(std::string initiator) {
+  FHV_TRY_VALUE(co_return, current, co_await open_account(transport_, tenant_));
+  if (current->is_suspended() != was_suspended_)
+    FHV_TRY(co_return, co_await set_suspension(transport_, tenant_, std::nullopt, std::move(initiator)));
+  if (!had_total_quota_) FHV_TRY(co_return, co_await current->recount_sizes());
+  co_return Status();
 }
 
 Task<> TenantAccount::end_hold(bool is_fully_used) {
   renewal_.cancel();
   Status status;
-  if (hold_) status = co_await update_quota({.ended_hold = std::exchange(hold_, std::nullopt)->id});
+  for (; status && !hold_ids_.empty(); hold_ids_.pop_back())
+    status = co_await update_quota({.ended_hold = hold_ids_.back()});
   if (status && !is_fully_used) {
     if (const Result<std::uint64_t> counted = co_await recount_sizes(); !counted)
       status = std::unexpected(counted.error());
   }
   if (!status) {
-    log_message(LogLevel::warning,
-                "the buckets of tenant '{0}' may get too little of its quota until 'fhv tenant quota {0}': {1}",
-                tenant_, status.error().message);
+    log_message(LogLevel::warning, "the quota of tenant '{}' counts too much until its next recount: {}", tenant_,
+                status.error().message);
   }
 }
 

@@ -68,13 +68,11 @@ Json format_summary(const std::string& tenant, const TenantSummary& summary) {
 }
 
 Task<Result<Json>> describe_quota(Transport& transport, Client& client, std::string tenant) {
-  FHV_TRY_VALUE(co_return, buckets, co_await s3::fetch_tenant_usage(transport, client, tenant));
+  FHV_TRY_VALUE(co_return, bucket_bytes, co_await s3::fetch_tenant_usage(transport, client, tenant));
   FHV_TRY_VALUE(co_return, account, co_await TenantAccount::open_account(transport, tenant));
   FHV_TRY_VALUE(co_return, provisioned_bytes, co_await account->recount_sizes());
   const std::uint64_t total_quota = account->get_quota().total_quota;
-  Json document{{"tenant", tenant},
-                {"quota", total_quota != 0 ? total_quota : buckets.quota},
-                {"used_bytes", provisioned_bytes + buckets.used_bytes}};
+  Json document{{"tenant", tenant}, {"quota", account->get_limit()}, {"used_bytes", provisioned_bytes + bucket_bytes}};
   if (total_quota != 0) document["provisioned_bytes"] = provisioned_bytes;
   co_return document;
 }
@@ -88,15 +86,22 @@ Task<Result<TenantReport>> report_tenants(Transport& transport, std::string tena
   FHV_TRY_VALUE(co_return, usage, co_await pending_entries);
   TenantReport report;
   std::vector<Task<Status>> quota_reads;
+  std::set<std::string> serving_tenants;
   for (const ShardSet& set : list_shard_sets(view)) {
     const VolumeProperties& properties = set.get_root().configuration.properties;
     if (!tenant.empty() && !belongs_to_tenant(properties, tenant)) continue;
-    if (properties.name.starts_with(kKeyVolumePrefix)) {
-      TenantSummary& summary = report.tenants[properties.name.substr(kKeyVolumePrefix.size())];
-      summary.is_suspended = properties.is_suspended;
+    const bool is_key_volume = properties.name.starts_with(kKeyVolumePrefix);
+    const std::string name = is_key_volume ? properties.name.substr(kKeyVolumePrefix.size()) : properties.tenant;
+    if (name.empty()) continue;
+    TenantSummary& summary = report.tenants[name];
+    for (const VolumeView* shard : set.get_shards()) {
+      if (!shard->configuration.properties.is_suspended) serving_tenants.insert(name);
+    }
+    summary.is_suspended = !serving_tenants.contains(name);
+    if (is_key_volume) {
       quota_reads.push_back(read_quota(transport, set.get_root(), summary));
-    } else if (!properties.tenant.empty()) {
-      add_volume(report.tenants[properties.tenant], set);
+    } else {
+      add_volume(summary, set);
     }
   }
   std::ignore = co_await await_first_failure(std::move(quota_reads), kMaxQuotaCallCount);
@@ -127,17 +132,24 @@ Json format_tenant(const TenantReport& report) {
 }
 
 Task<Status> suspend_tenant(Transport& transport, std::string tenant, bool is_suspended, std::string initiator) {
-  FHV_TRY(co_return, validate_tenant_name(tenant));
+  // Earlier releases accepted names that no key volume can have. Such a tenant gets no further volume or key anyway.
+  const Status name_check = validate_tenant_name(tenant);
+  if (tenant.empty()) co_return name_check;
   FHV_TRY_VALUE(co_return, view, co_await scan_tenant(transport, tenant));
   const bool has_volume = std::ranges::any_of(list_live_volumes(view), [&](const VolumeView* volume) {
     return belongs_to_tenant(volume->configuration.properties, tenant);
   });
-  if (!has_volume && !view.nodes.can_hide_all_members()) co_return make_absence(tenant);
+  if (!has_volume && !view.nodes.can_hide_all_members()) co_return name_check ? make_absence(tenant) : name_check;
   if (is_suspended) {
     FHV_TRY(co_return, co_await enable_feature(transport, view.nodes, FeatureLevel::release_0_5, "a suspension"));
-    FHV_TRY(co_return, co_await TenantAccount::create_account(transport, tenant, initiator));
+    if (name_check) FHV_TRY(co_return, co_await TenantAccount::create_account(transport, tenant, initiator));
   }
   co_return co_await set_suspension(transport, std::move(tenant), is_suspended, std::move(initiator));
+}
+
+Task<Status> check_tenant_exists(Transport& transport, std::string tenant) {
+  FHV_TRY(co_return, co_await report_tenants(transport, std::move(tenant)));
+  co_return Status();
 }
 
 Task<Result<Json>> change_tenant_quota(Transport& transport, std::string tenant, QuotaChange change,
@@ -147,8 +159,13 @@ Task<Result<Json>> change_tenant_quota(Transport& transport, std::string tenant,
     co_return make_error(ErrorCode::invalid_argument,
                          "a tenant has one quota, so give either its size or its total size");
   const std::unique_ptr<Client> client = create_client(transport, kClientOptions);
-  if (change.bucket_quota)
+  FHV_TRY_VALUE(co_return, current, co_await TenantAccount::open_account(transport, tenant));
+  if (!current->has_key_volume() && !change.total_quota)
+    FHV_TRY(co_return, co_await check_tenant_exists(transport, tenant));
+  if (change.bucket_quota) {
+    FHV_TRY(co_return, co_await TenantAccount::create_account(transport, tenant, initiator));
     FHV_TRY(co_return, co_await s3::set_tenant_quota(transport, *client, tenant, *change.bucket_quota));
+  }
   if (change.total_quota) {
     FHV_TRY_VALUE(co_return, account, co_await TenantAccount::create_account(transport, tenant, std::move(initiator)));
     FHV_TRY(co_return, co_await account->set_total_quota(*change.total_quota));

@@ -10,7 +10,7 @@
 namespace fhv {
 
 struct TenantSummary {
-  bool is_suspended = false;
+  bool is_suspended = false;  // Each volume and shard is.
   // Of the key volume; absent if that did not answer.
   std::optional<std::uint64_t> total_quota = 0;
   std::optional<std::uint64_t> bucket_quota = 0;
@@ -35,6 +35,9 @@ Json format_tenants(const TenantReport& report);
 Json format_tenant(const TenantReport& report);
 
 Task<Status> suspend_tenant(Transport& transport, std::string tenant, bool is_suspended, std::string initiator);
+
+// Fails with `not_found` if `tenant` is known not to exist.
+Task<Status> check_tenant_exists(Transport& transport, std::string tenant);
 
 struct QuotaChange {
   std::optional<std::uint64_t> bucket_quota;

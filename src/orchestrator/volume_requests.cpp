@@ -7,7 +7,6 @@
 #include "base/log.h"
 #include "base/quantity.h"
 #include "base/try.h"
-#include "base/visible_text.h"
 #include "client/block_client.h"
 #include "client/snapshot_client.h"
 #include "fleet/feature_level.h"
@@ -15,10 +14,8 @@
 #include "fleet/reserved_names.h"
 #include "fleet/scan.h"
 #include "fleet/snapshots.h"
-#include "fleet/suspension.h"
 #include "fleet/tenant_scope.h"
 #include "fleet/usage.h"
-#include "gateway/s3/key_management.h"
 #include "io/task_pool.h"
 #include "orchestrator/draining_peers.h"
 #include "orchestrator/json.h"
@@ -89,30 +86,35 @@ Task<std::vector<Status>> create_admitted_volumes(Transport& transport, std::vec
 struct TenantCreation {
   std::vector<std::size_t> indexes;        // Of the tenant's requests.
   bool has_clone = false;                  // The hold of a clone can exceed what it counts.
+  std::vector<std::string> bucket_names;   // Of the clones, if the tenant has a quota.
   std::unique_ptr<TenantAccount> account;  // Set once they are admitted.
 };
 
-// Returns what the volume of `request` counts towards a total quota.
-Task<Result<std::uint64_t>> measure_creation(Transport& transport, const TenantAccount& account,
-                                             CreateRequest& request) {
+// Returns what the volume of `request` counts towards the quota of `account`.
+Task<Result<QuotaDemand>> measure_creation(Transport& transport, const TenantAccount& account, CreateRequest& request) {
   VolumeProperties properties = request.spec.volume.properties;
-  if (account.get_quota().total_quota == 0) co_return 0;
+  if (account.get_limit() == 0) co_return QuotaDemand{};
   if (request.source) {
     const std::unique_ptr<Client> client = create_client(transport, {kClientTimeout});
     FHV_TRY_VALUE(co_return, source, co_await client->open_volume(request.source->volume_name));
     FHV_TRY(co_return, check_volume_id(*request.source, source->get_configuration().volume));
     FHV_TRY_VALUE(co_return, info, co_await snapshot::find_snapshot(*source, request.source->snapshot_name));
     // A replaced snapshot then cannot make the clone larger.
-    request.spec.expected_kind = request.spec.expected_kind.value_or(source->get_configuration().properties.kind);
-    properties.kind = *request.spec.expected_kind;
+    request.source->volume_id = source->get_configuration().volume;
+    request.spec.expected_cut = info.cut;
+    properties.kind = source->get_configuration().properties.kind;
     if (properties.size_bytes == 0) request.spec.volume.properties.size_bytes = properties.size_bytes = info.size_bytes;
+    if (properties.kind == VolumeKind::bucket) {
+      FHV_TRY_VALUE(co_return, used_bytes, co_await measure_bucket_cut(*source, info.cut, info.shard_count));
+      co_return QuotaDemand{.object_bytes = used_bytes};
+    }
   }
   FHV_TRY(co_return, account.check_bounded(properties));
   if (request.source && properties.kind == VolumeKind::file) {
     FHV_TRY_VALUE(co_return, source, co_await find_volume(transport, request.source->volume_name));
-    co_return get_counted_bytes(source.view, source.get_volume(), properties.size_bytes);
+    co_return QuotaDemand{get_counted_bytes(source.view, source.get_volume(), properties.size_bytes)};
   }
-  co_return properties.kind == VolumeKind::bucket ? 0 : properties.size_bytes;
+  co_return QuotaDemand{properties.kind == VolumeKind::bucket ? 0 : properties.size_bytes};
 }
 
 // Stores a refusal in `results` for each request of `creation` that is not admitted.
@@ -120,15 +122,20 @@ Task<Status> admit_creation(Transport& transport, std::string tenant, TenantCrea
                             std::vector<CreateRequest>& requests, std::vector<Status>& results) {
   Result<std::unique_ptr<TenantAccount>> account = co_await TenantAccount::open_account(transport, std::move(tenant));
   Status status = account ? (*account)->check_not_suspended() : std::unexpected(account.error());
-  std::uint64_t total_bytes = 0;
+  QuotaDemand total;
   for (const std::size_t index : creation.indexes) {
     if (!status) break;
-    const Result<std::uint64_t> byte_count = co_await measure_creation(transport, **account, requests[index]);
-    total_bytes += byte_count.value_or(0);
+    const Result<QuotaDemand> demand = co_await measure_creation(transport, **account, requests[index]);
+    if (!demand) {
+      results[index] = std::unexpected(demand.error());
+      continue;
+    }
+    total.sized_bytes += demand->sized_bytes;
+    total.object_bytes += demand->object_bytes;
     creation.has_clone |= requests[index].source.has_value();
-    if (!byte_count) results[index] = std::unexpected(byte_count.error());
+    if (demand->object_bytes != 0) creation.bucket_names.push_back(requests[index].spec.volume.properties.name);
   }
-  if (status) status = co_await (*account)->hold_bytes(total_bytes);
+  if (status) status = co_await (*account)->hold_bytes(total);
   if (status) creation.account = std::move(*account);
   for (const std::size_t index : creation.indexes) {
     if (results[index]) results[index] = status;
@@ -136,18 +143,25 @@ Task<Status> admit_creation(Transport& transport, std::string tenant, TenantCrea
   co_return status;
 }
 
-// A suspension or a quota that has begun since the admission can have missed the new volumes.
-Task<Status> complete_creation(Transport& transport, std::string tenant, TenantCreation& creation,
-                               const std::vector<Status>& results, std::string initiator) {
-  const bool has_quota = creation.account->get_quota().total_quota != 0;
-  co_await creation.account->end_hold(
-      !creation.has_clone &&
-      std::ranges::all_of(creation.indexes, [&](std::size_t index) { return results[index].has_value(); }));
-  FHV_TRY_VALUE(co_return, account, co_await TenantAccount::open_account(transport, tenant));
-  if (account->is_suspended())
-    FHV_TRY(co_return, co_await set_suspension(transport, tenant, std::nullopt, std::move(initiator)));
-  if (!has_quota) FHV_TRY(co_return, co_await account->recount_sizes());
+Task<Status> complete_creation(TenantCreation& creation, const std::vector<Status>& results, std::string initiator) {
+  const bool is_fully_used = !creation.has_clone && std::ranges::all_of(creation.indexes, [&](std::size_t index) {
+    return results[index].has_value();
+  });
+  co_await creation.account->complete_growth(is_fully_used, creation.bucket_names, std::move(initiator));
   co_return Status();
+}
+
+// Returns what the volume `located` adds to another tenant, if it has `size_bytes`.
+Task<Result<QuotaDemand>> measure_transfer(Transport& transport, const LocatedVolume& located,
+                                           std::uint64_t size_bytes) {
+  const std::uint64_t charged_bytes = co_await fetch_charged_bytes(transport, located.view, located.get_volume());
+  QuotaDemand demand{get_counted_bytes(located.view, located.get_volume(), size_bytes, charged_bytes)};
+  if (located.get_configuration().properties.kind != VolumeKind::bucket) co_return demand;
+  const std::unique_ptr<Client> client = create_client(transport, {kClientTimeout});
+  FHV_TRY_VALUE(co_return, root, co_await client->open_volume_by_id(located.id));
+  FHV_TRY_VALUE(co_return, used_bytes, co_await measure_bucket(*root));
+  demand.object_bytes = used_bytes;
+  co_return demand;
 }
 
 // Gives the buckets of `tenant` what its disks and trees no longer take.
@@ -158,7 +172,7 @@ Task<> release_quota(Transport& transport, std::string tenant) {
 
 Task<Status> check_tenant_change(Transport& transport, VolumeProperties current, std::string tenant) {
   FHV_TRY(co_return, check_unreserved_name(current.name));
-  FHV_TRY(co_return, validate_visible_text("tenant", tenant));
+  if (!tenant.empty()) FHV_TRY(co_return, validate_tenant_name(tenant));
   if (current.kind == VolumeKind::bucket && !current.tenant.empty() && current.tenant != tenant) {
     co_return make_error(ErrorCode::unsupported,
                          "bucket '{}' has learned the keys of tenant '{}', so it cannot change its tenant; copy its "
@@ -198,7 +212,7 @@ Result<CreateRequest> make_create_request(SpecFields fields, std::vector<Request
   }
   const Result<std::uint64_t> size = fields.at("size").empty() ? 0 : parse_size(fields.at("size"));
   if (!size) return std::unexpected(size.error());
-  FHV_TRY(return, validate_visible_text("tenant", fields.at("tenant")));
+  if (!fields.at("tenant").empty()) FHV_TRY(return, validate_tenant_name(fields.at("tenant")));
   VolumeSpec& spec = request.spec.volume;
   spec = {{fields.at("name"), kind.value_or(VolumeKind::block), *size, fields.at("tenant")},
           fields.at("owner"),
@@ -264,11 +278,9 @@ Task<std::vector<Status>> create_user_volumes(Transport& transport, std::vector<
 
   std::vector<Task<Status>> completions;
   for (auto& [tenant, creation] : creations) {
-    if (creation.account) completions.push_back(complete_creation(transport, tenant, creation, results, initiator));
+    if (creation.account) completions.push_back(complete_creation(creation, results, initiator));
   }
-  if (const Status status = co_await await_first_failure(std::move(completions), kMaxConcurrentTenantCount); !status)
-    log_message(LogLevel::warning, "a new volume may have missed a concurrent suspension or quota: {}",
-                status.error().message);
+  std::ignore = co_await await_first_failure(std::move(completions), kMaxConcurrentTenantCount);
   co_return results;
 }
 
@@ -289,10 +301,11 @@ Task<Result<VolumeStatus>> update_user_volume(Transport& transport, std::string 
   FHV_TRY(co_return, account->check_bounded(next));
   if (change.tenant) change.is_suspended = account->is_suspended();
   const std::uint64_t size_growth = next.size_bytes - std::min(next.size_bytes, current.size_bytes);
-  const std::uint64_t growth_bytes = next.tenant == current.tenant
-                                         ? size_growth
-                                         : get_counted_bytes(located.view, located.get_volume(), next.size_bytes);
-  if (!is_bucket) FHV_TRY(co_return, co_await account->hold_bytes(growth_bytes));
+  Result<QuotaDemand> demand = QuotaDemand{is_bucket ? 0 : size_growth};
+  if (next.tenant != current.tenant && account->get_limit() != 0)
+    demand = co_await measure_transfer(transport, located, next.size_bytes);
+  FHV_TRY(co_return, demand);
+  FHV_TRY(co_return, co_await account->hold_bytes(*demand));
   if (account->get_quota().total_quota != 0) change.max_growth_bytes = size_growth;
   if (is_bucket) {
     // A revocation or a quota must find the bucket once the tenant's keys open it.
@@ -302,7 +315,12 @@ Task<Result<VolumeStatus>> update_user_volume(Transport& transport, std::string 
   }
   Result<VolumeStatus> status = co_await update_volume(transport, name, change, initiator);
   // After an unknown outcome the hold expires instead, since the update can still follow a recount.
-  if (status || !is_outcome_unknown(status.error().code)) co_await account->end_hold(status && growth_bytes > 0);
+  if (status && change.tenant) {
+    std::vector<std::string> bucket_names(is_bucket ? 1 : 0, name);
+    co_await account->complete_growth(/*is_fully_used=*/false, std::move(bucket_names), initiator);
+  } else if (status || !is_outcome_unknown(status.error().code)) {
+    co_await account->end_hold(status && size_growth > 0);
+  }
   if (!is_bucket && next.tenant != current.tenant) co_await release_quota(transport, current.tenant);
   if (status && !current.tenant.empty() && next.tenant != current.tenant) {
     log_message(LogLevel::warning,
@@ -310,9 +328,6 @@ Task<Result<VolumeStatus>> update_user_volume(Transport& transport, std::string 
                 "credential revoke' and 'fhv export set'",
                 name, current.tenant);
   }
-  if (!is_bucket || !status || account->get_quota().bucket_quota == 0) co_return status;
-  const std::unique_ptr<Client> client = create_client(transport, {kClientTimeout});
-  FHV_TRY(co_return, co_await s3::collect_allowances(transport, *client, next.tenant));
   co_return status;
 }
 

@@ -95,3 +95,14 @@ def test_events_outlast_crashes_lost_disks_and_the_drain_of_every_holder(create_
     document = cluster.run_json("audit")
     assert document["events"][:10] == expected_events and document["unreachable"] == [*old_names, "n4"]
     assert [event["action"] for event in read_events(cluster, "volume299")] == ["volume create", "volume delete"]
+
+
+def test_period_is_listed_whole_and_a_limit_is_reported(create_cluster):
+    cluster = create_cluster(orchestrator=True)
+    portal = DescribedApi(cluster).copy_with_token("--name", "portal", "--tenant", "acme")
+    for _ in range(101):
+        portal.call("put", VOLUME + "/export", {"rules": ["x" * 100_000]}, expected_status=404, name="absent")
+    period, latest = cluster.run_json("audit", "portal", "--since", "1h"), cluster.run_json("audit", "portal")
+    assert (len(period["events"]), period["truncated"]) == (101, False)
+    assert (len(latest["events"]), latest["truncated"]) == (100, True)
+    assert len(latest["events"][0]["arguments"][0]) < 2000

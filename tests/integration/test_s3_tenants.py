@@ -91,7 +91,7 @@ def test_concurrent_puts_through_two_gateways_fill_the_quota_exactly(endpoint):
 
 def test_quota_of_an_unknown_tenant_is_refused(endpoint):
     result = endpoint.cluster.run("tenant", "quota", "nobody", "--size", "1G", expected_status=3)
-    assert "tenant 'nobody'" in result.stderr
+    assert 'tenant "nobody"' in result.stderr
 
 
 @pytest.mark.parametrize("scope", ["tenant", "volume"])

@@ -7,6 +7,7 @@ import subprocess
 import nbd
 import pytest
 
+from harness import wait_until
 from harness.api import VOLUME, DescribedApi
 from harness.block_writer import connect_nbd
 from harness.mounts import expect_errno
@@ -117,3 +118,22 @@ def test_unavailable_volume_fails_the_command_but_not_the_rest(create_cluster):
     cluster.run("tenant", "suspend", "acme")
     check_disk_is_refused(connect_nbd(gateway, "unavailable"))
     assert cluster.run_json("tenant", "suspend", "misspelled", expected_status=3)["error"] == "not_found"
+
+
+def test_orchestrator_completes_a_partial_suspension(create_cluster):
+    cluster = create_cluster(6, orchestrator=True)
+    cluster.kill("orchestrator")
+    cluster.run("tenant", "quota", "acme", "--total-size", "1G")
+    keys = cluster.get_volume("tenant_keys.acme")
+    copies = sorted({f"n{index}" for index in range(6)} - {keys["owner"], keys["mirror"], keys["witness"]})[:2]
+    create_disk(cluster, "disk", "acme", "--owner", copies[0], "--mirror", copies[1])
+    for name in copies:
+        cluster.kill(name)
+    cluster.run("tenant", "suspend", "acme", expected_status=1)
+    for name in copies:
+        cluster.start(name)
+    cluster.wait_until_healthy("disk")
+    assert not cluster.run_json("tenant", "show", "acme")["suspended"]
+    cluster.start("orchestrator")
+    wait_until(lambda: cluster.run_json("tenant", "show", "acme")["suspended"], "the disk's suspension")
+    check_disk_is_refused(connect_nbd(cluster.start_gateway("nbd", "--retry-timeout", "60s"), "disk"))

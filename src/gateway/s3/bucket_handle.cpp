@@ -298,6 +298,9 @@ Task<S3Status> BucketHandle::recover_quota(Outcome outcome, std::uint64_t missin
     if (!extended) co_return translate_error(extended.error(), name_, false);
     if (*extended == Outcome::ok) co_return S3Status();
     outcome = *extended;
+    if (outcome == Outcome::allowance_exhausted &&
+        co_await correct_tenant_sizes(gateway_.transport, gateway_.client, *volume_))
+      co_return S3Status();
   }
   if (!has_expired_data || std::exchange(attempts.has_reclaimed, true)) co_return translate_outcome(outcome, name_);
   co_await bucket::reclaim_expired_data(*attempts.range);

@@ -329,14 +329,12 @@ Task<Status> collect_allowances(Transport& transport, Client& client, std::strin
                        visited.error().message);
 }
 
-Task<Result<TenantUsage>> fetch_tenant_usage(Transport& transport, Client& client, std::string tenant) {
-  FHV_TRY_VALUE(co_return, key_volume, co_await open_tenant(client, tenant));
-  FHV_TRY_VALUE(co_return, state, co_await bucket::execute_operation(*key_volume, bucket::GetBucket{}));
+Task<Result<std::uint64_t>> fetch_tenant_usage(Transport& transport, Client& client, std::string tenant) {
   const auto read_bucket = [&](const BucketAddress& address) { return fetch_totals(client, address); };
   FHV_TRY_VALUE(co_return, buckets, co_await visit_buckets<bucket::BucketInfo>(transport, tenant, read_bucket));
-  TenantUsage usage{state.reply.tenant_quota};
-  for (const bucket::BucketInfo& info : buckets) usage.used_bytes += info.used_bytes;
-  co_return usage;
+  std::uint64_t used_bytes = 0;
+  for (const bucket::BucketInfo& info : buckets) used_bytes += info.used_bytes;
+  co_return used_bytes;
 }
 
 }  // namespace fhv::s3

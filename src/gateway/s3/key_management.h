@@ -24,15 +24,11 @@ Task<Status> revoke_access_key(Transport& transport, Client& client, AccessKey k
 // every bucket of its tenant.
 Task<Status> resume_access_key(Transport& transport, Client& client, AccessKey key);
 
-struct TenantUsage {
-  std::uint64_t quota = 0;  // 0 is unlimited.
-  std::uint64_t used_bytes = 0;
-};
-
 // Sets the quota of all buckets of `tenant`, which must have had a key. After a failure, call it again.
 Task<Status> set_tenant_quota(Transport& transport, Client& client, std::string tenant, std::uint64_t quota);
 // Subjects every bucket of `tenant` to its quota, and returns their unused allowances. Fails with `unknown`.
 Task<Status> collect_allowances(Transport& transport, Client& client, std::string tenant);
-Task<Result<TenantUsage>> fetch_tenant_usage(Transport& transport, Client& client, std::string tenant);
+// Yields the used bytes of all buckets of `tenant`.
+Task<Result<std::uint64_t>> fetch_tenant_usage(Transport& transport, Client& client, std::string tenant);
 
 }  // namespace fhv::s3

@@ -2,6 +2,7 @@
 
 #include "base/try.h"
 #include "client/bucket_client.h"
+#include "fleet/tenant_sizes.h"
 #include "gateway/s3/access_key.h"
 #include "gateway/s3/bucket_lookup.h"
 
@@ -60,6 +61,18 @@ Task<Result<bucket::Outcome>> extend_range_allowance(Client& client, VolumeClien
   const auto needed_bytes = static_cast<std::int64_t>(info.used_bytes + *shard_bytes + missing_bytes);
   if (quota != 0 && std::cmp_greater(needed_bytes, quota)) co_return quota_exceeded;
   co_return last.grant.is_overhead_exceeded ? overhead_exceeded : ok;
+}
+
+Task<bool> correct_tenant_sizes(Transport& transport, Client& client, VolumeClient& bucket) {
+  const auto key_volume = co_await open_key_volume(client, bucket);
+  if (!key_volume) co_return false;
+  auto offer = co_await execute_operation(**key_volume, bucket::UpdateTenantQuota{.offers_recount = true});
+  if (!offer || !offer->reply.is_recount_due) co_return false;
+  bucket::TenantQuota& quota = offer->reply;
+  const std::uint64_t previous_quota = quota.bucket_quota;
+  const std::string tenant = bucket.get_configuration().properties.tenant;
+  co_return co_await recount_tenant_sizes(transport, **key_volume, tenant, quota) &&
+      quota.bucket_quota > previous_quota;
 }
 
 Task<Status> apply_tenant_quota(Client& client, VolumeClient& bucket) {

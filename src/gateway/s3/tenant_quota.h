@@ -15,6 +15,10 @@ Task<Result<bucket::Outcome>> extend_allowance(Client& client, VolumeClient& buc
 Task<Result<bucket::Outcome>> extend_range_allowance(Client& client, VolumeClient& root, VolumeClient& range,
                                                      std::uint64_t missing_bytes);
 
+// A command that was killed, or a deletion within a tree, leaves the sizes under a total quota overstated. Recounts
+// them for the tenant of `bucket` unless that was done recently, and yields whether its buckets may now use more.
+Task<bool> correct_tenant_sizes(Transport& transport, Client& client, VolumeClient& bucket);
+
 // Subjects `bucket` to the quota of its tenant, if there is one. Call it before an access key is added to a bucket: a
 // quota that is set after this check finds the bucket.
 Task<Status> apply_tenant_quota(Client& client, VolumeClient& bucket);

@@ -31,7 +31,8 @@ Budget compute_budget(Bucket& bucket) {
   Budget budget;
   if (!has_range_shards(properties)) {
     if (state.tenant_quota != 0)
-      budget.free_bytes = budget.free_quota_bytes = get_excess(state.tenant_quota, state.reserved_bytes);
+      budget.free_bytes = budget.free_quota_bytes =
+          get_excess(state.tenant_quota, state.reserved_bytes + count_bucket_holds(bucket));
     budget.is_overhead_exceeded = exceeds_overhead_limit(state.tenant_overhead_bytes, state.tenant_quota);
     return budget;
   }

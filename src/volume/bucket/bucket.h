@@ -287,6 +287,8 @@ Handled<SettleAllowance::Reply> handle_command(Bucket& bucket, SettleAllowance& 
 Handled<NoReply> handle_command(Bucket& bucket, SetTenantQuota& command);
 Handled<RequestAllowance::Reply> handle_command(Bucket& bucket, RequestAllowance& command);
 Handled<ListAllowances::Reply> handle_command(Bucket& bucket, ListAllowances& command);
+// What holds take of a quota of the buckets alone. A total quota leaves them a part that already excludes the holds.
+std::uint64_t count_bucket_holds(Bucket& bucket);
 Handled<TenantQuota> handle_command(Bucket& bucket, GetTenantQuota& command);
 Handled<TenantQuota> handle_command(Bucket& bucket, UpdateTenantQuota& command);
 Handled<AdmitCreation::Reply> handle_command(Bucket& bucket, AdmitCreation& command);

@@ -10,9 +10,12 @@
 namespace fhv::bucket {
 
 // A hold sets bytes aside for a creation or a growth that is in progress. Once it ends or expires they count as
-// provisioned, whatever the outcome was, until a recount.
+// provisioned, whatever the outcome was, until a recount. Under a quota of the buckets alone, only a bucket's growth
+// takes a hold, which counts until it ends or expires.
 using HoldId = StrongId<struct HoldIdTag>;
 inline constexpr std::uint64_t kHoldLifetimeMs = 120'000;
+// A recount scans the fleet, so a tenant's refused puts cause at most one in this time.
+inline constexpr std::uint64_t kRecountIntervalMs = 10'000;
 
 struct TenantQuota {
   std::uint64_t total_quota = 0;        // 0 is none.
@@ -20,6 +23,7 @@ struct TenantQuota {
   std::uint64_t provisioned_bytes = 0;  // At least the sum of the sizes of the disks and trees.
   std::uint64_t added_bytes = 0;        // The sum of all holds that have ended.
   bool is_hold_refused = false;
+  bool is_recount_due = false;  // The caller is to recount. Only for UpdateTenantQuota::offers_recount.
 };
 
 struct GetTenantQuota {
@@ -44,6 +48,7 @@ struct UpdateTenantQuota {
   std::optional<QuotaHold> hold;             // A new one needs free quota. An existing one is renewed.
   HoldId ended_hold;
   std::optional<SizeRecount> recount;
+  bool offers_recount = false;
 };
 
 }  // namespace fhv::bucket

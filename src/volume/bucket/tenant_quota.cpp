@@ -20,12 +20,16 @@ struct TenantRecord {
   std::uint64_t provisioned_bytes = 0;
   std::uint64_t added_bytes = 0;
   std::vector<HoldRecord> holds;
+  std::uint64_t next_recount_ms = 0;
 
-  // What the disks and trees leave to the buckets.
-  std::uint64_t get_remaining_bytes() const {
-    std::uint64_t taken_bytes = provisioned_bytes;
-    for (const HoldRecord& hold : holds) taken_bytes += hold.byte_count;
-    return total_quota - std::min(total_quota, taken_bytes);
+  std::uint64_t count_held_bytes(std::uint64_t now_ms) const {
+    std::uint64_t byte_count = 0;
+    for (const HoldRecord& hold : holds) byte_count += hold.expiry_ms > now_ms ? hold.byte_count : 0;
+    return byte_count;
+  }
+  // What the disks and trees leave to the buckets. Precondition: no hold has expired.
+  std::uint64_t get_remaining_bytes(std::uint64_t now_ms) const {
+    return total_quota - std::min(total_quota, provisioned_bytes + count_held_bytes(now_ms));
   }
 };
 
@@ -44,14 +48,21 @@ bool add_hold(Bucket& bucket, TenantRecord& record, const QuotaHold& hold) {
     known->expiry_ms = expiry_ms;
     return true;
   }
-  const std::uint64_t remaining_bytes = record.get_remaining_bytes();
-  const std::uint64_t free_bytes = remaining_bytes - std::min(remaining_bytes, bucket.get_state().reserved_bytes);
-  if (record.total_quota != 0 && hold.byte_count > free_bytes) return false;
+  const StateRecord& state = bucket.get_state();
+  const std::uint64_t quota = record.total_quota != 0 ? record.total_quota : state.tenant_quota;
+  const std::uint64_t taken_bytes = state.reserved_bytes + record.count_held_bytes(bucket.get_time_ms()) +
+                                    (record.total_quota != 0 ? record.provisioned_bytes : 0);
+  if (quota != 0 && hold.byte_count > quota - std::min(quota, taken_bytes)) return false;
   record.holds.push_back({hold.id, hold.byte_count, expiry_ms});
   return true;
 }
 
 }  // namespace
+
+std::uint64_t count_bucket_holds(Bucket& bucket) {
+  const TenantRecord record = load_tenant(bucket);
+  return record.total_quota == 0 ? record.count_held_bytes(bucket.get_time_ms()) : 0;
+}
 
 Handled<NoReply> handle_command(Bucket& bucket, SetTenantQuota& command) {
   if (TenantRecord record = load_tenant(bucket); std::exchange(record.total_quota, 0) != 0)
@@ -78,11 +89,15 @@ Handled<TenantQuota> handle_command(Bucket& bucket, UpdateTenantQuota& command) 
   const bool is_hold_refused = command.hold && !add_hold(bucket, record, *command.hold);
   // A quota of 0 would be unlimited.
   if (record.total_quota != 0)
-    bucket.get_state().tenant_quota = std::max<std::uint64_t>(record.get_remaining_bytes(), 1);
+    bucket.get_state().tenant_quota = std::max<std::uint64_t>(record.get_remaining_bytes(bucket.get_time_ms()), 1);
   if (command.total_quota == 0) bucket.get_state().tenant_quota = 0;
+  const bool is_recount_due = command.offers_recount && record.total_quota != 0 && record.provisioned_bytes != 0 &&
+                              bucket.get_time_ms() >= record.next_recount_ms;
+  if (is_recount_due) record.next_recount_ms = bucket.get_time_ms() + kRecountIntervalMs;
   bucket.store(make_key(Table::tenant), record);
   TenantQuota quota = describe_quota(bucket, record);
   quota.is_hold_refused = is_hold_refused;
+  quota.is_recount_due = is_recount_due;
   return quota;
 }
 

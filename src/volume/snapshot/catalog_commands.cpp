@@ -91,7 +91,8 @@ Result<EmptyReply> run_command(Transaction& transaction, const Create& command) 
   const SnapshotInfo snapshot{.name = command.name,
                               .id = command.id,
                               .created_unix_ms = get_unix_ms(transaction),
-                              .is_backup_base = command.is_backup_base};
+                              .is_backup_base = command.is_backup_base,
+                              .charged_bytes = command.charged_bytes};
   transaction.put_value(make_key(KeyType::name, command.name), encode(snapshot));
   // The record also makes the next owner look for incomplete snapshots.
   return store_catalog_state(transaction, catalog.state);

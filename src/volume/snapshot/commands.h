@@ -31,6 +31,8 @@ struct SnapshotInfo {
   // `fhv backup run` keeps it only as the base of its next increment, so it is deleted with the volume. No import or
   // clone passes this on.
   bool is_backup_base = false;
+  // What it counts towards the total quota of the volume's tenant. 0 unless the tenant has requested it.
+  std::uint64_t charged_bytes = 0;
 };
 
 inline bool is_complete(const SnapshotInfo& snapshot) { return snapshot.cut != 0; }
@@ -112,7 +114,8 @@ struct Create {
   using Reply = EmptyReply;
   std::string name;
   SnapshotId id;
-  bool is_backup_base = false;  // As in SnapshotInfo.
+  bool is_backup_base = false;  // As in SnapshotInfo, like the next.
+  std::uint64_t charged_bytes = 0;
 };
 
 // Fails with `not_found` unless the snapshot with `name` has `id`, as do the other commands with both.

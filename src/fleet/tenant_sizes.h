@@ -1,0 +1,35 @@
+#pragma once
+
+// What a tenant's volumes count towards its quota. The references must outlive each task.
+
+#include "client/client.h"
+#include "fleet/view.h"
+#include "volume/bucket/tenant_commands.h"
+
+namespace fhv {
+
+// What `root` counts towards a total quota, besides a bucket's objects, if it has `size_bytes` and its snapshots have
+// `charged_bytes`. A tree can be shrunk below its content, and a restore brings back what its snapshots hold, so it
+// counts with what it stores if that is more.
+std::uint64_t get_counted_bytes(const FleetView& view, const VolumeView& root, std::uint64_t size_bytes,
+                                std::uint64_t charged_bytes = 0);
+
+// Yields the sum of SnapshotInfo::charged_bytes, or what the snapshots are known to store if `root` is unavailable.
+Task<std::uint64_t> fetch_charged_bytes(Transport& transport, const FleetView& view, const VolumeView& root);
+
+// The roots of `tenant`. Includes the claims, which may still be activated.
+std::vector<const VolumeView*> list_counted_volumes(const FleetView& view, const std::string& tenant);
+// Yields the sum of get_counted_bytes over those.
+Task<std::uint64_t> count_tenant_sizes(Transport& transport, const FleetView& view, const std::string& tenant);
+
+// Replaces the sum that `key_volume` stores with that of a scan, and yields the scan's. `quota` is from an earlier
+// command to `key_volume`, and is updated.
+Task<Result<std::uint64_t>> recount_tenant_sizes(Transport& transport, VolumeClient& key_volume, std::string tenant,
+                                                 bucket::TenantQuota& quota);
+
+// Yields the used bytes of the bucket `root` at `cut`, which has `shard_count` shards.
+Task<Result<std::uint64_t>> measure_bucket_cut(VolumeClient& root, std::uint64_t cut, std::uint32_t shard_count);
+// The same for its current content.
+Task<Result<std::uint64_t>> measure_bucket(VolumeClient& root);
+
+}  // namespace fhv

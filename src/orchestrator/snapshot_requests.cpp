@@ -1,0 +1,67 @@
+#include "orchestrator/snapshot_requests.h"
+
+#include "client/snapshot_client.h"
+#include "fleet/shards.h"
+#include "fleet/volumes.h"
+#include "orchestrator/tenant_account.h"
+
+namespace fhv {
+namespace {
+
+constexpr ClientOptions kClientOptions{.retry_timeout = 10s};
+
+// A disk or a tree can be filled until the cut, and then be overwritten, and no quota may fail those writes.
+Task<Result<std::uint64_t>> measure_snapshot_charge(Transport& transport, VolumeClient& root) {
+  const VolumeProperties properties = root.get_configuration().properties;
+  if (properties.kind == VolumeKind::bucket) co_return co_await measure_bucket(root);
+  if (properties.kind == VolumeKind::block) co_return properties.size_bytes;
+  FHV_TRY_VALUE(co_return, located, co_await find_volume(transport, properties.name));
+  const VolumeView tree = ShardSet(located.view, located.get_volume()).merge_shards();
+  co_return std::max(properties.size_bytes, tree.allocated_bytes - std::min(tree.allocated_bytes, tree.snapshot_bytes));
+}
+
+Task<Result<std::uint64_t>> measure_restore_growth(VolumeClient& root, const snapshot::SnapshotPath& path) {
+  FHV_TRY_VALUE(co_return, catalog, co_await snapshot::fetch_catalog(root));
+  FHV_TRY_VALUE(co_return, source, snapshot::select_snapshot(catalog, path));
+  // Only a restore makes a bucket that is being restored serve again.
+  if (catalog.state.restore || !is_complete(source)) co_return 0;
+  FHV_TRY_VALUE(co_return, restored_bytes, co_await measure_bucket_cut(root, source.cut, source.shard_count));
+  FHV_TRY_VALUE(co_return, current_bytes, co_await measure_bucket(root));
+  co_return restored_bytes - std::min(restored_bytes, current_bytes);
+}
+
+}  // namespace
+
+Task<Result<snapshot::SnapshotInfo>> create_tenant_snapshot(Transport& transport, snapshot::SnapshotPath path,
+                                                            snapshot::SnapshotId id) {
+  FHV_TRY(co_return, snapshot::validate_snapshot_name(path.snapshot_name));
+  const std::unique_ptr<Client> client = create_client(transport, kClientOptions);
+  FHV_TRY_VALUE(co_return, root, co_await client->open_volume(path.volume_name));
+  FHV_TRY(co_return, check_volume_id(path, root->get_configuration().volume));
+  FHV_TRY_VALUE(co_return, account,
+                co_await TenantAccount::open_account(transport, root->get_configuration().properties.tenant));
+  FHV_TRY_VALUE(co_return, charged_bytes, co_await measure_snapshot_charge(transport, *root));
+  FHV_TRY(co_return, co_await account->hold_bytes({charged_bytes}));
+  Result<snapshot::SnapshotInfo> created =
+      co_await snapshot::create_snapshot(transport, path, id, /*is_backup_base=*/false, charged_bytes);
+  // After an unknown outcome the hold expires instead, since the snapshot can still follow a recount.
+  if (created || !is_outcome_unknown(created.error().code)) co_await account->end_hold(created.has_value());
+  co_return created;
+}
+
+Task<Status> run_admitted_restore(Transport& transport, snapshot::SnapshotPath path, Task<Status> restore) {
+  const std::unique_ptr<Client> client = create_client(transport, kClientOptions);
+  FHV_TRY_VALUE(co_return, root, co_await client->open_volume(path.volume_name));
+  const VolumeProperties properties = root->get_configuration().properties;
+  if (properties.kind != VolumeKind::bucket) co_return co_await restore;
+  FHV_TRY_VALUE(co_return, account, co_await TenantAccount::open_account(transport, properties.tenant));
+  if (account->get_limit() == 0) co_return co_await restore;
+  FHV_TRY_VALUE(co_return, growth_bytes, co_await measure_restore_growth(*root, path));
+  FHV_TRY(co_return, co_await account->hold_bytes({.object_bytes = growth_bytes}));
+  const Status status = co_await restore;
+  // The bucket's owner reports the restored bytes to the key volume.
+  co_await account->end_hold(/*is_fully_used=*/growth_bytes == 0);
+  co_return status;
+}
+
+}  // namespace fhv

@@ -1,0 +1,17 @@
+#pragma once
+
+// The requests on snapshots that a tenant's quota limits.
+
+#include "fleet/snapshots.h"
+
+namespace fhv {
+
+// Like create_snapshot, on behalf of the volume's tenant. The snapshot counts towards a total quota with all that it
+// can come to hold, and fails with `no_space` if that does not fit.
+Task<Result<snapshot::SnapshotInfo>> create_tenant_snapshot(Transport& transport, snapshot::SnapshotPath path,
+                                                            snapshot::SnapshotId id);
+
+// Runs `restore`, which restores `path`, unless that would take a bucket's tenant past its quota.
+Task<Status> run_admitted_restore(Transport& transport, snapshot::SnapshotPath path, Task<Status> restore);
+
+}  // namespace fhv

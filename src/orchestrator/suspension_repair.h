@@ -1,0 +1,10 @@
+#pragma once
+
+#include "orchestrator/reconciler.h"
+
+namespace fhv {
+
+// Completes each suspension or resumption that a scan of `reconciler` shows to be partial. It never ends.
+Task<> run_suspension_repairs(Transport& transport, const Reconciler& reconciler);
+
+}  // namespace fhv

@@ -1,0 +1,228 @@
+"""Clones, imports, restores and snapshots obey a tenant's quota and suspension, as a creation does."""
+
+import concurrent.futures
+import os
+import subprocess
+
+import nbd
+import pytest
+from botocore.exceptions import ClientError
+
+from harness import wait_until
+from harness.api import SNAPSHOT, SNAPSHOTS, TENANT, DescribedApi
+from harness.block_writer import connect_nbd
+from harness.s3 import S3Endpoint, expect_s3_error
+
+MIB = 1 << 20
+QUOTA_OPTIONS = pytest.mark.parametrize("quota_option", ["--total-size", "--size"])
+
+
+def create_volume(cluster, name, *options, expected_status=0):
+    return cluster.run("volume", "create", name, "--tenant", "acme", *options, expected_status=expected_status)
+
+
+def create_disk(cluster, name, size, **options):
+    return create_volume(cluster, name, "--kind", "block", "--size", size, **options)
+
+
+def create_bucket(cluster, name, size):
+    client = S3Endpoint(cluster).create_client(cluster.run_json("key", "create", "--tenant", "acme"))
+    client.create_bucket(Bucket=name)
+    client.put_object(Bucket=name, Key="first", Body=os.urandom(size))
+    return client
+
+
+def export_snapshot(cluster, path, *options):
+    cluster.run("snapshot", "create", path)
+    with open(stream := cluster.root / path, "wb") as output:
+        cluster.run("snapshot", "export", path, *options, stdout=output)
+    return stream
+
+
+def import_stream(cluster, name, stream, *options):
+    """Returns the name of the error, or None."""
+    with open(stream, "rb") as source:
+        return cluster.run_json("snapshot", "import", name, *options, stdin=source, expected_status=None).get("error")
+
+
+def read_used_bytes(cluster, tenant="acme"):
+    return cluster.run_json("tenant", "quota", tenant)["used_bytes"]
+
+
+@QUOTA_OPTIONS
+def test_concurrent_bucket_clones_fit_the_quota(create_cluster, quota_option):
+    cluster = create_cluster(orchestrator=True)
+    portal = DescribedApi(cluster).copy_with_token("--tenant", "acme")
+    client = create_bucket(cluster, "source", 2 * MIB)
+    cluster.run("tenant", "quota", "acme", quota_option, "5M")
+    cluster.run("snapshot", "create", "source@first")
+    with concurrent.futures.ThreadPoolExecutor(3) as pool:
+        replies = pool.map(lambda index: portal.call("post", "/volumes", {
+            "name": f"clone{index}", "from_snapshot": "source@first"}, expected_status=None), range(3))
+        assert sorted(reply.get("error", "") for reply in replies) == ["", "no_space", "no_space"]
+    with expect_s3_error("QuotaExceeded"):
+        client.put_object(Bucket="source", Key="second", Body=os.urandom(2 * MIB))
+    assert read_used_bytes(cluster) == 4 * MIB
+    client.put_object(Bucket="source", Key="second", Body=os.urandom(MIB))
+
+
+@QUOTA_OPTIONS
+def test_bucket_is_adopted_and_restored_only_within_the_quota(cluster, quota_option):
+    client = create_bucket(cluster, "source", 2 * MIB)
+    cluster.run("tenant", "quota", "acme", quota_option, "3M")
+    cluster.run("snapshot", "create", "source@first")
+    cluster.run("volume", "create", "clone", "--from-snapshot", "source@first")
+    assert cluster.run_json("volume", "set-tenant", "clone", "acme", expected_status=3)["error"] == "no_space"
+    client.delete_object(Bucket="source", Key="first")
+    cluster.run("volume", "set-tenant", "clone", "acme")
+    assert cluster.run_json("snapshot", "restore", "source@first", expected_status=3)["error"] == "no_space"
+    client.delete_object(Bucket="clone", Key="first")
+    cluster.run("snapshot", "restore", "source@first")
+    assert read_used_bytes(cluster) == 2 * MIB
+
+
+def test_disk_imports_count_and_fit(cluster):
+    create_disk(cluster, "disk", "2M")
+    full = export_snapshot(cluster, "disk@first")
+    cluster.run("volume", "resize", "disk", "--size", "4M")
+    increment = export_snapshot(cluster, "disk@second", "--since", "first")
+    cluster.run("tenant", "quota", "acme", "--total-size", "7M")
+    assert import_stream(cluster, "copy", full) is None
+    create_disk(cluster, "further", "2M", expected_status=3)
+    assert import_stream(cluster, "further", full) == import_stream(cluster, "copy", increment) == "no_space"
+    cluster.run("tenant", "quota", "acme", "--total-size", "8M")
+    assert import_stream(cluster, "copy", increment) is None
+    create_disk(cluster, "further", "1M", expected_status=3)
+
+
+@QUOTA_OPTIONS
+def test_bucket_imports_count_and_fit(cluster, quota_option):
+    client = create_bucket(cluster, "source", 2 * MIB)
+    full = export_snapshot(cluster, "source@first")
+    client.put_object(Bucket="source", Key="second", Body=os.urandom(2 * MIB))
+    increment = export_snapshot(cluster, "source@second", "--since", "first")
+    cluster.run("tenant", "quota", "acme", quota_option, "7M")
+    assert import_stream(cluster, "copy", full) is None
+    with expect_s3_error("QuotaExceeded"):
+        client.put_object(Bucket="source", Key="third", Body=os.urandom(2 * MIB))
+    assert import_stream(cluster, "further", full) == import_stream(cluster, "copy", increment) == "no_space"
+    assert read_used_bytes(cluster) == 6 * MIB
+    cluster.run("tenant", "quota", "acme", quota_option, "8M")
+    assert import_stream(cluster, "copy", increment) is None
+    with expect_s3_error("QuotaExceeded"):
+        client.put_object(Bucket="source", Key="third", Body=b"x")
+
+
+def test_tree_imports_count_with_their_content(cluster):
+    cluster.run("volume", "create", "tree", "--kind", "file", "--size", "16M")
+    directory = cluster.mount("tree", "--retry-timeout", "60s")
+    (directory / "first").write_bytes(os.urandom(3 * MIB))
+    cluster.run("volume", "resize", "tree", "--size", "1M")
+    full = export_snapshot(cluster, "tree@first")
+    cluster.run("volume", "resize", "tree", "--size", "16M")
+    (directory / "second").write_bytes(os.urandom(3 * MIB))
+    increment = export_snapshot(cluster, "tree@second", "--since", "first")
+    for quota, stream in ("2M", full), ("5M", full), ("5M", increment), ("7M", increment):
+        cluster.run("tenant", "quota", "acme", "--total-size", quota)
+        is_too_large = (quota, stream) in [("2M", full), ("5M", increment)]
+        assert import_stream(cluster, "copy", stream, "--tenant", "acme") == ("no_space" if is_too_large else None)
+
+
+def test_import_inherits_the_suspension(cluster):
+    create_disk(cluster, "disk", "3M")
+    stream = export_snapshot(cluster, "disk@first")
+    cluster.run("tenant", "suspend", "acme")
+    assert import_stream(cluster, "copy", stream, "--shard-size", "1M") is None
+    handle = connect_nbd(cluster.start_gateway("nbd", "--retry-timeout", "60s"), "copy")
+    for offset in range(0, 3 * MIB, MIB):
+        with pytest.raises(nbd.Error, match="EPERM"):
+            handle.pread(4, offset)
+    cluster.run("tenant", "resume", "acme")
+    handle.pwrite(b"again", 2 * MIB)
+
+
+def test_backup_pass_is_counted_and_never_refused(create_cluster):
+    source, standby = create_cluster(3), create_cluster(3)
+    create_disk(source, "disk", "4M")
+    standby.run("tenant", "quota", "acme", "--total-size", "2M")
+    standby.run("tenant", "suspend", "acme")
+    source.run("backup", "run", "--to-cluster", standby.directory, "--once")
+    with pytest.raises(nbd.Error, match="EPERM"):
+        connect_nbd(standby.start_gateway("nbd"), "disk").pread(4, 0)
+    standby.run("tenant", "resume", "acme")
+    create_disk(standby, "further", "1M", expected_status=3)
+
+
+def test_snapshots_of_a_token_count_until_they_are_deleted(create_cluster):
+    cluster = create_cluster(orchestrator=True)
+    portal = DescribedApi(cluster).copy_with_token("--tenant", "acme")
+    create_bucket(cluster, "bucket", MIB)
+    create_disk(cluster, "disk", "2M")
+    create_volume(cluster, "tree", "--kind", "file", "--size", "3M")
+    cluster.run("tenant", "quota", "acme", "--total-size", "12M")
+    names = ("bucket", "disk", "tree")
+    for name in names:
+        cluster.run("snapshot", "create", f"{name}@operator")
+        portal.call("post", SNAPSHOTS, {"name": "first"}, expected_status=201, idempotency_key="order", name=name)
+    for name in names:
+        portal.call("post", SNAPSHOTS, {"name": "first"}, expected_status=201, idempotency_key="order", name=name)
+        assert portal.call("post", SNAPSHOTS, {"name": "second"}, expected_status=409, name=name)["error"] == "no_space"
+    assert read_used_bytes(cluster) == 12 * MIB
+    create_disk(cluster, "further", "1M", expected_status=3)
+    portal.call("delete", SNAPSHOT, name="disk", snapshot="first")
+    portal.call("post", SNAPSHOTS, {"name": "second"}, expected_status=201, name="disk")
+
+
+def test_refused_put_corrects_overstated_sizes(cluster):
+    create_volume(cluster, "tree", "--kind", "file", "--size", "8M")
+    path = cluster.mount("tree", "--retry-timeout", "60s") / "file"
+    path.write_bytes(os.urandom(6 * MIB))
+    cluster.run("volume", "resize", "tree", "--size", "1M")
+    cluster.run("tenant", "quota", "acme", "--total-size", "8M")
+    client = create_bucket(cluster, "bucket", MIB)
+    path.unlink()
+    wait_until(lambda: cluster.get_volume("tree")["allocated_bytes"] < MIB, "the file's space")
+
+    def put_object():
+        try:
+            return client.put_object(Bucket="bucket", Key="second", Body=os.urandom(4 * MIB))
+        except ClientError as error:
+            assert error.response["Error"]["Code"] == "QuotaExceeded"
+
+    wait_until(put_object, "a recount")
+
+
+def test_repetition_of_a_running_clone_gets_no_final_refusal(create_cluster):
+    cluster = create_cluster(4, orchestrator=True, link_rate="100mbit")
+    api = DescribedApi(cluster)
+    cluster.run("tenant", "quota", "acme", "--total-size", "20M")
+    cluster.create_volume("template", size="16M", owner="n0", mirror="n1")
+    connect_nbd(cluster.start_gateway("nbd", "--retry-timeout", "60s"), "template").pwrite(os.urandom(16 * MIB), 0)
+    cluster.run("snapshot", "create", "template@first")
+    body = {"name": "clone", "from_snapshot": "template@first", "tenant": "acme", "owner": "n2", "mirror": "n3"}
+
+    def send_order():
+        document = api.call("post", "/volumes", body, expected_status=None, idempotency_key="order")
+        assert document.get("error") in (None, "busy"), document
+        return document.get("id")
+
+    with concurrent.futures.ThreadPoolExecutor(2) as pool:
+        assert len(set(pool.map(lambda _: wait_until(send_order, "the clone"), range(2)))) == 1
+
+
+def test_every_entry_point_has_the_same_rule_for_names(cluster):
+    create_disk(cluster, "disk", "1M")
+    name = "alice@example.com"
+    for arguments in (("volume", "create", "other", "--kind", "bucket", "--tenant", name),
+                      ("volume", "set-tenant", "disk", name), ("snapshot", "import", "other", "--tenant", name)):
+        assert "ASCII letters" in cluster.run(*arguments, stdin=subprocess.DEVNULL, expected_status=2).stderr
+
+
+def test_tenant_without_a_key_volume_exists(create_cluster):
+    cluster = create_cluster(orchestrator=True)
+    create_disk(cluster, "disk", "1M")
+    assert DescribedApi(cluster).call("get", TENANT + "/quota", tenant="acme")["quota"] == 0
+    assert cluster.run_json("key", "list", "--tenant", "acme")["keys"] == []
+    assert cluster.run_json("tenant", "quota", "acme", "--size", "1M")["quota"] == MIB
+    for arguments in ("tenant", "quota", "absent"), ("key", "list", "--tenant", "absent"):
+        assert cluster.run_json(*arguments, expected_status=3)["error"] == "not_found"

@@ -1,0 +1,60 @@
+#include "orchestrator/tenant_account.h"
+
+#include <nlohmann/json.hpp>
+
+#include "base/try.h"
+#include "fleet/suspension.h"
+#include "gateway/s3/tenant_quota.h"
+#include "orchestrator/tenant_requests.h"
+#include "simulated_fleet.h"
+
+namespace fhv {
+namespace {
+
+class TenantAccountTest : public SimulatedFleet {
+ protected:
+  void SetUp() override { start_cluster(4, 4, 0); }
+
+  void create_bucket(std::string tenant) {
+    const VolumeSpec spec{{.name = "bucket", .kind = VolumeKind::bucket, .tenant = std::move(tenant)}};
+    ASSERT_TRUE(caller->run_task(create_volume(get_transport(), spec, "test")));
+  }
+  bool is_suspended(const std::string& tenant) {
+    return caller->run_task(report_tenants(get_transport(), tenant)).value().tenants.at(tenant).is_suspended;
+  }
+
+  // The account ends without end_hold, like a killed command.
+  Task<Status> abandon_hold(std::uint64_t byte_count) {
+    FHV_TRY_VALUE(co_return, account, co_await TenantAccount::open_account(get_transport(), "acme"));
+    co_return co_await account->hold_bytes({byte_count});
+  }
+  Task<bool> correct_sizes() {
+    const std::unique_ptr<Client> client = create_client(get_transport(), {10s});
+    const std::shared_ptr<VolumeClient> bucket = (co_await client->open_volume("bucket")).value();
+    co_return co_await s3::correct_tenant_sizes(get_transport(), *client, *bucket);
+  }
+};
+
+TEST_F(TenantAccountTest, BucketsGetAnAbandonedHoldBackOnceItHasExpired) {
+  create_bucket("acme");
+  ASSERT_TRUE(caller->run_task(change_tenant_quota(get_transport(), "acme", {.total_quota = 10 * kMiB}, "test")));
+  ASSERT_TRUE(caller->run_task(abandon_hold(9 * kMiB)));
+  EXPECT_FALSE(caller->run_task(correct_sizes()));
+  cluster->simulator.run_for(bucket::kHoldLifetimeMs * 1ms + 5s);
+  EXPECT_TRUE(caller->run_task(correct_sizes()));
+}
+
+TEST_F(TenantAccountTest, NameOfAnEarlierReleaseCanBeSuspended) {
+  const std::string tenant = "alice@example.com";
+  create_bucket(tenant);
+  ASSERT_TRUE(caller->run_task(suspend_tenant(get_transport(), tenant, true, "test")));
+  EXPECT_TRUE(is_suspended(tenant));
+  // Without a key volume there is no state to follow.
+  EXPECT_FALSE(caller->run_task(set_suspension(get_transport(), tenant, std::nullopt, "test")));
+  EXPECT_TRUE(is_suspended(tenant));
+  ASSERT_TRUE(caller->run_task(suspend_tenant(get_transport(), tenant, false, "test")));
+  EXPECT_FALSE(is_suspended(tenant));
+}
+
+}  // namespace
+}  // namespace fhv
