@@ -92,7 +92,19 @@ Result<std::shared_ptr<File>> open_file(const std::filesystem::path& path, int f
   if (result == -ENOENT) return make_error(ErrorCode::not_found, "{} does not exist", name);
   Error error = make_system_error(-result, "open " + name).error();
   if (!is_essential && classify_disk_error(-result) == DiskErrorKind::exhausted) error.code = ErrorCode::busy;
+  if ((flags & O_CREAT) == 0 && classify_disk_error(-result) == DiskErrorKind::media) error.code = ErrorCode::corrupt;
   return std::unexpected(std::move(error));
+}
+
+// Returns the first result of `attempt` that is not `corrupt`, or the last one.
+auto retry_media_errors(const auto& attempt) {
+  auto result = attempt();
+  for (const Duration delay : kReadRetryDelays) {
+    if (!is_corrupt(result)) break;
+    std::this_thread::sleep_for(delay);
+    result = attempt();
+  }
+  return result;
 }
 
 std::int64_t transfer_data(DiskOperation::Kind kind, int descriptor, std::uint64_t offset, std::span<char> data) {
@@ -136,7 +148,7 @@ Result<std::shared_ptr<File>> File::open(const std::filesystem::path& path, int 
 }
 
 Result<std::shared_ptr<File>> File::open_essential(const std::filesystem::path& path, int flags) {
-  return open_file(path, flags, /*is_essential=*/true);
+  return retry_media_errors([&] { return open_file(path, flags, /*is_essential=*/true); });
 }
 
 File::~File() {
@@ -164,13 +176,7 @@ Result<std::size_t> File::read_once(std::uint64_t offset, std::span<char> output
 }
 
 Result<std::size_t> File::read_with_retries(std::uint64_t offset, std::span<char> output) const {
-  Result<std::size_t> size = read_once(offset, output);
-  for (const Duration delay : kReadRetryDelays) {
-    if (!is_corrupt(size)) break;
-    std::this_thread::sleep_for(delay);
-    size = read_once(offset, output);
-  }
-  return size;
+  return retry_media_errors([&] { return read_once(offset, output); });
 }
 
 Status File::write_data(std::uint64_t offset, std::string_view data) const {

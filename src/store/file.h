@@ -16,10 +16,12 @@ std::string resolve_descriptor_paths(std::string text);
 // An open file or directory. Its methods block.
 class File {
  public:
-  // A missing file is reported as `not_found`, and a lack of descriptors or memory as `busy`.
+  // A missing file is reported as `not_found`, a lack of descriptors or memory as `busy`, and DiskErrorKind::media as
+  // `corrupt`, unless `flags` has O_CREAT.
   static Result<std::shared_ptr<File>> open(const std::filesystem::path& path, int flags);
   // The same for a file without which the store cannot continue. At the descriptor limit it uses a reserved descriptor.
-  // If none is left, it fails with `io_error`: at once on an event loop, and otherwise after a minute of retries.
+  // If none is left, it fails with `io_error`: at once on an event loop, and otherwise after a minute of retries. It
+  // retries such a `corrupt` after each of kReadRetryDelays.
   static Result<std::shared_ptr<File>> open_essential(const std::filesystem::path& path, int flags);
   File(int descriptor, std::filesystem::path path) : descriptor_(descriptor), path_(std::move(path)) {}
   File(const File&) = delete;

@@ -1,5 +1,7 @@
 #include "store/index_salvage.h"
 
+#include <unistd.h>
+
 #include <ranges>
 
 #include "base/log.h"
@@ -170,6 +172,18 @@ Status write_salvaged_index(const fs::path& source_path, const fs::path& target_
   return IndexCopier(*source, *target, layout).copy_index();
 }
 
+// A file whose inode is unreadable cannot be removed. Its directory then gets another name, so that `path` is free.
+void discard_directory(const fs::path& path) {
+  std::error_code code;
+  for (fs::directory_iterator entry(path, code), end; !code && entry != end; entry.increment(code))
+    ::unlink(entry->path().c_str());
+  if (fs::remove_all(path, code); !code) return;
+  const fs::path target = fmt::format("{}.{:016x}", path.string(), draw_random());
+  log_message(LogLevel::warning, "cannot remove {}: {}; renaming it to {}", resolve_descriptor_paths(path),
+              code.message(), target.filename().string());
+  std::ignore = rename_file(path, target);
+}
+
 // Returns the first key of `copy` in `ranges`, without its kind and copy id. It can be a part of a key.
 std::optional<std::string> find_lost_suffix(const std::vector<KeyRange>& ranges, KeyKind kind, CopyId copy) {
   const KeyRange own = get_key_range(kind, copy);
@@ -218,7 +232,7 @@ Status salvage_index(const fs::path& path, const Layout& layout) {
   if (Database::is_marked_damaged(path)) {
     log_message(LogLevel::error, "{} is damaged; copying its readable entries to a new index",
                 resolve_descriptor_paths(path));
-    for (const fs::path& stale_path : {new_path, old_path}) fs::remove_all(stale_path, code);
+    for (const fs::path& stale_path : {new_path, old_path}) discard_directory(stale_path);
     if (const Status status = write_salvaged_index(path, new_path, layout); !status) {
       fs::remove_all(new_path, code);
       return status;
@@ -229,7 +243,7 @@ Status salvage_index(const fs::path& path, const Layout& layout) {
   if (!fs::exists(old_path, code)) return {};
   if (!fs::exists(path, code)) FHV_TRY(return, rename_file(new_path, path));
   FHV_TRY(return, sync_path(path.parent_path()));
-  fs::remove_all(old_path, code);
+  discard_directory(old_path);
   return {};
 }
 

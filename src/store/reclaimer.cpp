@@ -28,7 +28,7 @@ constexpr int kCollectorCount = 2;
 constexpr std::uint64_t kRelocationBatchSize = kMiB;
 // The index pages of this many extents are loaded together.
 constexpr std::size_t kRelocationsPerLoad = 32;
-// A segment with unreadable sectors is collected again after this many ticks.
+// A segment whose collection has failed, or has met unreadable sectors, is collected again after this many ticks.
 constexpr int kUnreadableRetryTicks = 60;
 
 constexpr std::array<std::pair<Family, KeyKind>, 4> kCopyKeyKinds = {{{Family::extents, KeyKind::extent},
@@ -105,7 +105,12 @@ Task<> Reclaimer::run_collector() {
       const SegmentUsage::Pin pin(usage, {components_.files.get_layout().get_segment_start(*victim), 1});
       if (const Status status = co_await collect_segment(*victim); !status) {
         log_message(LogLevel::warning, "cannot collect segment {:x}: {}", *victim, status.error().message);
-        usage.return_victim(*victim);
+        // Unless the node lacks a resource, the same victim would fail again, and keep the others waiting.
+        if (const ErrorCode code = status.error().code; code == ErrorCode::busy || code == ErrorCode::no_space) {
+          usage.return_victim(*victim);
+        } else {
+          scope_.spawn(return_victim_later(*victim));
+        }
         break;
       }
       checkpointer_.record_activity();
@@ -145,7 +150,7 @@ Task<Status> Reclaimer::relocate_extents(std::span<const LiveExtent> batch) {
                            : get_space_shortage() > 0               ? IoClass::repair
                                                                     : IoClass::collection;
   Result<Payload> data = co_await components_.streams.read_payload(pieces, size, io_class);
-  if (is_corrupt(data)) co_return co_await relocate_damaged_extents(extents);
+  if (is_corrupt(data)) co_return co_await relocate_damaged_extents(extents, data.error());
   if (!data) co_return std::unexpected(data.error());
   const auto write = components_.streams.get_bulk().write_payload(std::move(*data), io_class);
   components_.files.set_relocated_bytes(components_.files.get_relocated_bytes() + size);
@@ -176,7 +181,13 @@ Task<> Reclaimer::load_pages(std::span<const LiveExtent> extents) {
 }
 
 // Bisects `extents` down to the damaged frames.
-Task<Status> Reclaimer::relocate_damaged_extents(std::span<const LiveExtent> extents) {
+Task<Status> Reclaimer::relocate_damaged_extents(std::span<const LiveExtent> extents, Error error) {
+  const SegmentId segment = components_.files.get_layout().get_segment(extents.front().extent.position);
+  if (components_.streams.get_media_errors().has_failed_open(segment)) {
+    scope_.spawn(return_victim_later(segment));
+    for (const LiveExtent& live : extents) report_damage(live, error);
+    co_return Status();
+  }
   std::vector<LiveExtent> parts(extents.begin(), extents.end());
   if (extents.size() == 1) {
     parts.clear();
@@ -205,14 +216,18 @@ Task<Status> Reclaimer::handle_damaged_frame(LiveExtent live) {
   } else {
     scope_.spawn(return_victim_later(components_.files.get_layout().get_segment(live.extent.position)));
   }
-  if (data) co_return Status();
+  if (!data) report_damage(live, data.error());
+  co_return Status();
+}
+
+void Reclaimer::report_damage(const LiveExtent& live, const Error& error) {
+  const ExtentRange& range = live.extent.range;
   log_message(LogLevel::error, "garbage collection found {} damaged bytes at offset {} of object {}: {}", range.length,
-              range.offset, range.object, data.error().message);
+              range.offset, range.object, error.message);
   for (auto& [volume, copy] : components_.catalog.get_copies()) {
     if (damage_observer_ && std::ranges::count(copy.list_contents(), live.copy, &ContentSummary::id) > 0)
       damage_observer_(volume, range);
   }
-  co_return Status();
 }
 
 Task<> Reclaimer::return_victim_later(SegmentId segment) {

@@ -25,8 +25,9 @@ class Reclaimer {
   Task<Status> relocate_extents(std::span<const LiveExtent> batch);
   // Loads the index pages of `extents`.
   Task<> load_pages(std::span<const LiveExtent> extents);
-  Task<Status> relocate_damaged_extents(std::span<const LiveExtent> extents);
+  Task<Status> relocate_damaged_extents(std::span<const LiveExtent> extents, Error error);
   Task<Status> handle_damaged_frame(LiveExtent live);
+  void report_damage(const LiveExtent& live, const Error& error);
   Task<> return_victim_later(SegmentId segment);
   Task<> report_recovered_damage(std::vector<DamagedRange> ranges);
   Task<> run_copy_deletion();

@@ -14,13 +14,8 @@ namespace {
 constexpr std::size_t kMaxRequestCount = 32;
 constexpr std::uint64_t kMaxMergedSize = kMiB;
 
-constexpr Duration kUnreadableBlockLifetime = 10min;
-constexpr std::size_t kMaxUnreadableBlockCount = 65536;
-
-std::pair<std::uint64_t, std::uint64_t> get_block_bounds(const ReadRequest& request) {
-  const std::uint64_t start = request.first_frame * kFrameSize;
-  return {start / kBlockSize, (start + request.size - 1) / kBlockSize};
-}
+// A disk that takes this long to fail a read has made its own retries.
+constexpr Duration kMaxRetryTime = 1s;
 
 }  // namespace
 
@@ -47,13 +42,24 @@ bool Streams::has_unwritten_piece(std::span<const ReadPiece> pieces) const {
   });
 }
 
+bool Streams::has_slow_failure(std::span<const ReadPiece> sorted_pieces) const {
+  while (media_errors_.has_slow_failures() && !sorted_pieces.empty()) {
+    // The largest requests that a background job makes.
+    const ReadRequest request =
+        ReadRequest::select_prefix(sorted_pieces, files_.get_directory(), kMaxSegmentSize, kBlockSize);
+    if (media_errors_.covers_slow_failure(request)) return true;
+    sorted_pieces = sorted_pieces.subspan(request.pieces.size());
+  }
+  return false;
+}
+
 Task<Result<Bytes>> Streams::read_pieces(std::vector<ReadPiece> pieces, Bytes output, ErrorCode media_error_code) {
   if (pieces.empty()) co_return output;
   pieces = sort_pieces(pieces, files_.get_layout());
   const std::vector<SegmentUsage::Pin> pins = pin_segments(pieces);
   if (has_unwritten_piece(pieces)) co_await log_.sync();
   const Instant start_time = get_time();
-  Result<Bytes> result = co_await read_written_pieces(pieces, std::move(output), kMaxMergedSize, media_error_code);
+  Result<Bytes> result = co_await read_written_pieces(pieces, std::move(output), kMaxMergedSize, {media_error_code});
   scheduler_.record_tenant_latency(DiskScheduler::RequestKind::read, start_time);
   co_return result;
 }
@@ -93,10 +99,16 @@ Task<Result<Payload>> Streams::read_payload(std::vector<ReadPiece> pieces, std::
     const bool is_intact = read_sorted_pieces(pieces, directory, files, limits, unpack);
     return Payload{{output}, is_intact ? std::optional(compute_payload_checksum({&output, 1})) : std::nullopt};
   };
-  Payload payload = co_await run_read_job(pins, io_class, std::move(read_in_thread));
+  Payload payload;
+  if (has_slow_failure(pieces)) {
+    payload.parts.push_back(Bytes::allocate(size));
+  } else {
+    payload = co_await run_read_job(pins, io_class, std::move(read_in_thread));
+  }
   if (payload.checksum) co_return payload;
   // The event loop's reader tells damage from a transient error or a lack of descriptors.
-  FHV_TRY(co_return, co_await read_written_pieces(pieces, payload.parts.front(), kMaxMergedSize, ErrorCode::corrupt));
+  constexpr ErrorPolicy kPolicy{.locates_slow_frames = true};
+  FHV_TRY(co_return, co_await read_written_pieces(pieces, payload.parts.front(), kMaxMergedSize, kPolicy));
   payload.checksum = compute_payload_checksum(payload.parts);
   co_return payload;
 }
@@ -129,13 +141,13 @@ Task<std::shared_ptr<const PayloadReader>> Streams::open_reader(std::vector<Read
       reader->sort_pieces();
       return Done{};
     };
-    co_await run_read_job(pins, io_class, std::move(load_frames));
+    if (!has_slow_failure(pieces)) co_await run_read_job(pins, io_class, std::move(load_frames));
   }
   co_return reader;
 }
 
 Task<Result<Bytes>> Streams::read_written_pieces(std::span<const ReadPiece> sorted_pieces, Bytes output,
-                                                 std::uint64_t merged_size, ErrorCode media_error_code) {
+                                                 std::uint64_t merged_size, ErrorPolicy policy) {
   const bool is_blocking = files_.get_directory().prefers_blocking_io(output.size());
   std::vector<DiskRead> reads;
   for (std::size_t finished_count = 0; !sorted_pieces.empty() || finished_count < reads.size(); ++finished_count) {
@@ -146,15 +158,25 @@ Task<Result<Bytes>> Streams::read_written_pieces(std::span<const ReadPiece> sort
       sorted_pieces = sorted_pieces.subspan(read->request.pieces.size());
       reads.push_back(std::move(*read));
     }
-    const DiskRead read = std::move(reads[finished_count]);
+    DiskRead read = std::move(reads[finished_count]);
+    const Instant wait_start_time = get_recent_time();
     co_await read.result;
     if (has_media_error(read)) {
-      FHV_TRY(co_return, co_await retry_read(read, output, media_error_code));
+      read.duration = get_time() - wait_start_time;
+      FHV_TRY(co_return, co_await retry_read(read, output, policy));
     } else {
-      FHV_TRY(co_return, finish_read(read, output, media_error_code));
+      FHV_TRY(co_return, finish_read(read, output, policy.media_error_code));
     }
   }
   co_return output;
+}
+
+Task<Result<Streams::DiskRead>> Streams::run_read(ReadRequest request) {
+  const Instant start_time = get_time();
+  FHV_TRY_VALUE(co_return, read, start_read(request));
+  co_await read.result;
+  read.duration = get_time() - start_time;
+  co_return read;
 }
 
 bool Streams::has_media_error(const DiskRead& read) {
@@ -162,44 +184,67 @@ bool Streams::has_media_error(const DiskRead& read) {
   return size < 0 && classify_disk_error(static_cast<int>(-size)) == DiskErrorKind::media;
 }
 
-bool Streams::covers_unreadable_blocks(const ReadRequest& request) const {
-  const auto [first, last] = get_block_bounds(request);
-  return std::any_of(unreadable_blocks_.lower_bound({first, first}), unreadable_blocks_.upper_bound({last, last}),
-                     [](const auto& entry) { return get_time() < entry.second + kUnreadableBlockLifetime; });
-}
-
-void Streams::record_unreadable_blocks(const ReadRequest& request) {
-  const auto bounds = get_block_bounds(request);
-  if (bounds.second > bounds.first + 1) return;
-  if (unreadable_blocks_.size() == kMaxUnreadableBlockCount) unreadable_blocks_.clear();
-  unreadable_blocks_[bounds] = get_time();
-}
-
-Task<Status> Streams::retry_read(DiskRead read, Bytes output, ErrorCode media_error_code) {
+Task<Status> Streams::retry_read(DiskRead read, Bytes output, ErrorPolicy policy) {
+  const ReadRequest request = read.request;
   // The bad sector can lie between two pieces.
-  if (read.request.pieces.size() > 1) {
-    FHV_TRY(co_return, co_await read_written_pieces(read.request.pieces, output, /*merged_size=*/0, media_error_code));
+  if (request.pieces.size() > 1) {
+    FHV_TRY(co_return, co_await read_written_pieces(request.pieces, output, /*merged_size=*/0, policy));
     co_return Status();
   }
+  if (read.kind == DiskRead::Kind::skipped) co_return finish_read(read, output, policy.media_error_code);
+  const Instant deadline = get_time() + kMaxRetryTime - read.duration;
+  Duration shortest_duration = read.duration;
   // A search for the bad sectors reads each bad block many times, and would wait for the retries each time.
-  if (covers_unreadable_blocks(read.request)) co_return finish_read(read, output, media_error_code);
+  const bool is_known = media_errors_.covers_failure(request);
   for (const Duration delay : kReadRetryDelays) {
-    if (!has_media_error(read)) break;
+    if (!has_media_error(read) || is_known || get_time() >= deadline) break;
     co_await sleep_for(delay);
-    FHV_TRY_VALUE(co_return, repeated, start_read(read.request));
+    FHV_TRY_VALUE(co_return, repeated, co_await run_read(request));
     read = std::move(repeated);
-    co_await read.result;
+    shortest_duration = std::min(shortest_duration, read.duration);
   }
-  if (has_media_error(read)) record_unreadable_blocks(read.request);
-  co_return finish_read(read, output, media_error_code);
+  if (read.kind == DiskRead::Kind::failed_open) {
+    media_errors_.record_failed_open(request.segment, shortest_duration);
+  } else if (read.kind == DiskRead::Kind::read && has_media_error(read)) {
+    if (!is_known) media_errors_.record_failed_read(request);
+    if (policy.locates_slow_frames && shortest_duration >= kSlowErrorDuration) {
+      FHV_TRY_VALUE(co_return, has_failed, co_await locate_slow_frames(request));
+      if (!has_failed) {
+        FHV_TRY_VALUE(co_return, repeated, co_await run_read(request));
+        read = std::move(repeated);
+      }
+    }
+  }
+  co_return finish_read(read, output, policy.media_error_code);
+}
+
+// One step at a time, since a disk that executes one command at a time delays the log by each failure in its queue.
+Task<Result<bool>> Streams::locate_slow_frames(ReadRequest request) {
+  const FrameIndex end = request.first_frame + request.size / kFrameSize;
+  request.size = std::max(files_.get_directory().get_read_alignment(), kFrameSize);
+  bool has_failed = false;
+  for (; request.first_frame < end; request.first_frame += request.size / kFrameSize) {
+    if (has_failed && request.first_frame * kFrameSize % kBlockSize == 0) break;
+    FHV_TRY_VALUE(co_return, read, co_await run_read(request));
+    if (!has_media_error(read)) continue;
+    has_failed = true;
+    if (read.kind == DiskRead::Kind::read) media_errors_.record_slow_frame(request.first_frame, read.duration);
+  }
+  co_return has_failed;
 }
 
 Result<Streams::DiskRead> Streams::start_read(const ReadRequest& request, bool is_blocking) {
+  const auto make_failed_read = [&](DiskRead::Kind kind) {
+    return DiskRead{request, {}, Future<std::int64_t>::make_ready(-EIO), {}, kind};
+  };
+  if (media_errors_.covers_slow_failure(request)) return make_failed_read(DiskRead::Kind::skipped);
   const auto file = files_.open_segment(request.segment);
+  if (is_corrupt(file)) return make_failed_read(DiskRead::Kind::failed_open);
   if (!file) {
     const bool is_missing = file.error().code == ErrorCode::not_found;
     return make_error(is_missing ? ErrorCode::corrupt : file.error().code, "{}", file.error().message);
   }
+  media_errors_.forget_failed_open(request.segment);
   const Bytes buffer = attach_file(Bytes::allocate(request.size, kBlockSize), *file);
   const std::uint64_t offset = files_.get_layout().get_file_offset(request.first_frame);
   if (is_blocking) {

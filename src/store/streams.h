@@ -2,7 +2,7 @@
 
 #include "store/bulk_writer.h"
 #include "store/log_writer.h"
-#include "store/piece_reader.h"
+#include "store/media_errors.h"
 
 namespace fhv::store {
 
@@ -23,10 +23,11 @@ class Streams {
   BulkWriter& get_bulk() { return bulk_; }
   // Whether nothing more will be written to `segment`, unless it is pinned.
   bool is_sealed(SegmentId segment) const;
+  const MediaErrors& get_media_errors() const { return media_errors_; }
 
   // Fills the ranges of `output` that `pieces` name, on the event loop, and yields `output`. Fails with `corrupt` if a
-  // frame is damaged, and with `media_error_code` if the disk keeps failing the read of a piece. The pieces are pinned
-  // when the task starts.
+  // frame is damaged, and with `media_error_code` if the disk keeps failing the read of a piece or the open of its
+  // segment. The pieces are pinned when the task starts.
   Task<Result<Bytes>> read_pieces(std::vector<ReadPiece> pieces, Bytes output,
                                   ErrorCode media_error_code = ErrorCode::corrupt);
   // The same as a background job, for pieces that fill `size` bytes. The result has one part and a checksum.
@@ -41,6 +42,14 @@ class Streams {
     ReadRequest request;
     Bytes buffer;
     Future<std::int64_t> result;
+    Duration duration{};  // For which the caller has waited. Set only after a failure or by run_read.
+    // Unless it is `read`, the result is a media error.
+    enum class Kind : std::uint8_t { read, failed_open, skipped } kind = Kind::read;
+  };
+  struct ErrorPolicy {
+    ErrorCode media_error_code = ErrorCode::corrupt;
+    // The caller will search the range for its readable parts, so the frames that fail slowly are located first.
+    bool locates_slow_frames = false;
   };
   // Runs `job` in the background, with the files of the segments of `pins` and the limits of a permit.
   template <typename Job, typename T = std::invoke_result_t<Job, SegmentFileMap&, const DiskScheduler::Limits&>>
@@ -48,14 +57,17 @@ class Streams {
   // Pins each segment of `sorted_pieces` once.
   std::vector<SegmentUsage::Pin> pin_segments(std::span<const ReadPiece> sorted_pieces);
   bool has_unwritten_piece(std::span<const ReadPiece> pieces) const;
+  bool has_slow_failure(std::span<const ReadPiece> sorted_pieces) const;
   // Neighboring pieces share requests of up to `merged_size`.
   Task<Result<Bytes>> read_written_pieces(std::span<const ReadPiece> sorted_pieces, Bytes output,
-                                          std::uint64_t merged_size, ErrorCode media_error_code);
+                                          std::uint64_t merged_size, ErrorPolicy policy);
   Result<DiskRead> start_read(const ReadRequest& request, bool is_blocking = false);
+  Task<Result<DiskRead>> run_read(ReadRequest request);
   static bool has_media_error(const DiskRead& read);
-  bool covers_unreadable_blocks(const ReadRequest& request) const;
-  void record_unreadable_blocks(const ReadRequest& request);
-  Task<Status> retry_read(DiskRead read, Bytes output, ErrorCode media_error_code);
+  Task<Status> retry_read(DiskRead read, Bytes output, ErrorPolicy policy);
+  // Reads `request` in the smallest steps, and records the slow failures in the first block that has any. Yields
+  // whether a step failed.
+  Task<Result<bool>> locate_slow_frames(ReadRequest request);
   Status finish_read(const DiskRead& read, const Bytes& output, ErrorCode media_error_code) const;
 
   SegmentFiles& files_;
@@ -64,8 +76,7 @@ class Streams {
   DiskScheduler scheduler_;
   LogWriter log_;
   BulkWriter bulk_;
-  // When a request of one or two blocks, given by the first and the last, failed all of its retries.
-  std::map<std::pair<std::uint64_t, std::uint64_t>, Instant> unreadable_blocks_;
+  MediaErrors media_errors_;
 };
 
 }  // namespace fhv::store

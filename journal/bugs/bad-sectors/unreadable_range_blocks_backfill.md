@@ -10,8 +10,8 @@
 timeout and restarted.
 
 **Fix:** After 2 s the search returns at the next bad sector, with the prefix up to there. The store also remembers for 10
-minutes which blocks have failed all retries, and reads those only once. A disk that itself takes seconds for each failed
-read can still exceed the timeout.
+minutes which blocks have failed all retries, and reads those only once. For a disk that itself takes seconds for each failed
+read, see [slow_read_error_blocks_backfill.md](slow_read_error_blocks_backfill.md).
 
 **Cost:** None.
 

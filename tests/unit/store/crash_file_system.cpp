@@ -157,6 +157,9 @@ struct CrashFileSystem::Handlers {
   }
 
   static void open_file(fuse_req_t request, fuse_ino_t number, fuse_file_info* file) {
+    const auto& policy = get_state(request).open_policy_;
+    if (const int error_number = policy ? policy(get_inode(request, number).name) : 0; error_number != 0)
+      return static_cast<void>(fuse_reply_err(request, error_number));
     if ((file->flags & O_TRUNC) != 0) get_inode(request, number).resize_data(0);
     file->direct_io = 1;
     fuse_reply_open(request, file);

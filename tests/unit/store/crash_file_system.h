@@ -70,6 +70,8 @@ class CrashFileSystem {
   void mount(const std::filesystem::path& path, Policy policy);
   void unmount();
   void set_read_policy(ReadPolicy policy) { read_policy_ = std::move(policy); }
+  // `policy` returns the errno of an open of the file `name`, or 0.
+  void set_open_policy(std::function<int(std::string_view name)> policy) { open_policy_ = std::move(policy); }
   // A read without O_DIRECT then fails like all of its folios, as in a page cache.
   void set_folio_size(std::uint64_t size) { folio_size_ = size; }
   std::uint64_t get_write_count() const { return write_count_; }
@@ -95,6 +97,7 @@ class CrashFileSystem {
   fuse_session* session_ = nullptr;
   Policy policy_;
   ReadPolicy read_policy_;
+  std::function<int(std::string_view name)> open_policy_;
   std::uint64_t folio_size_ = 1;
   std::uint64_t write_count_ = 0;
   std::multimap<Clock::time_point, std::function<void()>> completions_;

@@ -2,6 +2,8 @@
 
 #include <sys/resource.h>
 
+#include <thread>
+
 #include "crash_fixture.h"
 #include "replication/intact_changes.h"
 
@@ -95,6 +97,141 @@ TEST_F(DiskErrorTest, AnUnreadableRangeIsReportedInBatchesOfBoundedTime) {
     return history_.phase == History::Phase::verifying && is_hit ? EIO : 0;
   });
   EXPECT_EQ(run_worker("FindsUnreadableSectors", [](const Request&) { return Response(); }), EXIT_SUCCESS)
+      << read_worker_log();
+}
+
+TEST_F(BadRangeWorker, DISABLED_ReadsSlowBlock) {
+  open_store();
+  commit({make_write(0, make_random_bytes(64 * kKiB))});
+  sync_store();
+  history_->phase = History::Phase::verifying;
+  EXPECT_EQ(read_extent({0, 0, 64 * kKiB}).error().code, ErrorCode::corrupt);
+}
+
+TEST_F(BadRangeWorker, DISABLED_FindsSlowBlock) {
+  open_store();
+  const Bytes data = make_random_bytes(200 * kKiB);
+  commit({make_write(0, data)});
+  sync_store();
+  history_->phase = History::Phase::verifying;
+  std::uint64_t lost_bytes = 0;
+  for (ChangeRange range; range.start < range.end;) {
+    const ChangeBatch batch = loop_.run(read_intact_changes(*store_, kVolume, range, kMiB)).value();
+    for (const auto& [stamp, operation] : batch.changes) {
+      EXPECT_TRUE(operation.data == data.slice(operation.offset, operation.data.size()));
+      lost_bytes += operation.length;
+    }
+    range.start = batch.next;
+  }
+  EXPECT_NEAR(lost_bytes, 4 * kKiB, kSectorSize);
+}
+
+class SlowErrorTest : public DiskErrorTest {
+ protected:
+  // Runs the worker with one block whose reads fail after `delay`, and returns the number of those reads.
+  int count_failed_reads(std::string_view worker_name, Duration delay) {
+    int failure_count = 0;
+    file_system_.set_read_policy([&](std::string_view name, std::uint64_t offset, std::uint64_t size) {
+      const bool is_hit = is_segment(name) && offset < 44 * kKiB && offset + size > 40 * kKiB;
+      if (history_.phase != History::Phase::verifying || !is_hit) return 0;
+      ++failure_count;
+      std::this_thread::sleep_for(delay);
+      return EIO;
+    });
+    EXPECT_EQ(run_worker(worker_name, [](const Request&) { return Response(); }), EXIT_SUCCESS) << read_worker_log();
+    return failure_count;
+  }
+};
+
+TEST_F(SlowErrorTest, ATenantsReadIsNotRepeated) { EXPECT_EQ(count_failed_reads("ReadsSlowBlock", 1500ms), 1); }
+
+// The background job, up to four attempts on the event loop, and each of the block's four frames.
+TEST_F(SlowErrorTest, TheSearchForLostSectorsReadsEachOfThemOnce) {
+  EXPECT_LE(count_failed_reads("FindsSlowBlock", 300ms), 9);
+}
+
+constexpr std::string_view kUnopenableSegment = "000000001";
+
+class BadInodeWorker : public CrashWorker {
+ protected:
+  // Fills eight segments. From then on, the test fails its opens.
+  void write_content() {
+    open_store();
+    commit({make_write(0, data_)});
+    wait_for_result(store_->take_checkpoint());
+    open_store();
+    history_->phase = History::Phase::verifying;
+  }
+
+  const Bytes data_ = make_random_bytes(2 * kMiB);
+};
+
+TEST_F(BadInodeWorker, DISABLED_ReadsUnopenableSegment) {
+  write_content();
+  EXPECT_EQ(read_extent({0, 300 * kKiB, kKiB}).error().code, ErrorCode::corrupt);
+  const ChangeRange range{.start = {Address::Space::extents, {}, 0, 300 * kKiB},
+                          .end = {Address::Space::extents, {}, 0, 304 * kKiB}};
+  const ChangeBatch batch = loop_.run(read_intact_changes(*store_, kVolume, range, kMiB)).value();
+  EXPECT_EQ(list_lost_ranges(batch.changes).size(), 1);
+}
+
+TEST_F(BadInodeWorker, DISABLED_CollectsBesideUnopenableSegment) {
+  write_content();
+  std::vector<ExtentRange> damaged_ranges;
+  store_->set_damage_observer([&](VolumeId, ExtentRange range) { damaged_ranges.push_back(range); });
+  // Keeps 4 KiB in that segment, which makes it the first victim, and 16 KiB in each later one.
+  std::vector<Operation> punches{make_punch({0, 0, 300 * kKiB}), make_punch({0, 304 * kKiB, 336 * kKiB})};
+  for (std::uint64_t offset = 640 * kKiB; offset < data_.size(); offset += 256 * kKiB)
+    punches.push_back(make_punch({0, offset + 16 * kKiB, 240 * kKiB}));
+  commit(std::move(punches));
+  ASSERT_TRUE(
+      wait_until([&] { return !damaged_ranges.empty() && !fs::exists(get_segment_directory() / "000000005"); }));
+  EXPECT_EQ(damaged_ranges.front().offset, 300 * kKiB);
+  EXPECT_EQ(damaged_ranges.front().length, 4 * kKiB);
+  store_->set_damage_observer({});
+  history_->phase = History::Phase::modifying;
+  open_store();
+  EXPECT_TRUE(read_extent({0, 300 * kKiB, 4 * kKiB}).value() == data_.slice(300 * kKiB, 4 * kKiB));
+}
+
+TEST_F(DiskErrorTest, AnUnopenableSegmentIsDamage) {
+  file_system_.set_open_policy([&](std::string_view name) {
+    return history_.phase == History::Phase::verifying && name == kUnopenableSegment ? EIO : 0;
+  });
+  EXPECT_EQ(run_worker("ReadsUnopenableSegment", [](const Request&) { return Response(); }), EXIT_SUCCESS)
+      << read_worker_log();
+}
+
+TEST_F(DiskErrorTest, AnUnopenableSegmentKeepsItsDataAndBlocksNoCollection) {
+  file_system_.set_open_policy([&](std::string_view name) {
+    return history_.phase == History::Phase::verifying && name == kUnopenableSegment ? EIO : 0;
+  });
+  EXPECT_EQ(run_worker("CollectsBesideUnopenableSegment", [](const Request&) { return Response(); }), EXIT_SUCCESS)
+      << read_worker_log();
+}
+
+TEST_F(BadInodeWorker, DISABLED_StoresKeys) {
+  open_store();
+  commit({make_put("key", data_.slice(0, 64 * kKiB))});
+  wait_for_result(store_->take_checkpoint());
+}
+
+TEST_F(BadInodeWorker, DISABLED_SalvagesUnopenableTable) {
+  open_store();
+  EXPECT_FALSE(store_->get_copy(kVolume).gaps.empty());
+}
+
+TEST_F(DiskErrorTest, AnUnopenableTableIsSalvaged) {
+  ASSERT_EQ(run_worker("StoresKeys", [](const Request&) { return Response(); }), EXIT_SUCCESS) << read_worker_log();
+  CrashInode* largest_table = nullptr;
+  for (auto& [number, inode] : file_system_.get_inodes()) {
+    if (inode.name.ends_with(".sst") && (!largest_table || inode.data.size() > largest_table->data.size()))
+      largest_table = &inode;
+  }
+  ASSERT_NE(largest_table, nullptr);
+  largest_table->name = "unreadable";  // The directory keeps its name, which the new index can use too.
+  file_system_.set_open_policy([](std::string_view name) { return name == "unreadable" ? EIO : 0; });
+  EXPECT_EQ(run_worker("SalvagesUnopenableTable", [](const Request&) { return Response(); }), EXIT_SUCCESS)
       << read_worker_log();
 }
 
