@@ -5,6 +5,7 @@ import json
 import os
 import signal
 import socket
+import struct
 import subprocess
 
 import grpc
@@ -18,7 +19,7 @@ from harness.nbd_client import connect_export
 
 from fhv_csi.commands import Fhv
 from fhv_csi.controller import Controller
-from fhv_csi.mounts import prepare_file_system
+from fhv_csi.mounts import bind_path, find_mount, prepare_file_system
 from fhv_csi.protocol import MESSAGE_CLASSES, AccessMode, CsiError
 from fhv_csi.server import CallGuard
 
@@ -189,6 +190,38 @@ def test_disk_with_a_read_error_near_its_end_is_not_formatted(tmp_path):
         finally:
             daemon.terminate()
     assert image.read_bytes() == content
+
+
+def create_ntfs_image(path, has_file_table):
+    """Has what blkid examines, with the file table beyond the first and the last 8 MiB."""
+    size, table_offset = 64 * MIB, 32 * MIB
+    boot_sector = bytearray(512)
+    struct.pack_into("<3s8sHB", boot_sector, 0, b"\xeb\x52\x90", b"NTFS    ", 512, 8)
+    struct.pack_into("<QQQb", boot_sector, 40, size // 512 - 1, table_offset // 4096, 2, -10)
+    with path.open("wb") as image:
+        image.write(boot_sector)
+        image.truncate(size)
+        for index in range(4 if has_file_table else 0):
+            image.seek(table_offset + 1024 * index)
+            image.write(b"FILE")
+
+
+@pytest.mark.parametrize("has_file_table, expected_content", [(True, "ntfs"), (False, "unknown data")])
+def test_disk_whose_signature_is_confirmed_elsewhere_is_not_formatted(tmp_path, has_file_table, expected_content):
+    """For blkid, a missing file table is the same as one that cannot be read."""
+    create_ntfs_image(image := tmp_path / "image", has_file_table)
+    content = image.read_bytes()
+    with pytest.raises(CsiError, match=f"has {expected_content}"):
+        prepare_file_system(str(image), "ext4", is_read_only=False)
+    assert image.read_bytes() == content
+
+
+def test_read_only_publication_keeps_the_flags_of_the_staged_mount(cluster, driver):
+    (staging := cluster.root / "staging").mkdir()
+    subprocess.run(["mount", "--types", "tmpfs", "--options", "nosuid,nodev,noexec", "tmpfs", staging], check=True)
+    (target := cluster.root / "target").mkdir()
+    bind_path(str(staging), str(target), ["ro"])
+    assert {"ro", "nosuid", "nodev", "noexec"} <= set(find_mount(str(target))["options"].split(","))
 
 
 def test_frozen_host_cannot_write_once_its_disk_is_published_elsewhere(cluster, driver):

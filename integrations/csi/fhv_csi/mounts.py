@@ -2,22 +2,23 @@
 
 import json
 import os
-import subprocess
 from typing import Any
 
 from fhv_csi.commands import run_program
 from fhv_csi.protocol import CsiError, StatusCode
 
 SIGNATURE_AREA_SIZE = 8 << 20  # At each end of a device. LUKS has the last one that blkid reads, at 4 MiB.
+SECTOR_SIZE = 512
 
 
 def find_mount(path: str) -> Any:
-    """Returns `source`, `fstype` and `options` of the topmost mount at `path`, or None. It reads only the kernel's
-    table, so a file system that hangs cannot block it."""
+    """Returns `source`, `fstype`, `options` and `vfs-options` of the topmost mount at `path`, or None. It reads only
+    the kernel's table, so a file system that hangs cannot block it."""
     directory, name = os.path.split(path.rstrip("/"))
     resolved_path = os.path.join(os.path.realpath(directory), name)
     output = run_program("findmnt", "--json", "--list", "--nocanonicalize", "--nofsroot", "--output",
-                         "SOURCE,FSTYPE,OPTIONS", "--mountpoint", resolved_path, allowed_statuses=(0, 1)).stdout
+                         "SOURCE,FSTYPE,OPTIONS,VFS-OPTIONS", "--mountpoint", resolved_path,
+                         allowed_statuses=(0, 1)).stdout
     return json.loads(output)["filesystems"][-1] if output.strip() else None
 
 
@@ -31,7 +32,10 @@ def unmount_path(path: str) -> None:
 
 
 def bind_path(source: str, target: str, options: list[str]) -> None:
-    run_program("mount", "--options", ",".join(["bind", *options]), "--", source, target)
+    """Any option replaces the flags that the bind mount inherits, such as nosuid, so they are stated again."""
+    source_mount = find_mount(source)
+    flags = [flag for flag in source_mount["vfs-options"].split(",") if flag != "rw"] if source_mount else []
+    run_program("mount", "--options", ",".join(["bind", *flags, *options]), "--", source, target)
 
 
 def get_device_size(path: str) -> int:
@@ -39,29 +43,36 @@ def get_device_size(path: str) -> int:
         return os.lseek(device.fileno(), 0, os.SEEK_END)
 
 
-def probe_signatures(device_path: str) -> subprocess.CompletedProcess[str]:
-    """blkid has the same exit status for a read error as for an empty device, so it gets a sparse copy, and a read
-    error is raised here."""
+def probe_signatures(path: str) -> str | None:
+    probe = run_program("blkid", "--probe", "--output", "export", path, allowed_statuses=(0, 2))
+    signature = dict(line.split("=", 1) for line in probe.stdout.splitlines())
+    return signature.get("TYPE") or signature.get("PTTYPE") or "a signature" if probe.returncode == 0 else None
+
+
+def identify_content(device_path: str) -> str | None:
+    """Returns None for an empty device. blkid has the same exit status for a read error, so it first gets a sparse
+    copy, and a read error is raised here."""
     size = get_device_size(device_path)
     with open(device_path, "rb") as device, open(os.memfd_create("signatures"), "wb") as copy:
+        has_boot_sector = any(device.read(SECTOR_SIZE))
         for offset in (0, max(size - SIGNATURE_AREA_SIZE, 0)):
             device.seek(offset)
             copy.seek(offset)
             copy.write(device.read(SIGNATURE_AREA_SIZE))
         copy.flush()
-        return run_program("blkid", "--probe", "--output", "export", f"/proc/{os.getpid()}/fd/{copy.fileno()}",
-                           allowed_statuses=(0, 2))
+        # blkid confirms some signatures elsewhere, such as that of NTFS in its file table, and that read can fail.
+        return (probe_signatures(f"/proc/{os.getpid()}/fd/{copy.fileno()}") or probe_signatures(device_path)
+                or ("unknown data in sector 0" if has_boot_sector else None))
 
 
 def prepare_file_system(device_path: str, file_system: str, is_read_only: bool) -> None:
-    """Formats a device that has no signature, and refuses one that has another."""
-    probe = probe_signatures(device_path)
-    signature = dict(line.split("=", 1) for line in probe.stdout.splitlines())
-    if signature.get("TYPE") == file_system:
+    """Formats an empty device, and refuses one that has other content than `file_system`."""
+    content = identify_content(device_path)
+    if content == file_system:
         return
-    if probe.returncode == 0 or is_read_only:
-        content = signature.get("TYPE") or signature.get("PTTYPE") or "no file system"
-        raise CsiError(StatusCode.FAILED_PRECONDITION, f"{device_path} has {content}; expected {file_system}")
+    if content or is_read_only:
+        raise CsiError(StatusCode.FAILED_PRECONDITION,
+                       f"{device_path} has {content or 'no file system'}; expected {file_system}")
     run_program(f"mkfs.{file_system}", "-q", device_path)
 
 
