@@ -30,6 +30,8 @@ The driver (`drivers/block/nbd.c`, 6.1) resends a request of a dead socket only 
 
 ## Failing a request
 
+This was the design up to 0.5. [kernel-device-resends.md](kernel-device-resends.md) replaces it.
+
 Answering a timed-out write with `EIO` on the same connection was rejected unbuilt. Its outcome is unknown, and only a closed connection
 keeps it from landing over a later write (R11). So a refusal closes the socket, as at the gateway. The kernel would then hold the
 unanswered requests forever, so the server at once gives it a socket that is already closed. That counts as a replacement: the requests

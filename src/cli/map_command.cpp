@@ -16,7 +16,7 @@
 #include "client/snapshot_client.h"
 #include "gateway/map/device_server.h"
 #include "gateway/nbd/export_name.h"
-#include "io/threads.h"
+#include "io/event_loop.h"
 
 namespace fhv {
 namespace {
@@ -53,15 +53,13 @@ void protect_from_memory_pressure() {
   std::ofstream("/proc/self/oom_score_adj") << -1000;
 }
 
-Task<Status> run_device_server(const Arguments& arguments, map::DeviceServerOptions options,
-                               std::optional<map::MappedDevice> mapped, bool& is_unmapped) {
+Task<Result<map::ServerOutcome>> run_device_server(const Arguments& arguments, map::DeviceServerOptions options,
+                                                   std::optional<map::MappedDevice> mapped) {
   const Result<std::unique_ptr<Transport>> transport = open_transport(arguments.cluster_directory);
   if (!transport) co_return make_failure(transport.error());
   const auto metrics = start_metrics_server(arguments);
   if (!metrics) co_return make_failure(metrics.error());
-  FHV_TRY(co_return, co_await map::serve_device(**transport, std::move(options), std::move(mapped)));
-  is_unmapped = true;
-  co_return Status();
+  co_return co_await map::serve_device(**transport, std::move(options), std::move(mapped));
 }
 
 enum class MapOutcome : std::uint8_t { unmapped, served_elsewhere, terminated };
@@ -82,10 +80,9 @@ Result<MapOutcome> serve_mapping(const Arguments& arguments, const map::MappingR
       protect_from_memory_pressure();
       block_termination_signals();
       const map::DeviceServerOptions options{request, arguments.get_duration("--retry-timeout"), report_device};
-      bool is_unmapped = false;
-      FHV_TRY(return, run_on_threads(
-                          1, [&](std::size_t) { return run_device_server(arguments, options, mapped, is_unmapped); }));
-      return is_unmapped ? MapOutcome::unmapped : MapOutcome::terminated;
+      EventLoop loop;
+      FHV_TRY_VALUE(return, outcome, loop.run(run_device_server(arguments, options, std::move(mapped))));
+      return outcome == map::ServerOutcome::unmapped ? MapOutcome::unmapped : MapOutcome::terminated;
     }
     if (mapped) {
       report_device(mapped->device.get_path());

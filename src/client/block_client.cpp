@@ -72,6 +72,11 @@ Task<Status> await_parts(std::vector<Task<Status>> parts) {
   return parts.size() == 1 ? std::move(parts.front()) : await_concurrent_parts(std::move(parts));
 }
 
+std::optional<ModificationId> get_part_id(std::optional<ModificationId> id, std::size_t part_index) {
+  if (id) id->first_request.client.value += 2 * part_index;
+  return id;
+}
+
 Task<Status> fence_shard(VolumeClient& root, VolumeId id, const Attachment& attachment) {
   FHV_TRY_VALUE(co_return, shard, co_await root.open_shard(id));
   FHV_TRY(co_return, co_await execute_command<DiskDescription>(*shard, Fence{attachment}, /*is_mutation=*/true));
@@ -290,7 +295,9 @@ Task<Status> DiskClient::attach_writer() {
   co_return Status{};
 }
 
-Task<Status> DiskClient::take_volume() { return fence_writers(Attach{holder_, true}); }
+Task<Status> DiskClient::take_volume(std::optional<std::uint64_t> known_epoch) {
+  return fence_writers(Attach{holder_, true, known_epoch});
+}
 
 Task<Status> DiskClient::reset_writers() { return fence_writers(ResetWriters{}); }
 
@@ -364,10 +371,11 @@ Task<Status> DiskClient::read_part(ShardRange range, ByteChain& data) {
 }
 
 template <typename Modification>
-Task<Status> DiskClient::execute_modification(std::uint32_t index, Modification command, Bytes data) {
+Task<Status> DiskClient::execute_modification(std::uint32_t index, Modification command, Bytes data,
+                                              std::optional<ModificationId> id) {
   FHV_TRY(co_return, co_await open_shard(index));
   Shard& shard = shards_[index];
-  while (true) {
+  for (std::uint64_t attempt_index = 0;; ++attempt_index) {
     while (is_attaching_) co_await attach_finished_.wait();
     if (!is_writable()) co_return make_fenced_error();
     if (!is_attached_) {
@@ -378,8 +386,18 @@ Task<Status> DiskClient::execute_modification(std::uint32_t index, Modification 
     command.known_loss = shard.known_loss;
     command.attachment.reset();
     if (index > 0 && shard.epoch != command.epoch) command.attachment = description_.attachment;
-    Result<IoReply> reply = co_await shard.volume->execute(
-        {.command = encode(Command{command}), .data = data, .is_mutation = true, .connection = connection_});
+    IoCall call{.command = encode(Command{command}), .data = data, .is_mutation = true, .connection = connection_};
+    bool may_be_superseded = false;
+    if (id) {
+      const std::uint64_t number = call.request_id.emplace(id->first_request).number += attempt_index;
+      may_be_superseded = number < *id->last_number;
+      *id->last_number = std::max(*id->last_number, number);
+    }
+    Result<IoReply> reply = co_await shard.volume->execute(std::move(call));
+    // An earlier process has passed this attempt, or has left its rejection, whose attachment can be outdated.
+    if (reply ? id && reply->is_repeat && !reply->result.empty()
+              : may_be_superseded && reply.error().code == ErrorCode::fenced)
+      continue;
     if (!reply) co_return std::unexpected(std::move(reply.error()));
     shard.epoch = command.epoch;
     if (reply->result.empty()) co_return Status{};
@@ -399,24 +417,25 @@ Task<Status> DiskClient::execute_modification(std::uint32_t index, Modification 
   }
 }
 
-Task<Status> DiskClient::write_range(std::uint64_t offset, Bytes data) {
+Task<Status> DiskClient::write_range(std::uint64_t offset, Bytes data, std::optional<ModificationId> id) {
   std::vector<Task<Status>> writes;
   std::uint64_t position = 0;
   do {
     FHV_TRY_VALUE(co_return, range, find_range(offset + position, data.size() - position));
-    writes.push_back(
-        execute_modification(range.index, Write{.offset = range.offset}, data.slice(position, range.length)));
+    writes.push_back(execute_modification(range.index, Write{.offset = range.offset},
+                                          data.slice(position, range.length), get_part_id(id, writes.size())));
     position += range.length;
   } while (position < data.size());
   co_return co_await await_parts(std::move(writes));
 }
 
 // The parts run concurrently, so that they share the few probes that a connection has for one request.
-Task<Status> DiskClient::zero_range(std::uint64_t offset, std::uint64_t length) {
+Task<Status> DiskClient::zero_range(std::uint64_t offset, std::uint64_t length, std::optional<ModificationId> id) {
   std::vector<Task<Status>> parts;
   do {
     FHV_TRY_VALUE(co_return, range, find_range(offset, std::min(length, kMaxZeroLength)));
-    parts.push_back(execute_modification(range.index, Zero{.offset = range.offset, .length = range.length}, {}));
+    parts.push_back(execute_modification(range.index, Zero{.offset = range.offset, .length = range.length}, {},
+                                         get_part_id(id, parts.size())));
     offset += range.length;
     length -= range.length;
   } while (length > 0);

@@ -19,6 +19,16 @@ struct WriterIdentity {
   bool states_export_id = false;
 };
 
+// Identifies a modification across the processes that execute it in turn, so that it takes effect at most once (R10).
+struct ModificationId {
+  // The numbers that one modification may use. An attempt whose epoch was rejected has used one.
+  static constexpr std::uint64_t kNumberCount = 1 << 20;
+
+  RequestId first_request;  // Of the first attempt of the first part. Each further part has the next odd client id.
+  // The highest number that any part has sent. It starts at that of `first_request`, and must outlast the process.
+  std::uint64_t* last_number = nullptr;
+};
+
 // One writer's access to a block volume, such as one NBD connection. Any number of calls may be in progress. Errors are
 // those of VolumeClient::execute, and `fenced` after a restore, or for a modification while another holder has the
 // volume. A request that spans shards is split, so a failure can leave some of its parts applied.
@@ -80,17 +90,18 @@ class DiskClient {
   // Raises the epoch, and claims a volume that has no holder. The first modification calls this unless the caller has.
   Task<Status> attach_writer();
   // Fences every other holder, or all of them if this client's holder name is empty. Success means that every shard
-  // has. Any failure after the root's change is `unknown`.
-  Task<Status> take_volume();
+  // has. Any failure after the root's change is `unknown`. Fails with `fenced` if a holder has changed after
+  // `known_epoch`.
+  Task<Status> take_volume(std::optional<std::uint64_t> known_epoch = {});
   // Runs ResetWriters, with the results of take_volume.
   Task<Status> reset_writers();
   // Makes this client's holder the second one.
   Task<Status> share_volume();
 
   Task<Result<Bytes>> read_range(std::uint64_t offset, std::uint64_t length);
-  Task<Status> write_range(std::uint64_t offset, Bytes data);
+  Task<Status> write_range(std::uint64_t offset, Bytes data, std::optional<ModificationId> id = {});
   // A long range is zeroed in parts, so a failure can leave some of them zeroed.
-  Task<Status> zero_range(std::uint64_t offset, std::uint64_t length);
+  Task<Status> zero_range(std::uint64_t offset, std::uint64_t length, std::optional<ModificationId> id = {});
   Task<Result<std::vector<Extent>>> map_extents(MapExtents command);
   // Like map_extents, for what was written or discarded since the snapshot `earlier`.
   Task<Result<std::vector<snapshot::ChangedExtent>>> map_changes(snapshot::SnapshotInfo earlier, MapExtents command);
@@ -112,7 +123,8 @@ class DiskClient {
   std::optional<std::uint64_t> get_reader_epoch() const;
   Task<Status> read_part(ShardRange range, ByteChain& data);
   template <typename Modification>
-  Task<Status> execute_modification(std::uint32_t index, Modification command, Bytes data);
+  Task<Status> execute_modification(std::uint32_t index, Modification command, Bytes data,
+                                    std::optional<ModificationId> id);
   Writer make_writer_record() const;
   Task<Status> send_writer_record();
   Task<> repeat_reader_record(Future<Status> first_status);

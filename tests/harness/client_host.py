@@ -52,8 +52,8 @@ done
 class ClientHost:
     """Boots at construction. Use it as a context manager."""
 
-    def __init__(self, cluster, forwarded_ports=(), programs=()):
-        """`programs` are copied into the guest's PATH."""
+    def __init__(self, cluster, forwarded_ports=(), programs=(), kernel_directory=None, cpu_count=1):
+        """`programs` are copied into the guest's PATH. `kernel_directory` is a result of guest.fetch_recent_kernel."""
         directory = Path(tempfile.mkdtemp(prefix="host-", dir=cluster.root))
         cluster_directory = directory / "cluster"
         cluster_directory.mkdir()
@@ -71,11 +71,12 @@ class ClientHost:
         script = SCRIPT.format(cluster_directory=cluster_directory, guest_cluster_directory=CLUSTER_DIRECTORY,
                                binary=binary, binary_directory=binary.parent, repository=REPOSITORY,
                                host_address=HOST_ADDRESS)
-        arguments = ["-cpu", "max", *format_shared_memory_arguments(1024),
+        arguments = ["-cpu", "max", "-smp", str(cpu_count), *format_shared_memory_arguments(1024),
                      "-chardev", f"socket,id=root,path={socket_path}",
                      "-device", "vhost-user-fs-pci,chardev=root,tag=root"]
         self.guest = Guest(directory, script, modules=["virtiofs", "nbd", "xfs", "nfsv3", "nfsv4", "tcp_diag"],
-                           has_network=True, arguments=arguments, forwarded_ports=forwarded_ports)
+                           has_network=True, arguments=arguments, forwarded_ports=forwarded_ports,
+                           kernel_directory=kernel_directory)
         self.command_numbers = itertools.count()
         self.is_ready = False
 

@@ -4,6 +4,7 @@ The guest's network is QEMU's user mode, in which HOST_ADDRESS is the host's loo
 """
 
 import fcntl
+import lzma
 import os
 import re
 import shutil
@@ -15,6 +16,7 @@ from harness.environment import wait_until
 
 HOST_ADDRESS = "10.0.2.2"
 KERNEL_PACKAGE = "linux-image-cloud-amd64"
+RECENT_KERNEL_PACKAGE = "linux-image-6.12-cloud-amd64"
 CACHE_DIRECTORY = Path(os.environ.get("XDG_CACHE_HOME", Path.home() / ".cache")) / "fhv"
 BASE_MODULES = ("virtio_pci", "virtio_blk", "virtio_net", "crc32c_generic")
 EXIT_PATTERN = re.compile(r"^guest script exited with (\d+)", re.MULTILINE)
@@ -56,15 +58,27 @@ def fetch_kernel():
     return fetch_package(KERNEL_PACKAGE, resolve_name)
 
 
+def fetch_recent_kernel():
+    def resolve_name(name):
+        dependencies = subprocess.check_output(["apt-cache", "depends", name], text=True)
+        return re.search(r"Depends: (linux-image-\S+)", dependencies)[1]
+
+    return fetch_package(RECENT_KERNEL_PACKAGE, resolve_name)
+
+
+def read_module(path):
+    return lzma.decompress(path.read_bytes()) if path.suffix == ".xz" else path.read_bytes()
+
+
 def resolve_modules(kernel_directory, names):
     """Returns the files of `names` and of their dependencies in load order. Built-in modules have no file."""
-    files = {path.stem.replace("-", "_"): path for path in kernel_directory.rglob("*.ko")}
+    files = {path.name.split(".")[0].replace("-", "_"): path for path in kernel_directory.rglob("*.ko*")}
     ordered = []
 
     def add_module(name):
         path = files.get(name.replace("-", "_"))
         if path and path not in ordered:
-            for dependency in re.search(rb"\0depends=([^\0]*)", path.read_bytes())[1].decode().split(","):
+            for dependency in re.search(rb"\0depends=([^\0]*)", read_module(path))[1].decode().split(","):
                 add_module(dependency)
             ordered.append(path)
 
@@ -78,7 +92,7 @@ def build_initramfs(directory, kernel_directory, script, modules, files):
     contents = {"init": INIT_SCRIPT.encode(), "script": script.encode(),
                 "bin/busybox": Path(shutil.which("busybox")).read_bytes(),
                 **{name.lstrip("/"): Path(source).read_bytes() for name, source in files.items()},
-                **{f"modules/{index:02}-{path.name}": path.read_bytes()
+                **{f"modules/{index:02}-{path.stem}": read_module(path)
                    for index, path in enumerate(resolve_modules(kernel_directory, [*BASE_MODULES, *modules]))}}
     for name, content in contents.items():
         (root / name).parent.mkdir(parents=True, exist_ok=True)
@@ -111,8 +125,8 @@ class Guest:
     """
 
     def __init__(self, directory, script, *, drives=(), modules=(), files=None, has_network=False, arguments=(),
-                 forwarded_ports=()):
-        kernel_directory = fetch_kernel()
+                 forwarded_ports=(), kernel_directory=None):
+        kernel_directory = kernel_directory or fetch_kernel()
         directory = Path(tempfile.mkdtemp(prefix="guest-", dir=directory))
         self.console_file = directory / "console.log"
         network = "user,model=virtio-net-pci,ipv6=off" + "".join(

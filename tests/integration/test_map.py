@@ -1,11 +1,14 @@
 """`fhv map` with Linux's NBD driver, in a guest."""
 
+import contextlib
 import json
 
 import pytest
 
 from harness import wait_until
 from harness.client_host import ClientHost
+from harness.guest import fetch_kernel, fetch_recent_kernel
+from harness.nbd_client import connect_export
 
 pytestmark = pytest.mark.root
 
@@ -40,10 +43,11 @@ def get_server_pid(host, path):
     return device["server_pid"]
 
 
-def test_ext4_stays_intact_through_a_drain_a_failover_restarts_and_growth(create_cluster):
+@pytest.mark.parametrize("fetch, cpu_count", [(fetch_kernel, 1), (fetch_recent_kernel, 2)], ids=["6.1", "6.12"])
+def test_ext4_stays_intact_through_a_drain_a_failover_restarts_and_growth(create_cluster, fetch, cpu_count):
     cluster = create_cluster(5)
     cluster.create_volume("root", size="128M")
-    with ClientHost(cluster) as host:
+    with ClientHost(cluster, kernel_directory=fetch(), cpu_count=cpu_count) as host:
         device = host.run("fhv map root --retry-timeout 120s")
         assert host.run("fhv map root --retry-timeout 120s") == device == "/dev/nbd0"
         host.run(f"mkfs.ext4 -q {device}; mount -o errors=panic {device} /mnt")
@@ -104,6 +108,57 @@ def test_growth_lets_no_write_run_twice(cluster):
         host.run("touch /tmp/stop; until [ $(ls /tmp | grep -c stopped-) = 8 ]; do sleep 0.1; done")
         sample = host.run("busybox wget -qO- http://127.0.0.1:9100/metrics | grep '^fhv_nbd_requests_total.*write\"'")
         assert int(sample.split()[1]) == count_completed_writes()
+
+
+@contextlib.contextmanager
+def drop_incoming_packets(host):
+    host.run("echo 0 >/proc/sys/net/ipv4/ip_early_demux; ip rule add pref 1 lookup local; ip rule delete pref 0;"
+             "ip rule add pref 0 iif eth0 blackhole")
+    yield
+    host.run("ip rule add pref 0 lookup local; ip rule delete pref 0 iif eth0; ip rule delete pref 1")
+
+
+@pytest.mark.parametrize("interruption", ["crash", "crash with a scheduler", "outage"])
+def test_write_that_another_machine_has_replaced_does_not_take_effect_again(cluster, interruption):
+    cluster.create_volume("data", size="16M")
+    other = connect_export(cluster.start_gateway("nbd", "--retry-timeout", "60s"), "data")
+    other.pwrite(bytes(512), 0)
+    with ClientHost(cluster, cpu_count=2) as host:  # This kernel gives a new device a scheduler.
+        device = host.run(f"fhv map data --retry-timeout {10 if interruption == 'outage' else 120}s")
+        if interruption == "crash with a scheduler":
+            host.run("echo mq-deadline >/sys/block/nbd0/queue/scheduler")
+        write_command = f"dd if=/tmp/block of={device} bs=512 count=1 oflag=direct status=none"
+        host.run(f"head -c 512 /dev/zero | tr '\\0' A >/tmp/block; {write_command} seek=100")
+        server_pid = get_server_pid(host, device)
+        with drop_incoming_packets(host):
+            host.run(f"(set +e; {write_command}; echo $? >/tmp/status) >/dev/null 2>&1 &")
+            wait_until(lambda: other.pread(512, 0) == b"A" * 512, "the effect of the write")
+            other.pwrite(b"B" * 512, 0)
+            host.run("until [ -s /tmp/status ]; do sleep 0.1; done" if interruption == "outage"
+                     else f"kill -KILL {server_pid}", timeout=60)
+        status = host.run("until [ -s /tmp/status ]; do sleep 0.1; done; cat /tmp/status")
+        assert other.pread(512, 0) == b"B" * 512
+        assert status == ("0" if interruption == "crash" else "1")
+
+        # The same write is a new one once the first has ended.
+        wait_until(lambda: host.run(write_command, expected_status=None) == "", "writes to resume", 120)
+        assert other.pread(512, 0) == b"A" * 512
+
+
+def test_unavailable_disk_fails_requests_and_is_unmapped_by_force(cluster):
+    for name in ("short", "long"):
+        cluster.create_volume(name, size="256M")
+    with ClientHost(cluster, kernel_directory=fetch_recent_kernel(), cpu_count=3) as host:
+        devices = [host.run("fhv map long --retry-timeout 10m"), host.run("fhv map short")]
+        host.run(READ_BLOCK.format(devices[0]))  # The first opening reads the partition table.
+        for name in ("short", "long"):
+            volume = cluster.get_volume(name)
+            cluster.run("verb", "detach", name, "--node", volume["owner"], "--generation", volume["generation"])
+        host.run(f"dd if=/dev/zero of={devices[0]} bs=128M count=1 oflag=direct >/dev/null 2>&1 &")
+        # This exceeds what a gateway buffers.
+        wait_until(lambda: int(host.run("cat /sys/block/nbd0/inflight").split()[1]) >= 100, "100 pending writes", 120)
+        host.run("fhv unmap --force long", timeout=60)
+        assert "Input/output error" in host.run(WRITE_BLOCK.format(devices[1]), expected_status=1, timeout=60)
 
 
 def test_device_fails_requests_that_are_refused_fenced_or_for_other_content(cluster):

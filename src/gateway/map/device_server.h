@@ -13,8 +13,12 @@ struct DeviceServerOptions {
   std::function<void(const std::string&)> report_device;  // Called once, with the path of the device.
 };
 
-// Serves `mapped`, or else a new device, and succeeds once it has been disconnected. Cancelling this leaves the device
-// connected, and its requests waiting for the next server. Precondition: the caller holds the mapping's lock.
-Task<Status> serve_device(Transport& transport, DeviceServerOptions options, std::optional<MappedDevice> mapped);
+enum class ServerOutcome : std::uint8_t { unmapped, terminated };
+
+// Serves `mapped`, or else a new device, until it is disconnected, or until SIGINT or SIGTERM. A signal leaves the
+// device connected, and its requests waiting for the next server. Preconditions: the caller holds the mapping's lock,
+// and block_termination_signals has run.
+Task<Result<ServerOutcome>> serve_device(Transport& transport, DeviceServerOptions options,
+                                         std::optional<MappedDevice> mapped);
 
 }  // namespace fhv::map

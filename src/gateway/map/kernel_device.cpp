@@ -11,7 +11,6 @@
 #include <functional>
 #include <memory>
 
-#include "base/log.h"
 #include "base/try.h"
 #include "gateway/nbd/wire.h"
 
@@ -19,6 +18,7 @@ namespace fhv::map {
 namespace {
 
 constexpr std::uint64_t kLogicalBlockSize = 512;
+constexpr Duration kResendInterval = 3s;
 
 // The attributes of one request always fit into libnl's default buffer of one page.
 constexpr std::size_t kMaxIdentifierLength = 3000;
@@ -65,10 +65,8 @@ Status reconfigure_device(std::uint32_t index, const std::string& identifier,
 }
 
 // Without NBD_ATTR_TIMEOUT, the kernel never ends a connection because a request is slow.
-void add_connection(nl_msg* request, int socket, const DeviceSettings& settings) {
-  if (settings.size_bytes != 0) nla_put_u64(request, NBD_ATTR_SIZE_BYTES, settings.size_bytes);
-  nla_put_u64(request, NBD_ATTR_DEAD_CONN_TIMEOUT,
-              std::chrono::ceil<std::chrono::seconds>(settings.reconnect_timeout).count());
+void add_connection(nl_msg* request, int socket, Duration reconnect_timeout) {
+  nla_put_u64(request, NBD_ATTR_DEAD_CONN_TIMEOUT, std::chrono::ceil<std::chrono::seconds>(reconnect_timeout).count());
   nlattr* const list = nla_nest_start(request, NBD_ATTR_SOCKETS);
   nlattr* const item = nla_nest_start(request, NBD_SOCK_ITEM);
   nla_put_u32(request, NBD_SOCK_FD, socket);
@@ -87,15 +85,13 @@ Result<KernelDevice> KernelDevice::connect_device(std::string identifier, int so
   const std::uint64_t flags = nbd::kHasFlags | (settings.is_read_only ? nbd::kReadOnly : nbd::kSendTrim);
   const auto add_attributes = [&](nl_msg* request) {
     nla_put_string(request, NBD_ATTR_BACKEND_IDENTIFIER, identifier.c_str());
-    add_connection(request, socket, settings);
+    add_connection(request, socket, settings.reconnect_timeout);
+    nla_put_u64(request, NBD_ATTR_SIZE_BYTES, settings.size_bytes);
     nla_put_u64(request, NBD_ATTR_BLOCK_SIZE_BYTES, kLogicalBlockSize);
     nla_put_u64(request, NBD_ATTR_SERVER_FLAGS, flags);
   };
   FHV_TRY_VALUE(return, index, send_command(NBD_CMD_CONNECT, add_attributes));
-  KernelDevice device(index, std::move(identifier));
-  if (const Status status = device.set_resend_interval(); !status)
-    log_message(LogLevel::warning, "{}; the kernel resends requests after 30 s", status.error().message);
-  return device;
+  return KernelDevice(index, std::move(identifier));
 }
 
 std::vector<KernelDevice> KernelDevice::list_devices() {
@@ -119,8 +115,14 @@ bool KernelDevice::is_connected() const {
   return status || status.error().code != ErrorCode::not_found;
 }
 
-Status KernelDevice::replace_socket(int socket, const DeviceSettings& settings) const {
-  return reconfigure_device(index_, identifier_, [&](nl_msg* request) { add_connection(request, socket, settings); });
+Status KernelDevice::replace_socket(int socket, Duration reconnect_timeout) const {
+  return reconfigure_device(index_, identifier_,
+                            [&](nl_msg* request) { add_connection(request, socket, reconnect_timeout); });
+}
+
+Status KernelDevice::set_size(std::uint64_t size_bytes) const {
+  return reconfigure_device(index_, identifier_,
+                            [&](nl_msg* request) { nla_put_u64(request, NBD_ATTR_SIZE_BYTES, size_bytes); });
 }
 
 Status KernelDevice::set_disconnect_on_close(bool is_enabled) const {
@@ -136,10 +138,25 @@ Status KernelDevice::disconnect_device() const {
 }
 
 // The kernel examines an unanswered request only when the block layer's timer for it expires.
-Status KernelDevice::set_resend_interval() const {
-  const std::string path = fmt::format("/sys/block/nbd{}/queue/io_timeout", index_);
+Status KernelDevice::configure_queue() const {
+  FHV_TRY(return, write_queue_attribute("io_timeout", std::to_string(kResendInterval / 1ms)));
+  return has_stable_tags() ? Status() : write_queue_attribute("scheduler", "none");
+}
+
+// Reading the attribute `scheduler` would wait for a change of it, and that for the requests in progress.
+bool KernelDevice::has_stable_tags() const {
+  std::error_code error;
+  return !std::filesystem::exists(get_queue_path("iosched"), error) && !error;
+}
+
+std::string KernelDevice::get_queue_path(std::string_view name) const {
+  return fmt::format("/sys/block/nbd{}/queue/{}", index_, name);
+}
+
+Status KernelDevice::write_queue_attribute(std::string_view name, std::string_view value) const {
+  const std::string path = get_queue_path(name);
   std::ofstream file(path);
-  if (!(file << kResendInterval / 1ms << std::flush)) return make_system_error(errno, "write " + path);
+  if (!(file << value << std::flush)) return make_system_error(errno, "write " + path);
   return {};
 }
 

@@ -36,7 +36,7 @@ std::vector<MappedDevice> list_mapped_devices();
 // Ignores `request.holder`.
 std::optional<MappedDevice> find_mapped_device(const MappingRequest& request);
 
-// Returns the path of the lock or the log of a mapping, in a directory that this creates.
+// Returns the path of the lock, the log or the request journal of a mapping, in a directory that this creates.
 Result<std::string> make_runtime_path(const MappingRequest& request, std::string_view extension);
 // Takes the lock that the server of a mapping holds. The result has no descriptor if another process holds it.
 Result<UniqueDescriptor> try_lock_mapping(const MappingRequest& request);

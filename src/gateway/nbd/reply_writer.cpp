@@ -11,10 +11,6 @@ std::string format_prefix(bool is_structured) {
                        : pack_fields(kSimpleReplyMagic, std::uint16_t{0}, std::uint8_t{0});
 }
 
-Bytes format_simple_reply(std::uint64_t cookie, ErrorValue value) {
-  return Bytes::copy_from(pack_fields(kSimpleReplyMagic, value, cookie));
-}
-
 // By default the chunk ends its reply. The caller sends `data_size` more bytes after it.
 Bytes format_chunk(std::uint64_t cookie, ChunkType type, std::string_view fields, std::size_t data_size = 0,
                    std::uint16_t flags = kChunkDone) {
@@ -23,6 +19,10 @@ Bytes format_chunk(std::uint64_t cookie, ChunkType type, std::string_view fields
 }
 
 }  // namespace
+
+Bytes format_simple_reply(std::uint64_t cookie, ErrorValue value) {
+  return Bytes::copy_from(pack_fields(kSimpleReplyMagic, value, cookie));
+}
 
 ReplyWriter::ReplyWriter(Stream& stream, bool uses_structured_replies)
     : uses_structured_replies_(uses_structured_replies),

@@ -6,6 +6,8 @@
 
 namespace fhv::nbd {
 
+Bytes format_simple_reply(std::uint64_t cookie, ErrorValue value);
+
 // Formats and sends the replies of the transmission phase, each as a whole, except for the bytes that probes have sent
 // in advance.
 class ReplyWriter {

@@ -62,10 +62,9 @@ struct Negotiation {
 // Runs the fixed newstyle handshake. The result has no disk if the client left without selecting an export.
 Task<Result<Negotiation>> run_handshake(SessionContext& context, Stream& stream, BufferedReader& reader);
 // Serves requests until the client disconnects, violates the protocol, or has a request refused. Succeeds if the client
-// has closed the export, so that it will not reconnect. Once `stop_reason` is set, it starts no further request, and
-// fails with that error when it has written the replies to those in progress.
+// has closed the export, so that it will not reconnect.
 Task<Status> run_transmission(SessionContext& context, Stream& stream, BufferedReader& reader,
-                              const Negotiation& negotiation, std::optional<Future<Error>> stop_reason = {});
+                              const Negotiation& negotiation);
 // Ends a connection that has a `writer_connection`. The result is set once the writer's record needs no further step.
 Future<Done> start_writer_close(SessionContext& context, Negotiation negotiation, bool is_closed);
 // Runs both phases.

@@ -1,15 +1,9 @@
 #include <poll.h>
 
-#include <array>
-
-#include "base/latency_histogram.h"
 #include "base/log.h"
-#include "base/metric_collector.h"
-#include "base/metrics.h"
 #include "base/try.h"
+#include "gateway/nbd/request.h"
 #include "gateway/nbd/session.h"
-#include "gateway/nbd/wire.h"
-#include "io/poll_policy.h"
 
 namespace fhv::nbd {
 namespace {
@@ -23,84 +17,6 @@ constexpr std::size_t kThreadBudget = 256 * kMiB;
 constexpr std::size_t kRequestOverhead = kKiB;  // Charged per request, which bounds their number.
 constexpr std::size_t kMaxRequestCount = 512;
 constexpr Duration kStallTimeout = 60s;
-
-struct Request {
-  std::uint16_t flags = 0;
-  CommandType type = CommandType::read;
-  std::uint64_t cookie = 0;
-  std::uint64_t offset = 0;
-  std::uint32_t length = 0;
-  Bytes payload;
-};
-
-struct CommandTraits {
-  std::string_view name;
-  bool is_supported = true;
-  bool is_modification = false;
-  bool has_data = false;  // The request or the reply carries `length` bytes.
-  std::uint16_t valid_flags = kFua;
-};
-
-// Indexed by CommandType.
-constexpr auto kCommandTraits = std::to_array<CommandTraits>({
-    {.name = "read", .has_data = true, .valid_flags = kFua | kDontFragment},
-    {.name = "write", .is_modification = true, .has_data = true},
-    {.name = "disconnect"},
-    {.name = "flush"},
-    {.name = "trim", .is_modification = true},
-    {.name = "unsupported", .is_supported = false},
-    {.name = "write_zeroes", .is_modification = true, .valid_flags = kFua | kNoHole | kFastZero},
-    {.name = "block_status", .valid_flags = kFua | kRequestOne},
-});
-
-std::size_t get_command_index(CommandType type) {
-  return std::to_underlying(type > CommandType::block_status ? CommandType::cache : type);
-}
-
-void count_request(const Request& request) {
-  static const auto kCounters = [] {
-    std::array<std::pair<Metric*, Metric*>, kCommandTraits.size()> counters{};
-    for (std::size_t index = 0; index < counters.size(); ++index) {
-      const std::string label = format_metric_label("command", kCommandTraits[index].name);
-      counters[index] = {&get_metric(MetricType::counter, "fhv_nbd_requests_total", "NBD requests received.", label),
-                         &get_metric(MetricType::counter, "fhv_nbd_bytes_total", "Bytes that they address.", label)};
-    }
-    return counters;
-  }();
-  const auto [request_count, byte_count] = kCounters[get_command_index(request.type)];
-  ++*request_count;
-  *byte_count += request.length;
-}
-
-void record_duration(CommandType type, Duration duration) {
-  static std::array<SharedLatencyHistogram, kCommandTraits.size()> histograms;
-  static const MetricCollector kCollector([](std::string& text) {
-    constexpr std::string_view kName = "fhv_nbd_request_duration_seconds";
-    append_family_header(text, kName, "histogram", "Time from the receipt of a request to its reply, with retries.");
-    for (std::size_t index = 0; index < histograms.size(); ++index) {
-      const LatencyHistogram histogram = histograms[index].take_snapshot();
-      if (histogram.get_count() == 0) continue;
-      append_histogram_series(text, kName, format_metric_label("command", kCommandTraits[index].name), histogram);
-    }
-  });
-  histograms[get_command_index(type)].record_duration(duration);
-}
-
-// Counts a request in progress. The count covers all threads, since their connections share the nodes and disks.
-class RequestCounter {
- public:
-  // `own_count` is the number in progress on the request's connection, which includes the request.
-  explicit RequestCounter(std::size_t own_count) {
-    if (++count_ >= own_count + kDeepQueueCount && own_count >= kDeepQueueCount) {
-      Scheduler::get_current().record_deep_queue();
-    }
-  }
-  RequestCounter(const RequestCounter&) = delete;
-  ~RequestCounter() { --count_; }
-
- private:
-  static inline std::atomic<std::size_t> count_ = 0;
-};
 
 ErrorValue get_error_value(ErrorCode code) {
   switch (code) {
@@ -144,8 +60,7 @@ class Transmission {
   ~Transmission() { release_buffer(buffered_bytes_); }
 
   // Returning cancels the requests in progress, which fences those that may still be in the network (R11).
-  Task<Status> serve_requests(std::optional<Future<Error>> stop_reason) {
-    if (stop_reason) scope_.spawn(stop_after_replies(std::move(*stop_reason)));
+  Task<Status> serve_requests() {
     scope_.spawn(run_receiver());
     co_return co_await outcome_;
   }
@@ -155,13 +70,6 @@ class Transmission {
     const Status status = co_await receive_requests();
     if (status) co_await wait_for_replies();
     outcome_.set_value(status);
-  }
-
-  Task<> stop_after_replies(Future<Error> reason) {
-    Error error = co_await reason;
-    is_stopping_ = true;
-    co_await wait_for_replies();
-    outcome_.set_value(std::unexpected(std::move(error)));
   }
 
   Task<> wait_for_replies() {
@@ -185,23 +93,12 @@ class Transmission {
         header = co_await reader_.read_exactly(kRequestHeaderSize);
       }
       if (!header) co_return std::unexpected(std::move(header.error()));
-      FieldReader fields(header->view());
-      if (const auto magic = fields.read_integer<std::uint32_t>(); magic != kRequestMagic) {
-        co_return make_error(ErrorCode::invalid_argument, "wrong request magic {:#x}", magic);
-      }
-      Request request{.flags = fields.read_integer<std::uint16_t>(),
-                      .type = static_cast<CommandType>(fields.read_integer<std::uint16_t>()),
-                      .cookie = fields.read_integer<std::uint64_t>(),
-                      .offset = fields.read_integer<std::uint64_t>(),
-                      .length = fields.read_integer<std::uint32_t>()};
-      if (!is_stopping_) count_request(request);  // Otherwise its resend counts.
+      FHV_TRY_VALUE(co_return, request, parse_request_header(header->view()));
+      count_request(request);
       if (request.type == CommandType::disconnect) break;
-      if (request.type == CommandType::write && request.length > kMaxIoSize) {
-        co_return make_error(ErrorCode::invalid_argument, "write length {} exceeds {}", request.length, kMaxIoSize);
-      }
 
       const std::size_t buffer_size = get_buffer_size(request);
-      while (is_stopping_ || !can_buffer(buffer_size)) {
+      while (!can_buffer(buffer_size)) {
         // The requests that a reset connection leaves in the socket are not worth serving.
         if (has_socket_event(stream_, POLLHUP)) co_return make_error(ErrorCode::io_error, "the connection was reset");
         co_await context_.buffer_released.wait();
@@ -223,7 +120,7 @@ class Transmission {
   std::size_t get_buffer_size(const Request& request) const {
     if (request.type == CommandType::block_status)
       return kRequestOverhead + negotiation_.meta_contexts.size() * block::kMaxExtentCount * sizeof(block::Extent);
-    const bool has_data = kCommandTraits[get_command_index(request.type)].has_data && request.length <= kMaxIoSize;
+    const bool has_data = get_command_traits(request.type).has_data && request.length <= kMaxIoSize;
     return kRequestOverhead + (has_data ? request.length : 0);
   }
 
@@ -284,7 +181,7 @@ class Transmission {
                         "the volume or snapshot that this process opened was deleted; close the export and open it "
                         "again to use the new one of that name");
     }
-    const CommandTraits& traits = kCommandTraits[get_command_index(request.type)];
+    const CommandTraits& traits = get_command_traits(request.type);
     if (!traits.is_supported || (request.flags & ~traits.valid_flags) != 0) {
       return make_error(ErrorCode::invalid_argument, "unsupported command {} with flags {:#x}",
                         std::to_underlying(request.type), request.flags);
@@ -329,8 +226,7 @@ class Transmission {
 
   // QEMU passes any error reply to the guest, but resends after a lost connection. A refusal therefore closes it.
   void handle_failure(const Request& request, const Error& error) {
-    ++get_metric(MetricType::counter, "fhv_nbd_failed_requests_total", "NBD requests that failed or were refused.",
-                 format_metric_label("code", get_error_name(error.code)));
+    count_failure(error);
     // A client that has half-closed cannot resend, and its other requests must still be served.
     const bool is_final = error.code == ErrorCode::conflict && has_socket_event(stream_, POLLRDHUP);
     if (is_retryable(error) && !is_final) return outcome_.set_value(std::unexpected(error));
@@ -373,7 +269,6 @@ class Transmission {
   std::size_t request_count_ = 0;
   std::size_t buffered_bytes_ = 0;
 
-  bool is_stopping_ = false;
   bool has_logged_failure_ = false;
   Signal request_finished_;
   Future<Status> outcome_;
@@ -383,9 +278,9 @@ class Transmission {
 }  // namespace
 
 Task<Status> run_transmission(SessionContext& context, Stream& stream, BufferedReader& reader,
-                              const Negotiation& negotiation, std::optional<Future<Error>> stop_reason) {
+                              const Negotiation& negotiation) {
   Transmission transmission(context, stream, reader, negotiation);
-  co_return co_await transmission.serve_requests(std::move(stop_reason));
+  co_return co_await transmission.serve_requests();
 }
 
 }  // namespace fhv::nbd

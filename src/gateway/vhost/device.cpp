@@ -61,7 +61,7 @@ Result<UniqueDescriptor> take_event_descriptor(ControlMessage& message) {
 
 class Device {
  public:
-  Device(DiskAccess& disk, UniqueDescriptor socket) : channel_(std::move(socket)), resources_{disk} {}
+  Device(nbd::DiskAccess& disk, UniqueDescriptor socket) : channel_(std::move(socket)), resources_{disk} {}
 
   // Succeeds if the front end has closed the socket with no request in progress, and so will not reconnect.
   Task<Status> serve_front_end() {
@@ -268,7 +268,7 @@ class Device {
   std::map<std::size_t, Queue> queues_;
 };
 
-Task<Status> run_device(DiskAccess& disk, const Stream& stream) {
+Task<Status> run_device(nbd::DiskAccess& disk, const Stream& stream) {
   // The stream cannot receive descriptors, and keeps its own registration for the fencing of closed connections.
   UniqueDescriptor socket(::fcntl(stream.get_descriptor(), F_DUPFD_CLOEXEC, 0));
   if (!socket) co_return make_system_error(errno, "duplicate a vhost-user socket");
@@ -276,17 +276,21 @@ Task<Status> run_device(DiskAccess& disk, const Stream& stream) {
   co_return co_await device.serve_front_end();
 }
 
+Task<Status> serve_export(nbd::SessionContext& context, Stream& stream, std::string export_name) {
+  FHV_TRY_VALUE(co_return, peer, nbd::identify_peer(stream));
+  nbd::DiskAccess disk(context, stream, {std::move(export_name), std::move(peer)});
+  FHV_TRY(co_return, co_await disk.open_export());
+  const Status status = co_await run_device(disk, stream);
+  std::ignore = disk.close_export(/*is_closed=*/status.has_value());
+  co_return status;
+}
+
 }  // namespace
 
 Task<> serve_device(nbd::SessionContext& context, Stream& stream, std::string export_name) {
   static Metric& open_count = get_metric(MetricType::gauge, "fhv_vhost_connections", "Connected front ends.");
   ++open_count;
-  DiskAccess disk(context, stream, export_name);
-  Status status = co_await disk.open_export();
-  if (status) {
-    status = co_await run_device(disk, stream);
-    disk.close_export(/*is_closed=*/status.has_value());
-  }
+  const Status status = co_await serve_export(context, stream, export_name);
   if (!status) log_message(LogLevel::warning, "closing the device of '{}': {}", export_name, status.error().message);
   --open_count;
 }

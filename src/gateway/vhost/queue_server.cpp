@@ -96,7 +96,7 @@ Task<> QueueServer::serve_request(DescriptorChain chain) {
 Task<Result<Bytes>> QueueServer::execute_request(const DescriptorChain& chain, BlockRequest request) {
   using enum BlockRequest::Type;
   count_request(request);
-  DiskAccess& disk = resources_.disk;
+  nbd::DiskAccess& disk = resources_.disk;
   if (request.type == get_id) co_return format_serial_number(fmt::format("{:016x}", disk.get_volume_id().value));
   if (request.type == flush || request.length == 0) co_return Bytes();
   const std::size_t buffer_size = request.type == zero ? 0 : request.length;

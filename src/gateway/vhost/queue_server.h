@@ -1,7 +1,7 @@
 #pragma once
 
+#include "gateway/nbd/disk_access.h"
 #include "gateway/vhost/block_request.h"
-#include "gateway/vhost/disk_access.h"
 #include "io/event_loop.h"
 #include "io/scoped_amount.h"
 
@@ -9,7 +9,7 @@ namespace fhv::vhost {
 
 // What the queues of one device share.
 struct DeviceResources {
-  DiskAccess& disk;
+  nbd::DiskAccess& disk;
   GuestMemory memory;
   std::size_t running_queue_count = 0;
   std::size_t request_count = 0;   // In progress.

@@ -68,6 +68,27 @@ TEST_F(ShardedDisk, KeepsAFrozenHolderWithAnOldMapFromEveryShard) {
   EXPECT_TRUE(write_text(open_disk("second"), 4 * kShardSize - 3, "second"));
 }
 
+TEST_F(ShardedDisk, ExecutesEachPartOfAnIdentifiedModificationOnce) {
+  block::DiskClient &first = open_disk(), &other = open_disk();
+  std::uint64_t last_number = 1;
+  const auto write_with_id = [&](block::DiskClient& disk, std::string_view text) {
+    const block::ModificationId id{{ClientId{1}, 0, 1}, &last_number};
+    return caller->run_task(disk.write_range(kShardSize - 2, Bytes::copy_from(text), id));
+  };
+  // The second attachment makes the root reject the first attempt. The predecessor ends before the shard's part.
+  ASSERT_TRUE(write_text(first, 0, "x"));
+  ASSERT_TRUE(write_text(other, 0, "x"));
+  ASSERT_TRUE(write_with_id(first, "AA"));
+  ASSERT_EQ(last_number, 2U);
+  ASSERT_TRUE(write_text(other, kShardSize - 2, "BB"));
+
+  EXPECT_TRUE(write_with_id(open_disk(), "AAAA"));
+  EXPECT_EQ(read_text(other, kShardSize - 2, 4), "BBAA");
+  ASSERT_TRUE(write_text(other, kShardSize - 2, "CCCC"));
+  EXPECT_TRUE(write_with_id(open_disk(), "AAAA"));
+  EXPECT_EQ(read_text(other, kShardSize - 2, 4), "CCCC");
+}
+
 TEST_F(ShardedDisk, ServesOpenClientsFromTheShardsWhileTheRootIsDown) {
   block::DiskClient& disk = open_disk();
   ASSERT_TRUE(write_text(disk, 0, "root"));

@@ -4,13 +4,11 @@
 
 #include <gtest/gtest.h>
 #include <sys/mman.h>
-#include <sys/ptrace.h>
-#include <sys/wait.h>
 
 #include <algorithm>
-#include <csignal>
-#include <functional>
 #include <set>
+
+#include "support/instruction_trace.h"
 
 namespace fhv::vhost {
 namespace {
@@ -92,23 +90,6 @@ void serve_requests(Guest& guest, bool uses_event_index, const std::vector<std::
   for (const std::uint16_t head : order) {
     if ((taken_mask >> head & 1) != 0 && guest.write_reply(head)) queue.complete_chain(head, 1);
   }
-}
-
-// Runs `function` in a child process, and calls `observe` between each two of its instructions.
-void trace_instructions(const std::function<void()>& function, const std::function<void()>& observe) {
-  const pid_t child = ::fork();
-  if (child == 0) {
-    if (::ptrace(PTRACE_TRACEME, 0, nullptr, nullptr) != 0 || ::raise(SIGSTOP) != 0) ::_exit(1);
-    function();
-    ::_exit(0);
-  }
-  int status = 0;
-  while (::waitpid(child, &status, 0) == child && WIFSTOPPED(status)) {
-    observe();
-    const bool has_crashed = WSTOPSIG(status) != SIGSTOP && WSTOPSIG(status) != SIGTRAP;
-    if (has_crashed || ::ptrace(PTRACE_SINGLESTEP, child, nullptr, nullptr) != 0) ::kill(child, SIGKILL);
-  }
-  EXPECT_EQ(status, 0) << "the traced process has failed";
 }
 
 void expect_single_completions(const std::set<std::string>& images, bool uses_event_index) {

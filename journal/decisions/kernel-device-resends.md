@@ -1,0 +1,39 @@
+# A kernel device's write takes effect at most once
+
+## Problem
+
+Linux's NBD driver resends every unanswered request on the next socket. `fhv map` closed its socket at each timeout and growth, and lost it
+in a crash, and then executed the resend as a new write. Two scripts showed A, B, A on one block, with success for both writers.
+
+## Fewer resends
+
+The server no longer closes the socket. It shares the vhost gateway's `DiskAccess`, which opens the export again on the same socket, and
+answers a timeout with `EIO`. The first design rejected that answer, since only a closed connection fences the write. A new connection id
+does so too. Only the end of a server now causes a resend.
+
+## Recognizing a resend
+
+These options were compared by reading `drivers/block/nbd.c` and `block/blk-mq.c` of Linux 6.1 and 6.12. Only the last was built.
+
+| identity of a request | outcome |
+|---|---|
+| None: fail every write that may be a resend | Each crash of a server would abort ext4's journal |
+| None: the supervisor keeps the socket | `--foreground` has no supervisor, and the position in the stream is lost |
+| The cookie | Its upper half changes at each transmission |
+| The range | A concurrent write of that range would get the first one's result, and be lost |
+| The range and a hash of the data | A page can change during its writeback. The unmatched record would later swallow a write of the old content |
+| The tag, which is the cookie's lower half | Chosen. A request keeps it until it ends, but only without an I/O scheduler, so the server sets `none` |
+
+A record holds the tag, the range and the request id. The successor sends that id, and the volume returns the stored result or executes the
+write. An attempt whose epoch was rejected uses up a request number, so the successor walks through the numbers that the record lists.
+
+## Whether the kernel has the reply
+
+A program that rewrites one block gets the same tag and range each time, so the record must end exactly when the reply is sent. Ending it
+earlier repeats a write, and ending it later loses one. `sendmmsg` stores the number of sent bytes in its argument before it returns, and that
+argument lies in the record's file. A test starts a successor after every instruction.
+
+This assumes that the kernel reads the replies in a closed socket before the successor replaces it, which is at least 100 ms later.
+
+The kernel fails a request by itself only after a new socket has requeued it, and there has then been none for the timeout. A record that
+can have met this is ambiguous, and the write that matches it fails.

@@ -1,0 +1,54 @@
+#pragma once
+
+// The modifications of a device that the kernel has no reply to, in a file that outlasts the server. The kernel resends
+// them to the next server, which must not execute them as new ones (R10). The file is right after every single store,
+// so the process can be killed anywhere (journal/decisions/kernel-device-resends.md).
+
+#include <sys/uio.h>
+
+#include <deque>
+#include <memory>
+#include <span>
+
+#include "client/block_client.h"
+#include "gateway/nbd/request.h"
+
+namespace fhv::map {
+
+class RequestJournal {
+ public:
+  using Slot = std::uint32_t;
+
+  // Discards the content of the file unless it belongs to the device `device_id`.
+  static Result<RequestJournal> open_journal(const std::string& path, std::uint64_t device_id);
+
+  // Must precede each socket that the kernel gets. The arguments are as in KernelDevice.
+  void start_connection(bool has_stable_tags, Duration reconnect_timeout);
+  // Returns the slot of a modification, which is that of its first transmission if it is a resend, and none for another
+  // request. Every request must be passed, in the order of arrival.
+  Result<std::optional<Slot>> record_request(const nbd::Request& request);
+  // Fails for a request that can be a resend as well as a new one, since neither may be executed as the other.
+  Result<block::ModificationId> get_modification_id(Slot slot);
+  // The slot ends once `reply_end` bytes have been sent on the connection. Successive values must increase.
+  void record_reply(Slot slot, std::uint64_t reply_end);
+  // Sends the next bytes of the connection without blocking, and returns their count, which is 0 if the socket is full.
+  Result<std::size_t> send_bytes(int socket, std::span<iovec> buffers);
+
+ private:
+  struct File;
+  struct FileUnmapper {
+    void operator()(File* file) const;
+  };
+
+  explicit RequestJournal(File* file) : file_(file) {}
+  std::optional<Slot> find_first_transmission(const nbd::Request& request);
+  void free_slot(Slot slot);
+
+  std::unique_ptr<File, FileUnmapper> file_;
+  bool has_stable_tags_ = false;       // For the requests of `inherited_slots_`.
+  std::vector<Slot> free_slots_;       // The volume stores a result for each, so the last one is reused first.
+  std::vector<Slot> inherited_slots_;  // Of earlier connections, and not resent yet.
+  std::deque<Slot> answered_slots_;    // In the order of their replies.
+};
+
+}  // namespace fhv::map
