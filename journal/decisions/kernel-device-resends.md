@@ -24,6 +24,9 @@ These options were compared by reading `drivers/block/nbd.c` and `block/blk-mq.c
 | The range and a hash of the data | A page can change during its writeback. The unmatched record would later swallow a write of the old content |
 | The tag, which is the cookie's lower half | Chosen. A request keeps it until it ends, but only without an I/O scheduler, so the server sets `none` |
 
+The first version read the cookie in network order, and passed on Linux 6.12. Linux 6.1 sends it in the machine's order, so the write ran twice
+there. The server now takes the order in which the queue's index is 0.
+
 A record holds the tag, the range and the request id. The successor sends that id, and the volume returns the stored result or executes the
 write. An attempt whose epoch was rejected uses up a request number, so the successor walks through the numbers that the record lists.
 
@@ -37,3 +40,13 @@ This assumes that the kernel reads the replies in a closed socket before the suc
 
 The kernel fails a request by itself only after a new socket has requeued it, and there has then been none for the timeout. A record that
 can have met this is ambiguous, and the write that matches it fails.
+
+## Cost
+
+Direct writes of `dd` in an emulated guest, in eight alternating runs on a 32-core machine with a load average above 50. The table has the
+median and the range. The noise exceeds the differences.
+
+| load | before | after |
+|---|---|---|
+| 1,000 writes of 4 KiB | 5.6 s (4.1 to 5.9) | 5.1 s (4.4 to 6.8) |
+| 8 writes of 4 MiB | 2.4 s (2.0 to 2.7) | 2.2 s (1.9 to 3.1) |

@@ -131,8 +131,10 @@ class Guest:
         self.console_file = directory / "console.log"
         network = "user,model=virtio-net-pci,ipv6=off" + "".join(
             f",hostfwd=tcp:127.0.0.1:{port}-:{port}" for port in forwarded_ports)
-        command = ["qemu-system-x86_64", "-accel", "tcg", "-m", "512", "-nodefaults", "-no-reboot", "-display", "none",
-                   "-serial", "stdio", "-kernel", next(kernel_directory.glob("boot/vmlinuz-*")),
+        # With a thread for each CPU, a guest can panic when its kernel patches code that another CPU executes.
+        accelerator = "tcg,thread=single" if "-smp" in arguments else "tcg"
+        command = ["qemu-system-x86_64", "-accel", accelerator, "-m", "512", "-nodefaults", "-no-reboot",
+                   "-display", "none", "-serial", "stdio", "-kernel", next(kernel_directory.glob("boot/vmlinuz-*")),
                    "-initrd", build_initramfs(directory, kernel_directory, script, modules, files or {}),
                    "-append", "console=ttyS0 quiet panic=-1 no_timer_check",
                    "-nic", network if has_network else "none", *arguments]

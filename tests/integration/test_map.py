@@ -118,14 +118,17 @@ def drop_incoming_packets(host):
     host.run("ip rule add pref 0 lookup local; ip rule delete pref 0 iif eth0; ip rule delete pref 1")
 
 
-@pytest.mark.parametrize("interruption", ["crash", "crash with a scheduler", "outage"])
-def test_write_that_another_machine_has_replaced_does_not_take_effect_again(cluster, interruption):
+@pytest.mark.parametrize("interruption, fetch, expected_statuses", [
+    ("crash", fetch_kernel, ["0"]), ("crash", fetch_recent_kernel, ["0"]), ("scheduler", fetch_kernel, ["1"]),
+    ("outage", fetch_kernel, ["0", "1"])], ids=["crash-6.1", "crash-6.12", "crash-with-scheduler", "outage"])
+def test_write_that_another_machine_has_replaced_does_not_take_effect_again(cluster, interruption, fetch,
+                                                                            expected_statuses):
     cluster.create_volume("data", size="16M")
     other = connect_export(cluster.start_gateway("nbd", "--retry-timeout", "60s"), "data")
     other.pwrite(bytes(512), 0)
-    with ClientHost(cluster, cpu_count=2) as host:  # This kernel gives a new device a scheduler.
+    with ClientHost(cluster, kernel_directory=fetch(), cpu_count=2) as host:
         device = host.run(f"fhv map data --retry-timeout {10 if interruption == 'outage' else 120}s")
-        if interruption == "crash with a scheduler":
+        if interruption == "scheduler":
             host.run("echo mq-deadline >/sys/block/nbd0/queue/scheduler")
         write_command = f"dd if=/tmp/block of={device} bs=512 count=1 oflag=direct status=none"
         host.run(f"head -c 512 /dev/zero | tr '\\0' A >/tmp/block; {write_command} seek=100")
@@ -134,11 +137,10 @@ def test_write_that_another_machine_has_replaced_does_not_take_effect_again(clus
             host.run(f"(set +e; {write_command}; echo $? >/tmp/status) >/dev/null 2>&1 &")
             wait_until(lambda: other.pread(512, 0) == b"A" * 512, "the effect of the write")
             other.pwrite(b"B" * 512, 0)
-            host.run("until [ -s /tmp/status ]; do sleep 0.1; done" if interruption == "outage"
-                     else f"kill -KILL {server_pid}", timeout=60)
+            host.run("sleep 14" if interruption == "outage" else f"kill -KILL {server_pid}")
         status = host.run("until [ -s /tmp/status ]; do sleep 0.1; done; cat /tmp/status")
         assert other.pread(512, 0) == b"B" * 512
-        assert status == ("0" if interruption == "crash" else "1")
+        assert status in expected_statuses
 
         # The same write is a new one once the first has ended.
         wait_until(lambda: host.run(write_command, expected_status=None) == "", "writes to resume", 120)

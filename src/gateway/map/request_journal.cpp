@@ -1,13 +1,12 @@
 #include "gateway/map/request_journal.h"
 
-#include <fcntl.h>
-#include <sys/mman.h>
 #include <sys/socket.h>
 
 #include <array>
-#include <atomic>
+#include <bit>
 
-#include "io/descriptor.h"
+#include "base/try.h"
+#include "gateway/nbd/journal_file.h"
 #include "io/timeouts.h"
 
 namespace fhv::map {
@@ -21,8 +20,8 @@ struct Record {
   std::uint64_t first_number = 0;  // As in ModificationId. It is 0 in a free slot.
   std::uint64_t last_number = 0;
   std::uint64_t offset = 0;
+  std::uint64_t cookie = 0;
   std::uint32_t length = 0;
-  std::uint32_t tag = 0;
   nbd::CommandType type{};
   bool is_ambiguous = false;  // The kernel may have ended the request, or may resend it with another tag.
   std::chrono::system_clock::time_point start_time;
@@ -31,11 +30,8 @@ struct Record {
   std::uint64_t reply_end = 0;  // 0 without a reply on the current connection.
 };
 
-// The upper half of the kernel's cookie counts the transmissions.
-std::uint32_t get_tag(const nbd::Request& request) { return static_cast<std::uint32_t>(request.cookie); }
-
-// A kill interrupts the thread as a signal does, so the compiler alone could reorder its stores.
-void order_stores() { std::atomic_signal_fence(std::memory_order_seq_cst); }
+// The kernel's cookie has a count of transmissions in its upper 32 bits, then the queue's index 0, and a 16-bit tag.
+bool can_be_cookie(std::uint64_t value) { return static_cast<std::uint32_t>(value) >> 16 == 0; }
 
 }  // namespace
 
@@ -43,6 +39,7 @@ struct RequestJournal::File {
   std::uint64_t device_id = 0;
   ClientId client = {draw_random() | 1};
   std::uint64_t last_first_number = 0;
+  bool has_swapped_cookies = false;  // Linux 6.1 sends them in the machine's byte order, and 6.12 in the network's.
   // The connection has sent `sent_size` + `message.msg_len` bytes. The kernel stores the latter within sendmmsg, so no
   // kill separates a reply from its record.
   std::uint64_t sent_size = 0;
@@ -50,19 +47,12 @@ struct RequestJournal::File {
   std::array<Record, kSlotCount> records{};
 };
 
-void RequestJournal::FileUnmapper::operator()(File* file) const { ::munmap(file, sizeof(File)); }
-
 Result<RequestJournal> RequestJournal::open_journal(const std::string& path, std::uint64_t device_id) {
-  const UniqueDescriptor descriptor(::open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
-  if (!descriptor) return make_system_error(errno, "open " + path);
-  if (const int error = ::posix_fallocate(descriptor.get(), 0, sizeof(File)); error != 0)
-    return make_system_error(error, "allocate " + path);
-  void* const data = ::mmap(nullptr, sizeof(File), PROT_READ | PROT_WRITE, MAP_SHARED, descriptor.get(), 0);
-  if (data == MAP_FAILED) return make_system_error(errno, "map " + path);
-  auto* const file = static_cast<File*>(data);
+  FHV_TRY_VALUE(return, mapping, nbd::map_journal_file(path, sizeof(File)));
+  const auto file = std::static_pointer_cast<File>(mapping);
   if (file->device_id != device_id) {
-    std::construct_at(file);
-    order_stores();
+    std::construct_at(file.get());
+    nbd::order_stores();
     file->device_id = device_id;
   }
   return RequestJournal(file);
@@ -85,7 +75,7 @@ void RequestJournal::start_connection(bool has_stable_tags, Duration reconnect_t
     record.earliest_failure_time = std::min(record.earliest_failure_time, get_time() + reconnect_timeout);
     inherited_slots_.push_back(slot);
   }
-  order_stores();
+  nbd::order_stores();
   file_->sent_size = file_->message.msg_len = 0;
 }
 
@@ -94,8 +84,11 @@ std::optional<RequestJournal::Slot> RequestJournal::find_first_transmission(cons
     const Record& record = file_->records[slot];
     return record.type == request.type && record.offset == request.offset && record.length == request.length;
   };
+  const auto get_tag = [&](std::uint64_t cookie) {
+    return static_cast<std::uint32_t>(file_->has_swapped_cookies ? std::byteswap(cookie) : cookie);
+  };
   const auto entry = std::ranges::find_if(inherited_slots_, [&](Slot slot) {
-    return has_stable_tags_ ? file_->records[slot].tag == get_tag(request) : has_same_range(slot);
+    return has_stable_tags_ ? get_tag(file_->records[slot].cookie) == get_tag(request.cookie) : has_same_range(slot);
   });
   if (entry == inherited_slots_.end()) return std::nullopt;
   const Slot slot = *entry;
@@ -107,6 +100,9 @@ std::optional<RequestJournal::Slot> RequestJournal::find_first_transmission(cons
 
 Result<std::optional<RequestJournal::Slot>> RequestJournal::record_request(const nbd::Request& request) {
   const auto now = Scheduler::get_current().get_wall_time();
+  // Both orders fit only for one count in 65,536, and so never for both a request and its resend.
+  if (can_be_cookie(request.cookie) != can_be_cookie(std::byteswap(request.cookie)))
+    file_->has_swapped_cookies = !can_be_cookie(request.cookie);
   if (const std::optional<Slot> slot = find_first_transmission(request)) {
     Record& record = file_->records[*slot];
     record.is_ambiguous |=
@@ -122,11 +118,11 @@ Result<std::optional<RequestJournal::Slot>> RequestJournal::record_request(const
   const std::uint64_t number = file_->last_first_number += block::ModificationId::kNumberCount;
   file_->records[slot] = {.last_number = number,
                           .offset = request.offset,
+                          .cookie = request.cookie,
                           .length = request.length,
-                          .tag = get_tag(request),
                           .type = request.type,
                           .start_time = now};
-  order_stores();
+  nbd::order_stores();
   file_->records[slot].first_number = number;
   return slot;
 }
@@ -157,9 +153,9 @@ Result<std::size_t> RequestJournal::send_bytes(int socket, std::span<iovec> buff
     answered_slots_.pop_front();
   }
   // In this order, the sum is never too high.
-  order_stores();
+  nbd::order_stores();
   const std::size_t size = std::exchange(message.msg_len, 0);
-  order_stores();
+  nbd::order_stores();
   file_->sent_size = sent_size;
   return size;
 }

@@ -36,15 +36,12 @@ class RequestJournal {
 
  private:
   struct File;
-  struct FileUnmapper {
-    void operator()(File* file) const;
-  };
 
-  explicit RequestJournal(File* file) : file_(file) {}
+  explicit RequestJournal(std::shared_ptr<File> file) : file_(std::move(file)) {}
   std::optional<Slot> find_first_transmission(const nbd::Request& request);
   void free_slot(Slot slot);
 
-  std::unique_ptr<File, FileUnmapper> file_;
+  std::shared_ptr<File> file_;
   bool has_stable_tags_ = false;       // For the requests of `inherited_slots_`.
   std::vector<Slot> free_slots_;       // The volume stores a result for each, so the last one is reused first.
   std::vector<Slot> inherited_slots_;  // Of earlier connections, and not resent yet.

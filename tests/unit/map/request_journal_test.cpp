@@ -5,6 +5,7 @@
 #include <sys/socket.h>
 
 #include <array>
+#include <bit>
 
 #include "io/event_loop.h"
 #include "support/instruction_trace.h"
@@ -30,8 +31,11 @@ class RequestJournalTest : public testing::Test {
   }
 
   RequestJournal::Slot record_write(RequestJournal& journal, std::uint32_t tag, std::uint64_t offset = 0) {
-    const nbd::Request request{
-        .type = nbd::CommandType::write, .cookie = ++transmission_count_ << 32 | tag, .offset = offset, .length = 512};
+    const std::uint64_t cookie = ++transmission_count_ << 32 | tag;
+    const nbd::Request request{.type = nbd::CommandType::write,
+                               .cookie = has_swapped_cookies_ ? std::byteswap(cookie) : cookie,
+                               .offset = offset,
+                               .length = 512};
     return journal.record_request(request).value().value();
   }
 
@@ -51,6 +55,7 @@ class RequestJournalTest : public testing::Test {
   UniqueDescriptor file_{::memfd_create("journal", MFD_CLOEXEC)};
   std::array<int, 2> sockets_{};
   std::uint64_t transmission_count_ = 0;
+  bool has_swapped_cookies_ = false;
 };
 
 TEST_F(RequestJournalTest, OnlyTheResendOfAnUnansweredWriteKeepsItsId) {
@@ -71,6 +76,20 @@ TEST_F(RequestJournalTest, OnlyTheResendOfAnUnansweredWriteKeepsItsId) {
   RequestJournal third = start_server();
   EXPECT_EQ(get_write_number(third, 4), last_number);
   EXPECT_EQ(get_write_number(third, 2), half_answered_number);
+}
+
+TEST_F(RequestJournalTest, ResendIsRecognizedInEitherByteOrder) {
+  std::uint64_t device_id = 0;
+  for (const bool has_swapped_cookies : {false, true}) {
+    for (const std::uint64_t transmission_count : {0, 0xfffe, 0xffff}) {
+      has_swapped_cookies_ = has_swapped_cookies;
+      transmission_count_ = transmission_count;
+      RequestJournal first = start_server(/*has_stable_tags=*/true, 1h, ++device_id);
+      const std::uint64_t number = get_write_number(first, 1);
+      RequestJournal second = start_server(/*has_stable_tags=*/true, 1h, device_id);
+      EXPECT_EQ(get_write_number(second, 1), number);
+    }
+  }
 }
 
 TEST_F(RequestJournalTest, WriteFailsIfTheKernelMayHaveEndedItsPredecessor) {
