@@ -30,16 +30,19 @@ SharedMapping map_region(std::string_view content) {
 
 void serve_chain(GuestMemory& memory, Virtqueue& queue, const DescriptorChain& chain) {
   const Result<BlockRequest> request = parse_request(memory, chain);
-  Result<Bytes> reply = request ? Result<Bytes>() : std::unexpected(request.error());
-  if (request && request->type == BlockRequest::Type::get_id) reply = format_serial_number("disk");
-  if (request && (request->type == BlockRequest::Type::read || request->type == BlockRequest::Type::write)) {
-    FHV_CHECK(request->length <= kMaxIoSize);
-    if (request->type == BlockRequest::Type::read) reply = Bytes::allocate_zeroed(request->length);
-    if (request->type == BlockRequest::Type::write) std::ignore = copy_payload(memory, chain, *request);
+  Result<std::uint64_t> data_length = request ? Result<std::uint64_t>() : std::unexpected(request.error());
+  if (request) {
+    // The last part of the request.
+    const std::uint64_t length = std::min<std::uint64_t>(request->length, kMiB), offset = request->length - length;
+    if (request->type == BlockRequest::Type::write) std::ignore = copy_payload(memory, chain, offset, length);
+    if (request->type == BlockRequest::Type::read || request->type == BlockRequest::Type::get_id) {
+      const Status status = write_reply_data(memory, chain, offset, Bytes::allocate_zeroed(length).view());
+      data_length = status ? Result<std::uint64_t>(request->length) : std::unexpected(status.error());
+    }
   }
   std::uint64_t writable_size = 0;
   for (const GuestRange& range : chain.writable) writable_size += range.length;
-  const std::uint32_t written_size = write_reply(memory, chain, reply);
+  const std::uint32_t written_size = write_status(memory, chain, data_length);
   FHV_CHECK(written_size <= writable_size);
   queue.complete_chain(chain.head, written_size);
   queue.consume_notification();

@@ -5,6 +5,7 @@ import os
 import select
 import socket
 import struct
+import weakref
 
 from harness.environment import wait_until
 from harness.gateway import Server
@@ -59,6 +60,8 @@ class FrontEnd:
         os.ftruncate(self.memory_file, MEMORY_SIZE)
         self.memory = mmap.mmap(self.memory_file, MEMORY_SIZE)
         self.kick, self.call = os.eventfd(0), os.eventfd(0)
+        for descriptor in (self.memory_file, self.kick, self.call):
+            weakref.finalize(self, os.close, descriptor)
         self.available_index = 0
         self.connect()
 
@@ -72,10 +75,11 @@ class FrontEnd:
             raise ConnectionResetError("the gateway has closed the socket")
         return reply[12:], received_descriptors
 
-    def connect(self):
+    def connect(self, features=0):
         self.socket = socket.socket(socket.AF_UNIX)
         self.socket.settimeout(60)
         self.socket.connect(str(self.path))
+        self.send_message(SET_FEATURES, struct.pack("Q", features))
         self.send_message(SET_MEMORY_TABLE, struct.pack("5Q", 1, 0, MEMORY_SIZE, 0, 0), [self.memory_file])
         self.start_queue(0, QUEUE_SIZE, DESCRIPTOR_ADDRESS, AVAILABLE_ADDRESS, USED_ADDRESS, self.kick)
 
@@ -144,3 +148,19 @@ class FrontEnd:
     def read_sectors(self, sector, length):
         assert self.execute_request(READ, sector, b"?" * length) == OK
         return self.get_data(0, length)
+
+
+def send_verb(cluster, verb):
+    volume = cluster.get_volume("disk")
+    cluster.run("verb", verb, "disk", "--node", volume["owner"], "--generation", volume["generation"])
+
+
+def execute_write_without_reply(cluster, guest, data):
+    """Starts a write of sector 0 with head 1, whose status the gateway cannot store for lack of a dirty log."""
+    send_verb(cluster, "detach")
+    guest.submit_request(1, WRITE, 0, data)
+    guest.submit_request(2, GET_ID, 0, bytes(20))
+    guest.wait_for_completions(pending_count=1)
+    guest.send_message(SET_FEATURES, struct.pack("Q", LOG_ALL))
+    guest.exchange_message(GET_FEATURES)
+    send_verb(cluster, "attach")

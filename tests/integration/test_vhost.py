@@ -2,20 +2,19 @@
 
 import mmap
 import os
+import re
 import struct
+from pathlib import Path
 
 import pytest
 
 from harness import vhost, wait_until
 from harness.gateway import freeze_gateway
-from harness.vhost import IO_ERROR, OK, PENDING, READ, WRITE, FrontEnd, VhostGateway
+from harness.nbd_client import connect_export
+from harness.vhost import IO_ERROR, OK, PENDING, READ, WRITE, FrontEnd, VhostGateway, send_verb
 
 BLOCK = 4096
-
-
-def send_verb(cluster, verb):
-    volume = cluster.get_volume("disk")
-    cluster.run("verb", verb, "disk", "--node", volume["owner"], "--generation", volume["generation"])
+MIB = 1 << 20
 
 
 def start_gateway(cluster, *arguments):
@@ -171,6 +170,155 @@ def test_migration_learns_every_changed_page(cluster):
     guest.wait_for_completions()
     guest.exchange_message(vhost.GET_QUEUE_BASE, bytes(8))
     assert list_dirty_pages(log) == expected_pages
+
+
+def test_gateway_that_restarts_during_a_migration_marks_every_page(cluster):
+    gateway, guest = start_gateway(cluster)
+    gateway.stop()
+    gateway.start()
+    guest.connect(features=vhost.LOG_ALL)
+    assert set(range(vhost.MEMORY_SIZE // BLOCK)) <= set(list_dirty_pages(send_dirty_log(guest)))
+
+
+@pytest.mark.parametrize("event", ["submission", "cancellation"])
+def test_requests_of_a_guest_that_may_have_migrated_wait_for_it_to_run(cluster, event):
+    gateway, guest = start_gateway(cluster, "--threads", "1")
+    gateway.kill()
+    guest.submit_request(1, WRITE, 0, b"a" * BLOCK)
+    gateway.start()
+    guest.connect(features=vhost.LOG_ALL)
+    send_dirty_log(guest)
+    other = FrontEnd(guest.path)
+    assert other.execute_request(WRITE, 8, b"b" * BLOCK) == OK  # A later request, so that the first one has had time.
+    # QEMU stops the queue if it resets or unplugs the device.
+    assert guest.exchange_message(vhost.GET_QUEUE_BASE, bytes(8))[0] == bytes(8)
+    assert (other.read_sectors(0, BLOCK), guest.get_status(1)) == (bytes(BLOCK), PENDING)
+
+    guest.start_queue(0, vhost.QUEUE_SIZE, vhost.DESCRIPTOR_ADDRESS, vhost.AVAILABLE_ADDRESS, vhost.USED_ADDRESS,
+                      guest.kick)
+    send_dirty_log(guest)
+    if event == "submission":
+        guest.submit_request(2, READ, 8, bytes(BLOCK))
+    else:
+        guest.send_message(vhost.SET_FEATURES, bytes(8))
+    guest.wait_for_completions()
+    assert other.read_sectors(0, BLOCK) == b"a" * BLOCK
+
+
+def test_migration_of_a_paused_guest_waits_for_its_inherited_requests(cluster):
+    gateway, guest = start_gateway(cluster, "--retry-timeout", "60s")
+    gateway.kill()
+    cluster.run("volume", "limit", "disk", "--iops", "5")
+    for head in range(vhost.QUEUE_SIZE):
+        guest.submit_request(head, WRITE, 8 * head, b"a" * BLOCK)
+    gateway.start()
+    guest.connect()
+    send_dirty_log(guest)
+    guest.send_message(vhost.SET_FEATURES, struct.pack("Q", vhost.LOG_ALL))
+    guest.exchange_message(vhost.GET_FEATURES)
+    assert guest.count_pending_requests() == 0
+
+
+def test_restarted_gateway_does_not_repeat_a_write_that_has_taken_effect(cluster):
+    gateway, guest = start_gateway(cluster, "--retry-timeout", "60s")
+    other = connect_export(cluster.start_gateway("nbd"), "disk")
+    vhost.execute_write_without_reply(cluster, guest, b"a" * BLOCK)
+    wait_until(lambda: other.pread(BLOCK, 0) == b"a" * BLOCK, "the effect of the write")
+    other.pwrite(b"b" * BLOCK, 0)
+    gateway.kill()
+    gateway.start()
+    guest.connect()
+    guest.wait_for_completions()
+    assert (guest.get_status(1), other.pread(BLOCK, 0)) == (OK, b"b" * BLOCK)
+
+    guest.submit_request(1, WRITE, 0, b"a" * BLOCK)
+    guest.wait_for_completions()
+    assert other.pread(BLOCK, 0) == b"a" * BLOCK
+
+
+@pytest.mark.parametrize("change", ["deletion", "restore", "takeover"])
+def test_guest_keeps_its_content_and_its_fences_through_a_restart(cluster, change):
+    def add_export():
+        return gateway.add_export("disk", cluster.run_json("attachment", "show", "disk")["export"])
+
+    cluster.create_volume("disk", size="1M")
+    gateway = VhostGateway(cluster, "--exclusive", "first").start()
+    guest = FrontEnd(add_export())
+    assert guest.execute_request(WRITE, 0, b"a" * BLOCK) == OK
+    gateway.kill()
+    if change == "deletion":
+        cluster.run("volume", "delete", "disk", "--force")
+        cluster.create_volume("disk", size="1M")
+    elif change == "restore":
+        cluster.run("snapshot", "create", "disk@first")
+        cluster.run("attachment", "reset", "disk")
+        wait_until(lambda: cluster.run("snapshot", "restore", "disk@first", expected_status=None).returncode == 0,
+                   "the lease to expire", 60)
+    else:
+        for holder in ("second", "first"):
+            cluster.run("attachment", "take", "disk", "--holder", holder)
+    gateway.start()
+    add_export()
+    guest.connect()
+    assert guest.execute_request(WRITE, 0, b"b" * BLOCK) == IO_ERROR
+    assert guest.execute_request(READ, 0, bytes(BLOCK)) == (OK if change == "takeover" else IO_ERROR)
+
+
+def test_truncated_memory_stops_only_its_own_device(cluster):
+    gateway, guest = start_gateway(cluster, "--threads", "1")
+    assert guest.execute_request(WRITE, 0, b"a" * BLOCK) == OK
+    os.ftruncate(guest.memory_file, vhost.get_slot(0) + vhost.DATA_OFFSET)
+    guest.submit_head(0)  # The same write, whose data is now missing.
+    wait_until(lambda: "has truncated" in gateway.log_file.read_text(), "the truncation to be reported")
+    assert FrontEnd(guest.path).read_sectors(0, BLOCK) == b"a" * BLOCK
+
+
+def store_large_request(guest, request_type, segment_count):
+    """Stores an indirect table whose segments of 1 MiB all use the same memory. Returns its descriptor."""
+    slot, flags = vhost.get_slot(0), vhost.HAS_NEXT | (vhost.IS_WRITABLE if request_type == READ else 0)
+    struct.pack_into("IIQ", guest.memory, slot + vhost.DATA_OFFSET, request_type, 0, 0)
+    descriptors = [(slot + vhost.DATA_OFFSET, 16, vhost.HAS_NEXT), *[(3 * MIB, MIB, flags)] * segment_count,
+                   (slot + vhost.DATA_OFFSET + 16, 1, vhost.IS_WRITABLE)]
+    for index, descriptor in enumerate(descriptors):
+        struct.pack_into("QIHH", guest.memory, slot + 16 * index, *descriptor, index + 1)
+    return struct.pack("QIHH", slot, 16 * len(descriptors), vhost.IS_INDIRECT, 0)
+
+
+def test_request_above_the_announced_limits_is_served(cluster):
+    cluster.create_volume("disk", size="64M")
+    guest = FrontEnd(VhostGateway(cluster).start().add_export("disk"))
+    other = connect_export(cluster.start_gateway("nbd"), "disk")
+
+    def execute_large_request(request_type):
+        guest.memory[:16] = store_large_request(guest, request_type, 40)
+        guest.submit_head(0)
+        guest.wait_for_completions()
+        assert guest.memory[vhost.get_slot(0) + vhost.DATA_OFFSET + 16] == OK
+
+    guest.memory[3 * MIB:] = content = os.urandom(MIB)
+    execute_large_request(WRITE)
+    assert [other.pread(MIB, index * MIB) == content for index in range(41)] == [True] * 40 + [False]
+    other.pwrite(content := os.urandom(MIB), 39 * MIB)
+    execute_large_request(READ)
+    assert guest.memory[3 * MIB:] == content
+
+
+def test_many_queues_share_the_buffers_of_their_device(cluster):
+    def read_anonymous_bytes():
+        return int(re.search(r"RssAnon:\s*(\d+)", Path(f"/proc/{gateway.process.pid}/status").read_text())[1]) << 10
+
+    cluster.create_volume("disk", size="64M")
+    gateway = VhostGateway(cluster, "--retry-timeout", "10m").start()
+    guest = FrontEnd(gateway.add_export("disk"))
+    send_verb(cluster, "detach")
+    initial_bytes = read_anonymous_bytes()
+    for index in range(1, 33):
+        address = MIB + 3 * BLOCK * index
+        guest.memory[address:address + 16] = store_large_request(guest, WRITE, 31)
+        struct.pack_into("HHH", guest.memory, address + BLOCK, 0, 1, 0)
+        guest.start_queue(index, vhost.QUEUE_SIZE, address, address + BLOCK, address + 2 * BLOCK, guest.kick)
+    assert guest.execute_request(vhost.GET_ID, 0, bytes(20)) == OK
+    assert 32 * MIB <= read_anonymous_bytes() - initial_bytes < 256 * MIB
 
 
 def test_single_socket_and_usage_errors(cluster):

@@ -5,7 +5,7 @@
 #include <unistd.h>
 #include <xxhash.h>
 
-#include <mutex>
+#include <atomic>
 #include <sstream>
 
 #include "base/log.h"
@@ -20,29 +20,40 @@ void remove_exited_processes(const std::filesystem::path& directory) {
     LocalProcess process;
     char separator = 0;
     name >> process.pid >> separator >> process.start_ticks;
-    if (name && entry->is_symlink(error) && has_exited(process)) ::unlink(entry->path().c_str());
+    if (name && process.pid != 0 && has_exited(process)) ::unlink(entry->path().c_str());
   }
 }
 
 }  // namespace
 
-ExportBinding::ExportBinding(const PeerIdentity& peer, std::string_view export_name, ExportId id) : id_(id) {
-  if (!peer.process || peer.socket_path.empty()) return;
+std::string make_client_path_prefix(const PeerIdentity& peer) {
   const std::filesystem::path directory = peer.socket_path + ".clients";
-  static std::once_flag cleanup_flag;
-  std::call_once(cleanup_flag, remove_exited_processes, directory);
-  path_ = directory / fmt::format("{}_{}_{:016x}", peer.process->pid, peer.process->start_ticks,
-                                  XXH64(export_name.data(), export_name.size(), peer.ids.process.value));
+  ::mkdir(directory.c_str(), S_IRWXU);
+  // An NBD gateway has one socket with many clients, and a vhost gateway many sockets with few.
+  static std::atomic<bool> has_cleaned = false;
+  if (!has_cleaned.exchange(true) || peer.is_bound_by_socket) remove_exited_processes(directory);
+  const LocalProcess process = peer.process.value_or(LocalProcess());
+  return directory / fmt::format("{}_{}_", process.pid, process.start_ticks);
+}
+
+ExportBinding::ExportBinding(const PeerIdentity& peer, std::string_view export_name, ExportId id,
+                             std::uint64_t open_epoch)
+    : id_(id), open_epoch_(open_epoch) {
+  if (!peer.process || peer.socket_path.empty()) return;
+  const auto format_path = [&, prefix = make_client_path_prefix(peer)](std::string_view name) {
+    return fmt::format("{}{:016x}", prefix, XXH64(name.data(), name.size(), peer.ids.process.value));
+  };
+  path_ = format_path(peer.is_bound_by_socket ? "" : export_name);
+  if (peer.is_bound_by_socket) ::rename(format_path(export_name).c_str(), path_.c_str());  // A link of release 0.5.
   std::error_code error;
   if (const std::filesystem::path target = std::filesystem::read_symlink(path_, error); !error) {
     char* suffix = nullptr;
     id_ = {std::strtoull(target.c_str(), &suffix, 16)};
-    inherited_count_ = *suffix == '_' ? std::strtoull(suffix + 1, nullptr, 10) : 1;
+    inherited_count_ = *suffix == '_' ? std::strtoull(suffix + 1, &suffix, 10) : 1;
+    if (*suffix == '_') open_epoch_ = std::strtoull(suffix + 1, nullptr, 10);
     return;
   }
-  ::mkdir(directory.c_str(), S_IRWXU);
-  std::filesystem::create_symlink(fmt::format("{:016x}", id.value), path_, error);
-  if (error) log_message(LogLevel::warning, "cannot create {}: {}", path_.string(), error.message());
+  store_connection_count(1);
 }
 
 void ExportBinding::store_connection_count(std::size_t connection_count) const {
@@ -50,7 +61,8 @@ void ExportBinding::store_connection_count(std::size_t connection_count) const {
   const std::string new_path = path_.string() + ".new";
   ::unlink(new_path.c_str());
   std::error_code error;
-  std::filesystem::create_symlink(fmt::format("{:016x}_{}", id_.value, connection_count), new_path, error);
+  std::filesystem::create_symlink(fmt::format("{:016x}_{}_{}", id_.value, connection_count, open_epoch_), new_path,
+                                  error);
   if (!error) std::filesystem::rename(new_path, path_, error);
   if (error) log_message(LogLevel::warning, "cannot update {}: {}", path_.string(), error.message());
 }

@@ -96,10 +96,14 @@ Task<Status> select_export(SessionContext& context, Stream& stream, PeerIdentity
     peer.ids = {.writer = {peer.ids.writer.value ^ kReaderIdMask}, .peer = peer.ids.peer, .is_reader = true};
   const ExportId id{snapshot && !is_reader ? snapshot->id.value : disk->get_volume_id().value};
   if (peer.process) co_await wait_for_earlier_closes(peer, name, id);
-  auto writer = std::make_unique<WriterConnection>(peer, is_reader ? "" : name, id,
+  auto writer = std::make_unique<WriterConnection>(peer, is_reader ? "" : name, id, disk->get_open_epoch(),
                                                    /*has_record=*/is_reader || !negotiation.is_read_only);
   peer.ids.group = writer->get_group_id();
   negotiation.is_for_deleted_volume = writer->get_bound_export_id() != id;
+  if (peer.is_bound_by_socket && peer.process) {
+    disk->inherit_fences(writer->get_bound_open_epoch());
+    negotiation.is_for_deleted_volume |= disk->get_description().restore_epoch > disk->get_open_epoch();
+  }
   if (!negotiation.is_for_deleted_volume) {
     disk->bind_connection(*negotiation.connection, peer.ids,
                           negotiation.is_read_only ? HoldMode::reading : HoldMode::open);

@@ -70,6 +70,8 @@ Result<PeerIdentity> identify_peer(const Stream& stream) {
     identity.ids.process = {derive_id(text)};
     identity.process = {peer.pid, status.start_ticks};
     identity.descriptor = stream.get_descriptor();
+  }
+  if (own_address.get_pointer()->sa_family == AF_UNIX) {
     const auto& path = reinterpret_cast<const sockaddr_un*>(own_address.get_pointer())->sun_path;
     identity.socket_path.assign(path, ::strnlen(path, sizeof path));
   }

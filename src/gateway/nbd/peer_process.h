@@ -14,8 +14,11 @@ struct LocalProcess {
 struct PeerIdentity {
   block::WriterIdentity ids;            // Without a group.
   std::optional<LocalProcess> process;  // Set with `ids.process`.
-  std::string socket_path;              // Of the gateway's Unix socket, if `process` is set.
+  std::string socket_path;              // Of the gateway's Unix socket.
   int descriptor = -1;                  // Of the connection, if `process` is set.
+  // The client states no export name, and does not notice a reconnection. So it keeps the content and the fences of its
+  // first connection to the socket, whichever export that has later.
+  bool is_bound_by_socket = false;
 };
 
 // Fails with `busy` if /proc cannot be read for lack of descriptors or memory, since another id would pass a fence.

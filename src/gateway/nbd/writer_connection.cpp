@@ -40,12 +40,16 @@ GroupTable& get_table() {
   return table;
 }
 
+std::string get_group_name(const PeerIdentity& peer, const std::string& export_name) {
+  return peer.is_bound_by_socket && peer.process ? "" : export_name;
+}
+
 bool has_unhandled_close(const PeerIdentity& peer, const std::string& export_name, ExportId id) {
   GroupTable& table = get_table();
   const std::lock_guard lock(table.mutex);
   return std::ranges::any_of(table.groups, [&](const auto& entry) {
     const auto& [name, bound_id, writer] = entry.first;
-    if (writer != peer.ids.writer || bound_id == id || name != export_name) return false;
+    if (writer != peer.ids.writer || bound_id == id || name != get_group_name(peer, export_name)) return false;
     const std::shared_ptr<ConnectionGroup> group = entry.second.lock();
     return group && ::poll(group->sockets.data(), group->sockets.size(), 0) > 0;
   });
@@ -54,13 +58,14 @@ bool has_unhandled_close(const PeerIdentity& peer, const std::string& export_nam
 }  // namespace
 
 WriterConnection::WriterConnection(const PeerIdentity& peer, const std::string& export_name, ExportId id,
-                                   bool has_record)
+                                   std::uint64_t open_epoch, bool has_record)
     : process_(peer.process), descriptor_(peer.descriptor), has_record_(has_record) {
   GroupTable& table = get_table();
   const std::lock_guard lock(table.mutex);
   std::erase_if(table.groups, [](const auto& entry) { return entry.second.expired(); });
-  ExportBinding binding(peer, export_name, id);
-  std::weak_ptr<ConnectionGroup>& entry = table.groups[{export_name, binding.get_export_id(), peer.ids.writer}];
+  ExportBinding binding(peer, export_name, id, open_epoch);
+  std::weak_ptr<ConnectionGroup>& entry =
+      table.groups[{get_group_name(peer, export_name), binding.get_export_id(), peer.ids.writer}];
   group_ = entry.lock();
   if (!group_) {
     entry = group_ = std::make_shared<ConnectionGroup>(ConnectionGroup{.binding = std::move(binding)});
@@ -89,6 +94,8 @@ void WriterConnection::leave_group(bool is_interrupted) {
 block::ConnectionGroupId WriterConnection::get_group_id() const { return group_->id; }
 
 ExportId WriterConnection::get_bound_export_id() const { return group_->binding.get_export_id(); }
+
+std::uint64_t WriterConnection::get_bound_open_epoch() const { return group_->binding.get_open_epoch(); }
 
 Task<bool> WriterConnection::wait_for_exit(Duration timeout) {
   leave_group(/*is_interrupted=*/true);

@@ -11,7 +11,8 @@ struct ConnectionGroup;
 class WriterConnection {
  public:
   // `peer.descriptor` must stay open until wait_for_exit, close or the destructor is called.
-  WriterConnection(const PeerIdentity& peer, const std::string& export_name, ExportId id, bool has_record);
+  WriterConnection(const PeerIdentity& peer, const std::string& export_name, ExportId id, std::uint64_t open_epoch,
+                   bool has_record);
   WriterConnection(const WriterConnection&) = delete;
   WriterConnection& operator=(const WriterConnection&) = delete;
   // Without `close`, the connection counts as interrupted, and the writer stays recorded.
@@ -20,6 +21,7 @@ class WriterConnection {
   block::ConnectionGroupId get_group_id() const;
   // Differs from `id` if the process has not closed an earlier export with that name.
   ExportId get_bound_export_id() const;
+  std::uint64_t get_bound_open_epoch() const;
   bool is_local_process() const { return process_.has_value(); }
 
   // Counts the connection as interrupted. Yields true if the client is a local process that exits within `timeout`.

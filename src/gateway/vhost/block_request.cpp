@@ -15,6 +15,8 @@ constexpr std::uint64_t kVirtioSectorSize = 512;
 constexpr std::uint32_t kMaxSegmentCount = 126;
 constexpr std::uint32_t kMaxSegmentSize = 256 * kKiB;
 static_assert(std::uint64_t{kMaxSegmentCount} * kMaxSegmentSize <= kMaxIoSize);
+// The limits above bind only a driver that has negotiated them. UEFI firmware has not, and sends up to 1 GiB.
+constexpr std::uint64_t kMaxDataLength = 2 * kGiB;
 constexpr std::uint32_t kPhysicalBlockExponent = 3;
 constexpr std::uint32_t kMaxZeroSectorCount = kGiB / kVirtioSectorSize;
 
@@ -49,6 +51,10 @@ bool write_output(GuestMemory& memory, const DescriptorChain& chain, std::uint64
   });
 }
 
+std::unexpected<Error> make_memory_error(const DescriptorChain& chain) {
+  return make_error(ErrorCode::invalid_argument, "the data of descriptor chain {} is outside the memory", chain.head);
+}
+
 Result<BlockRequest> make_request(BlockRequest::Type type, std::uint64_t sector, std::uint64_t length,
                                   std::uint64_t max_length) {
   if (sector > std::numeric_limits<std::uint64_t>::max() / kVirtioSectorSize || length % kVirtioSectorSize != 0 ||
@@ -70,13 +76,13 @@ Result<BlockRequest> parse_request(const GuestMemory& memory, const DescriptorCh
   const std::uint64_t output_length = get_total_length(chain.writable) - 1;
   switch (header.type) {
     case VIRTIO_BLK_T_IN:
-      return make_request(read, header.sector, output_length, kMaxIoSize);
+      return make_request(read, header.sector, output_length, kMaxDataLength);
     case VIRTIO_BLK_T_OUT:
-      return make_request(write, header.sector, input_length, kMaxIoSize);
+      return make_request(write, header.sector, input_length, kMaxDataLength);
     case VIRTIO_BLK_T_FLUSH:
       return BlockRequest{flush};
     case VIRTIO_BLK_T_GET_ID:
-      return BlockRequest{get_id};
+      return BlockRequest{get_id, 0, std::min<std::uint64_t>(output_length, VIRTIO_BLK_ID_BYTES)};
     case VIRTIO_BLK_T_DISCARD:
     case VIRTIO_BLK_T_WRITE_ZEROES: {
       virtio_blk_discard_write_zeroes range{};
@@ -92,20 +98,26 @@ Result<BlockRequest> parse_request(const GuestMemory& memory, const DescriptorCh
   }
 }
 
-Result<Bytes> copy_payload(const GuestMemory& memory, const DescriptorChain& chain, const BlockRequest& request) {
-  Bytes payload = Bytes::allocate(request.length);
-  if (read_input(memory, chain, sizeof(virtio_blk_outhdr), payload.mutable_data(), payload.size())) return payload;
-  return make_error(ErrorCode::invalid_argument, "the data of descriptor chain {} is outside the memory", chain.head);
+Result<Bytes> copy_payload(const GuestMemory& memory, const DescriptorChain& chain, std::uint64_t offset,
+                           std::uint64_t length) {
+  Bytes payload = Bytes::allocate(length);
+  if (read_input(memory, chain, sizeof(virtio_blk_outhdr) + offset, payload.mutable_data(), length)) return payload;
+  return make_memory_error(chain);
 }
 
-std::uint32_t write_reply(GuestMemory& memory, const DescriptorChain& chain, const Result<Bytes>& reply) {
+Status write_reply_data(GuestMemory& memory, const DescriptorChain& chain, std::uint64_t offset,
+                        std::string_view data) {
+  return write_output(memory, chain, offset, data) ? Status() : make_memory_error(chain);
+}
+
+std::uint32_t write_status(GuestMemory& memory, const DescriptorChain& chain,
+                           const Result<std::uint64_t>& data_length) {
   if (chain.writable.empty()) return 0;
-  const std::uint64_t status_offset = get_total_length(chain.writable) - 1;
-  const std::string_view data = reply ? reply->view().substr(0, status_offset) : std::string_view();
-  char status = !reply && reply.error().code == ErrorCode::unsupported ? VIRTIO_BLK_S_UNSUPP : VIRTIO_BLK_S_IOERR;
-  if (reply && write_output(memory, chain, 0, data)) status = VIRTIO_BLK_S_OK;
-  if (!write_output(memory, chain, status_offset, {&status, 1})) return 0;
-  return status == VIRTIO_BLK_S_OK ? data.size() + 1 : 1;
+  char status = VIRTIO_BLK_S_OK;
+  if (!data_length)
+    status = data_length.error().code == ErrorCode::unsupported ? VIRTIO_BLK_S_UNSUPP : VIRTIO_BLK_S_IOERR;
+  if (!write_output(memory, chain, get_total_length(chain.writable) - 1, {&status, 1})) return 0;
+  return data_length.value_or(0) + 1;
 }
 
 // Every completed write is durable, so the device announces no write cache, and a guest sends no flush.

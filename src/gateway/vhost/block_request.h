@@ -14,15 +14,18 @@ struct BlockRequest {
 
   Type type = Type::flush;
   std::uint64_t offset = 0;
-  std::uint64_t length = 0;  // At most kMaxIoSize for a read or a write.
+  std::uint64_t length = 0;  // At most 2 GiB.
 };
 
 // Fails with `unsupported` for another type, and with `invalid_argument` for a malformed request.
 Result<BlockRequest> parse_request(const GuestMemory& memory, const DescriptorChain& chain);
-// Copies the data of a write, so that its checksums and both copies see the same bytes.
-Result<Bytes> copy_payload(const GuestMemory& memory, const DescriptorChain& chain, const BlockRequest& request);
-// Stores `reply`, or its error, and returns the size for the used ring.
-std::uint32_t write_reply(GuestMemory& memory, const DescriptorChain& chain, const Result<Bytes>& reply);
+// Copies a part of the data of a write, so that its checksums and both copies see the same bytes.
+Result<Bytes> copy_payload(const GuestMemory& memory, const DescriptorChain& chain, std::uint64_t offset,
+                           std::uint64_t length);
+// Stores a part of the reply's data. Precondition: it ends within the request's length.
+Status write_reply_data(GuestMemory& memory, const DescriptorChain& chain, std::uint64_t offset, std::string_view data);
+// Stores the status of a reply that has `data_length` bytes or an error, and returns the size for the used ring.
+std::uint32_t write_status(GuestMemory& memory, const DescriptorChain& chain, const Result<std::uint64_t>& data_length);
 
 std::uint64_t get_block_features(bool is_read_only);
 std::string format_configuration(std::uint64_t size_bytes);

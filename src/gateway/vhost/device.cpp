@@ -61,7 +61,8 @@ Result<UniqueDescriptor> take_event_descriptor(ControlMessage& message) {
 
 class Device {
  public:
-  Device(nbd::DiskAccess& disk, UniqueDescriptor socket) : channel_(std::move(socket)), resources_{disk} {}
+  Device(nbd::DiskAccess& disk, UniqueDescriptor socket, std::string journal_prefix)
+      : channel_(std::move(socket)), journal_prefix_(std::move(journal_prefix)), resources_{disk} {}
 
   // Succeeds if the front end has closed the socket with no request in progress, and so will not reconnect.
   Task<Status> serve_front_end() {
@@ -69,11 +70,18 @@ class Device {
     scope.spawn(announce_growth());
     while (true) {
       FHV_TRY_VALUE(co_return, message, co_await channel_.receive_message());
-      if (!message && resources_.request_count == 0) co_return Status();
+      if (!message && resources_.request_count == 0) {
+        for (const auto& [index, queue] : queues_) {
+          if (queue.server) queue.server->remove_journal();
+        }
+        co_return Status();
+      }
       if (!message) co_return make_error(ErrorCode::io_error, "the front end has closed the socket during a request");
       last_message_time_ = Instant::max();
       if (message->type == MessageType::get_queue_base) FHV_TRY(co_return, co_await drain_queue(*message));
+      const bool was_logging = is_logging();
       FHV_TRY_VALUE(co_return, reply, handle_message(*message));
+      if (is_logging() && !was_logging) co_await wait_for_inherited_requests();
       if (!reply && message->needs_acknowledgement) reply = make_reply(std::uint64_t{0});
       if (reply) FHV_TRY(co_return, channel_.send_reply(message->type, *reply));
       last_message_time_ = get_time();
@@ -136,10 +144,25 @@ class Device {
     return make_error(ErrorCode::unsupported, "message type {} is unknown", std::to_underlying(message.type));
   }
 
+  bool is_logging() const { return (features_ & kLogAll) != 0; }
+
+  // QEMU starts the queues of a paused guest when it reconnects, but does not stop them when it migrates that guest.
+  // The migration begins only after the next reply.
+  Task<> wait_for_inherited_requests() {
+    const auto has_new_submission = [](auto& entry) {
+      return entry.second.server && entry.second.server->get_queue().has_new_submission();
+    };
+    while (resources_.request_count != 0 && std::ranges::none_of(queues_, has_new_submission))
+      co_await sleep_for(kSubmissionPollInterval);
+  }
+
   Status store_features(const ControlMessage& message) {
     FHV_TRY_VALUE(return, features, message.parse_payload<std::uint64_t>());
     features_ = features;
-    resources_.memory.set_logging((features & kLogAll) != 0);
+    resources_.memory.set_logging(is_logging());
+    // QEMU also starts the queues of a guest that has migrated, and then still logs. It has discarded the marks of the
+    // previous connection without reading them.
+    if (!is_logging() || !has_started_queue_) resources_.may_have_migrated = has_lost_marks_ = is_logging();
     resources_.changed.notify_all();
     return {};
   }
@@ -169,6 +192,7 @@ class Device {
     FHV_TRY_VALUE(return, file, message.take_descriptor());
     FHV_TRY_VALUE(return, mapping, SharedMapping::map_file(file.get(), range.offset, range.size));
     resources_.memory.set_dirty_log(std::move(mapping));
+    if (std::exchange(has_lost_marks_, false)) resources_.memory.mark_all_dirty();
     resources_.changed.notify_all();
     return make_reply(std::uint64_t{0});
   }
@@ -230,7 +254,12 @@ class Device {
     if (queue.server) return make_error(ErrorCode::invalid_argument, "queue {} has started already", index);
     Virtqueue virtqueue(resources_.memory, queue.layout, (features_ & kEventIndex) != 0);
     FHV_TRY(return, virtqueue.start_queue());
-    queue.server.emplace(resources_, std::move(virtqueue), std::move(kick), queue.call);
+    has_started_queue_ = true;
+    Result<WriteJournal> journal = WriteJournal::open_journal(journal_prefix_ + virtqueue.format_ring_name(),
+                                                              queue.layout.size, virtqueue.get_unfinished_heads());
+    if (!journal) log_message(LogLevel::warning, "{}; a restart can repeat writes", journal.error().message);
+    queue.server.emplace(resources_, std::move(virtqueue), std::move(journal).value_or(WriteJournal()), std::move(kick),
+                         queue.call);
     return {};
   }
 
@@ -260,27 +289,32 @@ class Device {
   }
 
   ControlChannel channel_;
+  const std::string journal_prefix_;
   UniqueDescriptor back_end_channel_;
   Instant last_message_time_ = Instant::max();  // The maximum during a message.
   std::uint64_t features_ = 0;
   std::uint64_t announced_size_ = 0;
+  bool has_started_queue_ = false;
+  bool has_lost_marks_ = false;
   DeviceResources resources_;
   std::map<std::size_t, Queue> queues_;
 };
 
-Task<Status> run_device(nbd::DiskAccess& disk, const Stream& stream) {
+Task<Status> run_device(nbd::DiskAccess& disk, const Stream& stream, std::string journal_prefix) {
   // The stream cannot receive descriptors, and keeps its own registration for the fencing of closed connections.
   UniqueDescriptor socket(::fcntl(stream.get_descriptor(), F_DUPFD_CLOEXEC, 0));
   if (!socket) co_return make_system_error(errno, "duplicate a vhost-user socket");
-  Device device(disk, std::move(socket));
+  Device device(disk, std::move(socket), std::move(journal_prefix));
   co_return co_await device.serve_front_end();
 }
 
 Task<Status> serve_export(nbd::SessionContext& context, Stream& stream, std::string export_name) {
   FHV_TRY_VALUE(co_return, peer, nbd::identify_peer(stream));
+  peer.is_bound_by_socket = true;
+  std::string journal_prefix = nbd::make_client_path_prefix(peer);
   nbd::DiskAccess disk(context, stream, {std::move(export_name), std::move(peer)});
   FHV_TRY(co_return, co_await disk.open_export());
-  const Status status = co_await run_device(disk, stream);
+  const Status status = co_await run_device(disk, stream, std::move(journal_prefix));
   std::ignore = disk.close_export(/*is_closed=*/status.has_value());
   co_return status;
 }

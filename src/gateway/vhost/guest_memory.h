@@ -9,26 +9,10 @@
 #include <vector>
 
 #include "base/error.h"
+#include "gateway/vhost/shared_mapping.h"
 #include "io/descriptor.h"
 
 namespace fhv::vhost {
-
-class SharedMapping {
- public:
-  // Fails unless the file has `size` bytes at `offset`.
-  static Result<SharedMapping> map_file(int descriptor, std::uint64_t offset, std::uint64_t size);
-  SharedMapping() = default;
-  SharedMapping(SharedMapping&& other) noexcept { *this = std::move(other); }
-  SharedMapping& operator=(SharedMapping&& other) noexcept;
-  ~SharedMapping();
-
-  std::span<char> get_bytes() const { return mapping_.subspan(offset_, size_); }
-
- private:
-  std::span<char> mapping_;
-  std::size_t offset_ = 0;
-  std::size_t size_ = 0;
-};
 
 // Guest-physical.
 struct GuestRange {
@@ -46,6 +30,7 @@ struct MemoryRegion {
 struct MappedRange {
   char* data = nullptr;
   std::uint64_t guest_address = 0;
+  std::uint64_t inode_number = 0;  // Of the region's file.
 };
 
 class GuestMemory {
@@ -56,14 +41,18 @@ class GuestMemory {
   void set_logging(bool is_enabled) { is_logging_ = is_enabled; }
   // False while changes must be logged, and the log has not arrived.
   bool is_writable() const { return !is_logging_ || !dirty_log_.get_bytes().empty(); }
+  // As in SharedMapping, for any region.
+  bool is_lost() const;
 
-  // Both may span regions. They return false, possibly after a partial copy, unless the whole range is guest memory.
+  // Both may span regions. They return false, possibly after a partial copy, unless the whole range is guest memory,
+  // and no memory is lost.
   [[nodiscard]] bool read_bytes(std::uint64_t address, std::span<char> output) const;
   [[nodiscard]] bool write_bytes(std::uint64_t address, std::span<const char> input);
 
   std::optional<MappedRange> find_front_end_range(std::uint64_t front_end_address, std::uint64_t length) const;
   // Must follow each store through a MappedRange.
   void mark_dirty(GuestRange range);
+  void mark_all_dirty();
 
  private:
   // Returns the bytes from `address` to the end of its region, or none.

@@ -15,6 +15,8 @@ namespace {
 // requests wait in the guest's memory.
 constexpr std::size_t kMaxRequestCount = 512;
 constexpr std::size_t kMaxBufferedBytes = 32 * kMiB;
+// A request that exceeds the free buffers runs in parts. A queue that has no buffer always gets one of this size.
+constexpr std::size_t kMinPartSize = kMaxBufferedBytes / kMaxQueueCount;
 constexpr std::size_t kMaxBatchSize = 128;  // Then the thread's other queues get their turn.
 
 void count_request(const BlockRequest& request) {
@@ -46,11 +48,12 @@ void signal_event(const UniqueDescriptor& call) {
   if (call) ::eventfd_write(call.get(), 1);
 }
 
-QueueServer::QueueServer(DeviceResources& resources, Virtqueue queue, UniqueDescriptor kick,
+QueueServer::QueueServer(DeviceResources& resources, Virtqueue queue, WriteJournal journal, UniqueDescriptor kick,
                          const UniqueDescriptor& call)
     : resources_(resources),
       running_queue_(resources.running_queue_count, 1, resources.changed),
       queue_(std::move(queue)),
+      journal_(std::move(journal)),
       kick_(std::move(kick)),
       call_(call) {
   signal_event(call_);  // The previous server can have ended between a completion and its notification.
@@ -58,16 +61,29 @@ QueueServer::QueueServer(DeviceResources& resources, Virtqueue queue, UniqueDesc
   receiver_.spawn(take_requests());
 }
 
-bool QueueServer::exceeds_share(std::size_t device_amount, std::size_t queue_amount, std::size_t limit) const {
-  return device_amount >= limit && queue_amount >= limit / resources_.running_queue_count;
+bool QueueServer::has_too_many_requests() const {
+  return resources_.request_count >= kMaxRequestCount &&
+         request_count_ >= kMaxRequestCount / resources_.running_queue_count;
+}
+
+// The shares shrink as queues start, so their sum needs a limit of its own.
+std::size_t QueueServer::get_free_buffer_size() const {
+  const auto get_remainder = [](std::size_t limit, std::size_t amount) { return limit - std::min(limit, amount); };
+  const std::size_t free_share =
+      std::min(get_remainder(kMaxBufferedBytes / resources_.running_queue_count, buffered_bytes_),
+               get_remainder(2 * kMaxBufferedBytes, resources_.buffered_bytes));
+  const std::size_t size = std::max(get_remainder(kMaxBufferedBytes, resources_.buffered_bytes), free_share);
+  return std::max(size / kMinPartSize * kMinPartSize, size != 0 || buffered_bytes_ == 0 ? kMinPartSize : 0);
 }
 
 // The kick is never read: each write to an eventfd is an edge, and its counter has 64 bits.
 Task<> QueueServer::take_requests() {
+  // The guest notifies only after a store of the event index, which would change the record of the requests.
+  while (resources_.may_have_migrated && !queue_.has_new_submission()) co_await sleep_for(kSubmissionPollInterval);
+  resources_.may_have_migrated = false;
   for (std::size_t batch_size = 0; !is_draining_ || queue_.has_unfinished_requests();) {
     // A new request would overtake those that wait for a buffer.
-    if (exceeds_share(resources_.request_count, request_count_, kMaxRequestCount) || buffer_waiter_count_ != 0 ||
-        !resources_.memory.is_writable()) {
+    if (has_too_many_requests() || buffer_waiter_count_ != 0 || !resources_.memory.is_writable()) {
       co_await resources_.changed.wait();
       continue;
     }
@@ -84,37 +100,59 @@ Task<> QueueServer::serve_request(DescriptorChain chain) {
   const ScopedAmount counter(resources_.request_count, 1, resources_.changed);
   const ScopedAmount queue_counter(request_count_, 1, resources_.changed);
   const Result<BlockRequest> request = parse_request(resources_.memory, chain);
-  Result<Bytes> reply = request ? Result<Bytes>() : std::unexpected(request.error());
-  if (request) reply = co_await execute_request(chain, *request);
-  if (!reply) report_failure(resources_, reply.error());
+  Result<std::uint64_t> data_length = request ? Result<std::uint64_t>() : std::unexpected(request.error());
+  if (request) data_length = co_await execute_request(chain, *request);
+  if (!data_length) report_failure(resources_, data_length.error());
   while (!resources_.memory.is_writable()) co_await resources_.changed.wait();
-  queue_.complete_chain(chain.head, write_reply(resources_.memory, chain, reply));
+  queue_.complete_chain(chain.head, write_status(resources_.memory, chain, data_length));
+  journal_.end_request(chain.head);
   has_new_completion_ = true;
   completed_.notify_all();
 }
 
-Task<Result<Bytes>> QueueServer::execute_request(const DescriptorChain& chain, BlockRequest request) {
+Task<Result<std::uint64_t>> QueueServer::execute_request(const DescriptorChain& chain, BlockRequest request) {
   using enum BlockRequest::Type;
   count_request(request);
-  nbd::DiskAccess& disk = resources_.disk;
-  if (request.type == get_id) co_return format_serial_number(fmt::format("{:016x}", disk.get_volume_id().value));
-  if (request.type == flush || request.length == 0) co_return Bytes();
-  const std::size_t buffer_size = request.type == zero ? 0 : request.length;
-  const auto must_wait = [&] { return exceeds_share(resources_.buffered_bytes, buffered_bytes_, kMaxBufferedBytes); };
-  if (buffer_size != 0 && must_wait()) {
-    const ScopedAmount waiter(buffer_waiter_count_, 1, resources_.changed);
-    while (must_wait()) co_await resources_.changed.wait();
+  if (request.type == get_id) {
+    const Bytes number = format_serial_number(fmt::format("{:016x}", resources_.disk.get_volume_id().value));
+    FHV_TRY(co_return, write_reply_data(resources_.memory, chain, 0, number.view().substr(0, request.length)));
+    co_return request.length;
   }
+  if (request.type == flush || request.length == 0) co_return 0;
+  FHV_TRY(co_return, resources_.disk.check_access(request.offset, request.length));
+  for (WriteJournal::Part part = journal_.get_part(chain.head); part.offset < request.length;
+       part = {part.offset + part.length}) {
+    if (request.type != zero && get_free_buffer_size() == 0) {
+      const ScopedAmount waiter(buffer_waiter_count_, 1, resources_.changed);
+      while (get_free_buffer_size() == 0) co_await resources_.changed.wait();
+    }
+    if (part.length == 0) part.length = request.type == zero ? request.length : get_free_buffer_size();
+    part.length = std::min<std::uint64_t>(part.length, request.length - part.offset);
+    FHV_TRY(co_return, co_await execute_part(chain, request, part));
+  }
+  co_return request.type == read ? request.length : 0;
+}
+
+Task<Status> QueueServer::execute_part(const DescriptorChain& chain, BlockRequest request, WriteJournal::Part part) {
+  using enum BlockRequest::Type;
+  const std::size_t buffer_size = request.type == zero ? 0 : part.length;
+  // A guest can change the type of an unfinished request, and with that apply the length of a discard to a write.
+  if (buffer_size > kMaxBufferedBytes)
+    co_return make_error(ErrorCode::invalid_argument, "descriptor chain {} has changed", chain.head);
   const ScopedAmount queue_buffer(buffered_bytes_, buffer_size, resources_.changed);
   const ScopedAmount buffer(resources_.buffered_bytes, buffer_size, resources_.changed);
-  if (request.type == read) co_return co_await disk.read_range(request.offset, request.length);
+  if (request.type == read) {
+    FHV_TRY_VALUE(co_return, data, co_await resources_.disk.read_range(request.offset + part.offset, part.length));
+    while (!resources_.memory.is_writable()) co_await resources_.changed.wait();
+    co_return write_reply_data(resources_.memory, chain, part.offset, data.view());
+  }
   std::optional<Bytes> data;
   if (request.type == write) {
-    FHV_TRY_VALUE(co_return, payload, copy_payload(resources_.memory, chain, request));
+    FHV_TRY_VALUE(co_return, payload, copy_payload(resources_.memory, chain, part.offset, part.length));
     data = std::move(payload);
   }
-  FHV_TRY(co_return, co_await disk.modify_range(request.offset, request.length, std::move(data)));
-  co_return Bytes();
+  FHV_TRY_VALUE(co_return, id, journal_.start_part(chain.head, part));
+  co_return co_await resources_.disk.modify_range(request.offset + part.offset, part.length, std::move(data), id);
 }
 
 // The completions of one scheduler pass share an interrupt.
@@ -129,10 +167,15 @@ Task<> QueueServer::send_notifications() {
 
 Task<> QueueServer::drain_queue() {
   is_draining_ = true;
-  if (queue_.has_unfinished_requests()) co_await receiver_.join();
+  if (queue_.has_unfinished_requests() && !resources_.may_have_migrated) co_await receiver_.join();
   receiver_.cancel();
   co_await requests_.join();
   signal_event(call_);
+  remove_journal();
+}
+
+void QueueServer::remove_journal() const {
+  if (!queue_.has_unfinished_requests()) journal_.remove_file();
 }
 
 }  // namespace fhv::vhost

@@ -57,6 +57,7 @@ Status Virtqueue::map_rings() {
 Status Virtqueue::start_queue() {
   FHV_TRY(return, map_rings());
   notified_used_index_ = used_index_ = get_field(used_, kIndexOffset).load();
+  initial_available_index_ = get_field(available_, kIndexOffset).load();
   placeholder_heads_.resize(layout_.size);
   placeholder_indexes_.resize(layout_.size);
   load_placeholders();
@@ -66,6 +67,14 @@ Status Virtqueue::start_queue() {
     ++next_available_index_;
   }
   return {};
+}
+
+bool Virtqueue::has_new_submission() const {
+  return get_field(available_, kIndexOffset).load() != initial_available_index_;
+}
+
+std::string Virtqueue::format_ring_name() const {
+  return fmt::format("{}_{:x}", used_.inode_number, used_.guest_address);
 }
 
 void Virtqueue::load_placeholders() {
@@ -111,6 +120,7 @@ void Virtqueue::restore_used_ring() {
 }
 
 Result<std::optional<DescriptorChain>> Virtqueue::take_chain() {
+  if (memory_.is_lost()) return make_error(ErrorCode::io_error, "the front end has truncated the guest's memory");
   if (!std::exchange(has_restored_used_ring_, true)) restore_used_ring();
   DescriptorChain chain;
   if (!unfinished_heads_.empty()) {

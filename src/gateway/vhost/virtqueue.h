@@ -51,7 +51,13 @@ class Virtqueue {
 
   // Precondition: every chain that was taken is complete.
   std::uint16_t get_used_index() const { return used_index_; }
+  // Those that the previous user of the rings has taken, and this one has not.
+  const std::deque<std::uint16_t>& get_unfinished_heads() const { return unfinished_heads_; }
   bool has_unfinished_requests() const { return !unfinished_heads_.empty(); }
+  // Whether the guest has submitted a request since start_queue, which shows that it runs.
+  bool has_new_submission() const;
+  // Distinguishes the rings from the others of their process, also after a restart of the gateway.
+  std::string format_ring_name() const;
 
  private:
   bool read_chain(DescriptorChain& chain) const;
@@ -66,6 +72,7 @@ class Virtqueue {
   const QueueLayout layout_;
   const bool uses_event_index_;
   MappedRange descriptors_, available_, used_;
+  std::uint16_t initial_available_index_ = 0;
   std::uint16_t next_available_index_ = 0;
   std::uint16_t used_index_ = 0;
   std::uint16_t notified_used_index_ = 0;

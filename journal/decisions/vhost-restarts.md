@@ -1,0 +1,53 @@
+# What a restarted vhost gateway may assume
+
+## Problem
+
+QEMU starts a device's queues at every reconnection, whether the guest runs, is paused or has migrated, and tells the gateway nothing
+about that. Scripts with QEMU 7.2 showed an old write over a newer one, and outdated read buffers after a migration.
+
+## The guest may have migrated
+
+| option | outcome |
+|---|---|
+| The destination fences the source's process | It cannot name that process. The request can have been submitted while no gateway ran, and the rings have no spare field |
+| Wait for a notification of the guest | A guest that waits for the unfinished request would hang for ever |
+| Wait only while QEMU logs | Chosen. `memory_global_dirty_log_stop` postpones the end of the logging until the guest runs, so a source in `postmigrate` still logs. The wait ends at the next submission, or with the migration |
+
+A paused guest's queues are not stopped by a migration. If logging starts while inherited requests are in progress, the gateway delays its
+reply until they are complete.
+
+## The marks are lost
+
+QEMU frees the dirty log unread when the socket closes. The next gateway marks every page. If none connects before the migration ends, the
+bug remains. These options were examined, and none was built:
+
+| option | why not |
+|---|---|
+| Mark every page at `SIGTERM` | QEMU discards those marks too, and a crash runs no code |
+| Complete a read only once QEMU has cleared its marks | QEMU reads the log once in each pass, so every read of a migrating guest would take seconds or minutes |
+| Repeat the reads on the destination | Their descriptors have been reused, and the guest may have changed the buffers |
+
+The fix belongs in `vhost_user_async_close`, which clears `started` before the log is read.
+
+In 1 of 12 runs of the script, the guest's kernel panicked on the destination with a corrupt timer list, which the gateway never writes. QEMU
+before 9.0 can miss an emulated CPU's stores after a pass (its commit 03bfc2188f06), and the extra pass exposes that. This cause was not confirmed.
+
+## A write has taken effect
+
+Each queue has a file with one record for each head descriptor: the part of the request in progress, and its request id. The placeholders in
+the used ring already show exactly which requests are unfinished, so the next gateway keeps those records and clears the others. A record ends
+after its completion is published, and before the next request is taken.
+
+The file stays on its host, and a placeholder has no room for an id. So the destination of a migration without a source gateway can still
+execute a write twice.
+
+## Cost
+
+Eight alternating runs of each version, on a 32-core machine with a load average above 50. The table has the median and the range. The noise
+exceeds the differences.
+
+| load on one queue | before | after |
+|---|---|---|
+| 4 KiB writes at depth 32, per second | 13,100 (7,400 to 16,300) | 11,000 (7,300 to 21,500) |
+| 4 KiB reads at depth 32, per second | 17,700 (8,300 to 30,300) | 18,600 (13,400 to 33,700) |
+| 8 MiB writes, in MiB/s | 238 (195 to 317) | 234 (192 to 272) |
