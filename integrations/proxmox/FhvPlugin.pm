@@ -253,7 +253,12 @@ sub volume_resize ($class, $scfg, $storeid, $image, $size, $is_running = undef, 
 sub activate_volume ($class, $storeid, $scfg, $image, $snapshot = undef, @) {
     my @options = ('--retry-timeout=' . ($scfg->{'fhv-retry-timeout'} // '10m'));
     push @options, '--read-only' if ($class->parse_volname($image))[5];
-    my $reply = run_fhv($scfg, 'map', format_disk_name($scfg, $image, $snapshot), @options);
+    my @command = ('map', format_disk_name($scfg, $image, $snapshot), @options);
+    # Proxmox leaves the image of a stopped guest active, so its device can have been fenced since.
+    my $reply = run_fhv_ignoring('fenced', $scfg, @command) // do {
+        $class->deactivate_volume($storeid, $scfg, $image, $snapshot);
+        run_fhv($scfg, @command);
+    };
     my ($device) = $reply->{device} =~ m{\A(/dev/nbd\d+)\z};
     my $link = $class->path($scfg, $image, $storeid, $snapshot);
     make_path(dirname($link));

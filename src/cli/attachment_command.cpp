@@ -32,10 +32,13 @@ void print_attachment(const Arguments& arguments, const AttachmentReport& report
 template <AttachmentChange kChange>
 Task<Status> run_change(const Arguments& arguments, Transport& transport) {
   const bool has_holder = kChange == AttachmentChange::take || kChange == AttachmentChange::share;
+  std::optional<std::uint64_t> known_epoch;
+  if ((kChange == AttachmentChange::take || kChange == AttachmentChange::release) && arguments.has_value("--if-epoch"))
+    known_epoch = arguments.get_number("--if-epoch");
   const std::unique_ptr<Client> client = create_client(transport, {.retry_timeout = kRetryTimeout});
   FHV_TRY_VALUE(co_return, report,
                 co_await change_attachment(*client, arguments.get_text("NAME"), kChange,
-                                           has_holder ? arguments.get_text("--holder") : ""));
+                                           has_holder ? arguments.get_text("--holder") : "", known_epoch));
   print_attachment(arguments, report);
   co_return Status{};
 }
@@ -55,6 +58,12 @@ Parameter create_holder_parameter() {
   return {.name = "--holder", .help = "The name given to 'gateway nbd --exclusive'", .is_required = true};
 }
 
+Parameter create_epoch_parameter() {
+  return {.name = "--if-epoch",
+          .help = "Fail if the holders have changed since 'attachment show --json' reported this epoch",
+          .type = ValueType::integer};
+}
+
 Parameter create_name_parameter() { return {.name = "NAME", .help = "The block volume", .is_required = true}; }
 
 const CommandRegistration kShow(
@@ -66,7 +75,7 @@ const CommandRegistration kShow(
 const CommandRegistration kTake({
     .name = "attachment take",
     .summary = "Give a block volume to another holder, and fence every other writer",
-    .parameters = {create_name_parameter(), create_holder_parameter()},
+    .parameters = {create_name_parameter(), create_holder_parameter(), create_epoch_parameter()},
     .run = run_with_transport<run_change<AttachmentChange::take>, Identity::Role::tenant>,
 });
 
@@ -80,7 +89,7 @@ const CommandRegistration kShare({
 const CommandRegistration kRelease(
     {.name = "attachment release",
      .summary = "Fence the holders of a block volume, and make it shared",
-     .parameters = {create_name_parameter()},
+     .parameters = {create_name_parameter(), create_epoch_parameter()},
      .run = run_with_transport<run_change<AttachmentChange::release>, Identity::Role::tenant>});
 
 const CommandRegistration kReset({

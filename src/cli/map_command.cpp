@@ -62,6 +62,12 @@ Task<Result<map::ServerOutcome>> run_device_server(const Arguments& arguments, m
   co_return co_await map::serve_device(**transport, std::move(options), std::move(mapped));
 }
 
+Task<Status> check_existing_device(const Arguments& arguments, map::Mapping mapping) {
+  const Result<std::unique_ptr<Transport>> transport = open_transport(arguments.cluster_directory);
+  if (!transport) co_return make_failure(transport.error());
+  co_return co_await map::check_mapping(**transport, std::move(mapping), arguments.get_duration("--retry-timeout"));
+}
+
 enum class MapOutcome : std::uint8_t { unmapped, served_elsewhere, terminated };
 
 // Serves the request's device, unless another process does. With `is_restart`, it creates none.
@@ -110,7 +116,12 @@ Status run_map(const Arguments& arguments) {
     if (outcome != MapOutcome::terminated) return {};
     return make_error(ErrorCode::unknown, "the server of '{}' has received a termination signal", request.path);
   };
+  const std::optional<map::MappedDevice> existing = map::find_mapped_device(request);
   FHV_TRY_VALUE(return, path, run_supervised(log_path, service));
+  // A device that is refused keeps its server, which `fhv unmap` needs.
+  if (const std::optional<map::MappedDevice> mapped = map::find_mapped_device(request);
+      existing && mapped && mapped->mapping.client_id == existing->mapping.client_id)
+    FHV_TRY(return, EventLoop().run(check_existing_device(arguments, mapped->mapping)));
   print_device(path);
   return {};
 }

@@ -10,7 +10,7 @@
 namespace fhv {
 
 Task<Result<AttachmentReport>> change_attachment(Client& client, std::string name, AttachmentChange change,
-                                                 std::string holder) {
+                                                 std::string holder, std::optional<std::uint64_t> known_epoch) {
   if (change == AttachmentChange::take || change == AttachmentChange::share)
     FHV_TRY(co_return, block::validate_holder(holder));
   FHV_TRY_VALUE(co_return, disk,
@@ -21,7 +21,8 @@ Task<Result<AttachmentReport>> change_attachment(Client& client, std::string nam
     if (holder != current.holder && holder != current.second_holder &&
         std::ranges::count(current.fenced_holders, holder) == 0)
       FHV_TRY(co_return, validate_visible_text("holder name", holder));
-    FHV_TRY(co_return, co_await (change == AttachmentChange::share ? disk->share_volume() : disk->take_volume()));
+    FHV_TRY(co_return,
+            co_await (change == AttachmentChange::share ? disk->share_volume() : disk->take_volume(known_epoch)));
   }
   const Result<nbd::ExportName> export_name = nbd::get_export_name(*disk);
   co_return AttachmentReport{std::move(name), disk->get_description().attachment,

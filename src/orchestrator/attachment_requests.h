@@ -17,8 +17,10 @@ struct AttachmentReport {
 };
 
 // Applies `change`, and yields the attachment. `holder` is empty unless the change is `take` or `share`.
+// `known_epoch` is as in DiskClient::take_volume.
 Task<Result<AttachmentReport>> change_attachment(Client& client, std::string name, AttachmentChange change,
-                                                 std::string holder = {});
+                                                 std::string holder = {},
+                                                 std::optional<std::uint64_t> known_epoch = {});
 Json format_attachment(const AttachmentReport& report);
 
 }  // namespace fhv

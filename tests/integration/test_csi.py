@@ -163,6 +163,43 @@ def test_delayed_publication_does_not_readmit_a_fenced_holder(cluster):
     assert attachment["holder"].startswith("csi/second/") and attachment["fenced_holders"] == [first_holder]
 
 
+@pytest.mark.parametrize("method", ["publish", "unpublish"])
+def test_delayed_call_does_not_fence_a_later_publication(cluster, method):
+    class DelayedFhv(Fhv):
+        def run_command(self, *arguments, **options):
+            reply = super().run_command(*arguments, **options)
+            if arguments[:2] == ("attachment", "show"):
+                call_controller(Fhv, "publish", "csi/second")
+            return reply
+
+    def call_controller(fhv_class, method, node_id):
+        request = MESSAGE_CLASSES["ControllerPublishVolumeRequest"](volume_id="disk", node_id=node_id,
+                                                                    volume_capability=RAW)
+        controller = Controller(fhv_class(str(cluster.binary), str(cluster.directory)))
+        getattr(controller, f"controller_{method}_volume")(request)
+
+    cluster.create_volume("disk", size="1M")
+    if method == "unpublish":
+        call_controller(Fhv, "publish", "csi/first")
+    with pytest.raises(CsiError, match="have changed"):
+        call_controller(DelayedFhv, method, "csi/first")
+    assert cluster.run_json("attachment", "show", "disk")["holder"].startswith("csi/second/")
+
+
+def test_unfinished_creation_is_not_reported_as_a_volume(cluster):
+    class UnfinishedFhv(Fhv):
+        """Reports a claim without a quorum as `fhv volume show` does."""
+
+        def run_command(self, *arguments, **options):
+            return {**super().run_command(*arguments, **options), "generation": 0, "state": "unknown"}
+
+    cluster.create_volume("csi-clone", size="1M")
+    request = MESSAGE_CLASSES["CreateVolumeRequest"](name="clone", volume_capabilities=[RAW])
+    with pytest.raises(CsiError, match="has not finished") as failure:
+        Controller(UnfinishedFhv(str(cluster.binary), str(cluster.directory))).create_volume(request)
+    assert failure.value.code.name == "UNAVAILABLE"
+
+
 def test_publications_of_one_volume_do_not_overlap():
     """One could bind the empty staging directory while the other replaces a dead mount."""
     guard = CallGuard()
@@ -253,6 +290,27 @@ def test_frozen_host_cannot_write_once_its_disk_is_published_elsewhere(cluster, 
         unpublish_volume(driver, first.csi, disk, "/run/disk")
     driver.call("DeleteVolume", volume_id=disk)
     assert cluster.scan()["volumes"] == []
+
+
+def test_publication_after_a_forced_detachment_replaces_the_fenced_mount(cluster, driver):
+    def attach_disk():
+        reply = driver.call("ControllerPublishVolume", volume_id=disk, node_id="csi/host", volume_capability=EXT4)
+        return {"volume_id": disk, "volume_capability": EXT4, "publish_context": reply.publish_context,
+                "staging_target_path": "/run/disk/staging", "target_path": "/run/disk/target"}
+
+    disk = driver.create_volume("pvc-1", EXT4, 32 * MIB)
+    with start_host(cluster, "host") as host:
+        host.run("mkdir -p /run/disk/staging")
+        old_request = attach_disk()
+        target = publish_volume(driver, host.csi, disk, EXT4, "/run/disk")
+        host.run(f"echo old > {target}/file; sync")
+        driver.call("ControllerUnpublishVolume", volume_id=disk, node_id="csi/host")
+
+        host.csi.call("NodePublishVolume", **attach_disk())
+        assert host.csi.get_failure("NodePublishVolume", **old_request) == "FAILED_PRECONDITION"
+        assert host.run(f"echo new | dd of={target}/other conv=fsync status=none; cat {target}/file") == "old"
+        unpublish_volume(driver, host.csi, disk, "/run/disk")
+        assert host.run("grep /run/disk /proc/mounts", expected_status=1) == ""
 
 
 @pytest.mark.parametrize("capability", [EXT4, pytest.param(XFS, marks=pytest.mark.large)], ids=["ext4", "xfs"])

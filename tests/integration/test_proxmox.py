@@ -48,6 +48,17 @@ def test_images_snapshots_templates_and_a_migration(cluster):
     assert [volume["name"] for volume in cluster.scan()["volumes"]] == ["other.vm-100-disk-5"]
 
 
+def test_activation_replaces_a_fenced_device(cluster):
+    cluster.create_volume("pve.vm-103-disk-0", size="1M")
+    with ClientHost(cluster) as host:
+        call_plugin(host, "activate_volume")
+        cluster.run("attachment", "reset", "pve.vm-103-disk-0")
+        assert "is fenced" in host.run("fhv map pve.vm-103-disk-0", expected_status=3)
+        call_plugin(host, "activate_volume")
+        write_block(host, "content")
+        assert host.run(READ_BLOCK) == "content"
+
+
 def test_device_outlasts_the_service_that_has_activated_it(cluster):
     cluster.create_volume("pve.vm-103-disk-0", size="1M")
     with ClientHost(cluster) as host:

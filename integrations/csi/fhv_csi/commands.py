@@ -69,6 +69,8 @@ class Fhv:
         volume = self.run_command("volume", "show", volume_id)
         if volume["kind"] == "bucket":
             raise CsiError(StatusCode.INVALID_ARGUMENT, f"volume '{volume_id}' is a bucket, not a disk or a file tree")
+        if volume["generation"] == 0:
+            raise CsiError(StatusCode.UNAVAILABLE, f"the creation of volume '{volume_id}' has not finished")
         return volume
 
     def find_volume(self, volume_id: str) -> Any:

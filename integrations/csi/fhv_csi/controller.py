@@ -144,7 +144,8 @@ class Controller:
         # device has the name of an incomplete takeover.
         if not holder or get_node_id(holder) != request.node_id or not attachment["complete"]:
             holder = f"{request.node_id}/{secrets.token_hex(8)}"
-            self.fhv.run_command("attachment", "take", request.volume_id, f"--holder={holder}")
+            self.fhv.run_command("attachment", "take", request.volume_id, f"--holder={holder}",
+                                 f"--if-epoch={attachment['epoch']}")
         return {"publish_context": [{"key": HOLDER_KEY, "value": holder}]}
 
     def controller_unpublish_volume(self, request: Message) -> Reply:
@@ -154,7 +155,7 @@ class Controller:
             # Without a holder, this can be the repetition of a release that has not reached every shard.
             holder = attachment["holder"] or "".join(attachment["fenced_holders"][-1:])
             if holder.startswith(NODE_ID_PREFIX) and request.node_id in ("", get_node_id(holder)):
-                self.fhv.run_command("attachment", "release", request.volume_id)
+                self.fhv.run_command("attachment", "release", request.volume_id, f"--if-epoch={attachment['epoch']}")
         return {}
 
     def validate_volume_capabilities(self, request: Message) -> Reply:

@@ -26,6 +26,13 @@ def is_mount_read_only(mount: Any) -> bool:
     return "ro" in mount["options"].split(",")
 
 
+def is_same_file(path: str, other_path: str) -> bool:
+    try:
+        return os.path.samefile(path, other_path)
+    except OSError:  # XFS reports an error once its device has failed.
+        return False
+
+
 def unmount_path(path: str) -> None:
     while find_mount(path):
         run_program("umount", "--", path)

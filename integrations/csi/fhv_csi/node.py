@@ -6,6 +6,7 @@ import subprocess
 import threading
 import time
 from pathlib import Path
+from typing import Any
 
 from fhv_csi import mounts
 from fhv_csi.capabilities import DEFAULT_FILE_SYSTEM, check_capability, is_read_only
@@ -81,11 +82,32 @@ class Node:
             if not holder:
                 raise CsiError(StatusCode.FAILED_PRECONDITION,
                                f"publish_context lacks '{HOLDER_KEY}', so the disk is not published for writing")
+            self.remove_superseded_device(request.volume_id, holder)
             option = f"--exclusive={holder}"
         return str(self.fhv.run_command("map", request.volume_id, self.retry_option, option)["device"])
 
+    def list_devices(self, volume_id: str) -> list[Any]:
+        return [device for device in self.fhv.run_command("device", "list")["devices"]
+                if device["name"] == volume_id and device["cluster"] == self.fhv.cluster_directory]
+
+    def remove_superseded_device(self, volume_id: str, holder: str) -> None:
+        """A forced detachment leaves a fenced device, which a kubelet does not unstage while another pod waits."""
+        for device in self.list_devices(volume_id):
+            if device["holder"] in (None, holder):
+                continue
+            attachment = self.fhv.run_command("attachment", "show", volume_id)
+            if attachment["holder"] != holder or attachment["second_holder"]:
+                raise CsiError(StatusCode.FAILED_PRECONDITION, f"{holder!r} is not the only holder of '{volume_id}'")
+            self.fhv.run_command("unmap", device["device"], "--force")
+
+    def is_unmapped_device(self, path: str) -> bool:
+        return path.startswith("/dev/nbd") and all(
+            device["device"] != path for device in self.fhv.run_command("device", "list")["devices"])
+
     def mount_disk(self, device_path: str, path: str, capability: Message) -> None:
         mount = mounts.find_mount(path)
+        if mount and mount["source"] != device_path and self.is_unmapped_device(mount["source"]):
+            mount = None  # The new mount covers it, so that the volume stays staged if this call fails.
         if mount and mount["source"] != device_path:
             raise CsiError(StatusCode.ALREADY_EXISTS, f"{mount['source']} is mounted at {path!r}")
         if not mount:
@@ -102,9 +124,8 @@ class Node:
 
     def node_unstage_volume(self, request: Message) -> Reply:
         mounts.unmount_path(request.staging_target_path)
-        for device in self.fhv.run_command("device", "list")["devices"]:
-            if device["name"] == request.volume_id and device["cluster"] == self.fhv.cluster_directory:
-                self.fhv.run_command("unmap", device["device"])
+        for device in self.list_devices(request.volume_id):
+            self.fhv.run_command("unmap", device["device"])
         return {}
 
     def node_publish_volume(self, request: Message) -> Reply:
@@ -116,25 +137,38 @@ class Node:
         options = ["ro"] if is_target_read_only else []
         if mounts.find_mount(target) and is_disconnected(target):
             mounts.unmount_path(target)
-        if mount := mounts.find_mount(target):
-            if mounts.is_mount_read_only(mount) != is_target_read_only:
-                raise CsiError(StatusCode.ALREADY_EXISTS, f"{target!r} is mounted with {mount['options']}")
-        elif capability.HasField("block"):
+        mount = mounts.find_mount(target)
+        if mount and mounts.is_mount_read_only(mount) != is_target_read_only:
+            raise CsiError(StatusCode.ALREADY_EXISTS, f"{target!r} is mounted with {mount['options']}")
+        if capability.HasField("block"):
             # A read-only bind mount does not prevent writes to a device, so the device itself is read-only.
-            device_path = self.map_disk(request, is_target_read_only)
-            Path(target).touch()
-            mounts.bind_path(device_path, target, options)
+            source = self.map_disk(request, is_target_read_only)
         else:
-            staged_mount = mounts.find_mount(staging_path)
-            if not staged_mount and self.fhv.get_volume(request.volume_id)["kind"] != "file":
-                raise CsiError(StatusCode.FAILED_PRECONDITION, f"no volume is staged at {staging_path!r}")
-            if not staged_mount or staged_mount["fstype"] == TREE_FILE_SYSTEM:
-                # Its server may have ended, and an earlier call may have failed to replace it.
-                self.stage_tree(request.volume_id, staging_path)
-                options = [*capability.mount.mount_flags, *options]
+            source = staging_path
+            options = [*capability.mount.mount_flags, *options]
+            self.renew_staged_mount(request)
+        if mount and mounts.is_same_file(source, target):
+            return {}
+        mounts.unmount_path(target)
+        if capability.HasField("block"):
+            Path(target).touch()
+        else:
             Path(target).mkdir(exist_ok=True)
-            mounts.bind_path(staging_path, target, options)
+        mounts.bind_path(source, target, options)
         return {}
+
+    def renew_staged_mount(self, request: Message) -> None:
+        """The server of a tree may have ended, and the device of a disk may belong to an earlier publication."""
+        capability, path = request.volume_capability, request.staging_target_path
+        mount = mounts.find_mount(path)
+        if mount and mount["fstype"] != TREE_FILE_SYSTEM:
+            device_path = self.map_disk(request, is_read_only(capability))
+            if mount["source"] != device_path:
+                self.mount_disk(device_path, path, capability)
+        elif mount or self.fhv.get_volume(request.volume_id)["kind"] == "file":
+            self.stage_tree(request.volume_id, path)  # An earlier call may have failed to replace a dead mount.
+        else:
+            raise CsiError(StatusCode.FAILED_PRECONDITION, f"no volume is staged at {path!r}")
 
     def node_unpublish_volume(self, request: Message) -> Reply:
         mounts.unmount_path(request.target_path)

@@ -1,6 +1,7 @@
 # Growing a mapped disk deadlocked on Linux 6.12
 
-**Status:** fixed.
+**Status:** fixed, unless the server is killed during the resize. That case is an expected failure in
+`tests/known_bugs/test_connector_limits.py`.
 
 **Found by:** model-run testing of the connectors, with QEMU guests.
 

@@ -165,6 +165,21 @@ class DeviceServer {
 
 }  // namespace
 
+Task<Status> check_mapping(Transport& transport, Mapping mapping, Duration retry_timeout) {
+  const MappingRequest& request = mapping.request;
+  retry_timeout = std::max(retry_timeout, kMinRetryTimeout);
+  const std::unique_ptr<Client> client = create_client(transport, {.retry_timeout = retry_timeout});
+  FHV_TRY_VALUE(co_return, disk,
+                co_await block::DiskClient::open_disk(*client, request.path, request.holder, retry_timeout));
+  FHV_TRY_VALUE(co_return, name, nbd::get_export_name(*disk));
+  if (nbd::format_export_name(name) != mapping.export_name)
+    co_return make_error(ErrorCode::fenced, "the device of '{}' predates its deletion or restore; unmap it first",
+                         request.path);
+  disk->inherit_fences(mapping.open_epoch);
+  if (request.is_read_only || disk->is_writable()) co_return Status();
+  co_return make_error(ErrorCode::fenced, "the device of '{}' is fenced; unmap it first", request.path);
+}
+
 Task<Result<ServerOutcome>> serve_device(Transport& transport, DeviceServerOptions options,
                                          std::optional<MappedDevice> mapped) {
   DeviceServer server(transport, std::move(options));

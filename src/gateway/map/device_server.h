@@ -13,6 +13,9 @@ struct DeviceServerOptions {
   std::function<void(const std::string&)> report_device;  // Called once, with the path of the device.
 };
 
+// Fails with `fenced` if the device of `mapping` has lost its access, or its disk has been restored.
+Task<Status> check_mapping(Transport& transport, Mapping mapping, Duration retry_timeout);
+
 enum class ServerOutcome : std::uint8_t { unmapped, terminated };
 
 // Serves `mapped`, or else a new device, until it is disconnected, or until SIGINT or SIGTERM. A signal leaves the

@@ -110,6 +110,11 @@ class Executor {
         !admits_writer(*attachment, command.holder, command.process, command.open_epoch.value_or(attachment->epoch))) {
       return encode_description(*attachment);
     }
+    const std::uint64_t change_epoch = std::max(attachment->holder_epoch, attachment->second_admission_epoch);
+    if (command.takes_over && change_epoch > command.open_epoch.value_or(change_epoch)) {
+      return make_error(ErrorCode::fenced, "the holders of volume '{}' have changed at epoch {}, after epoch {}",
+                        transaction_.get_properties().name, change_epoch, *command.open_epoch);
+    }
     const Attachment previous = *attachment;
     raise_epoch(*attachment);
     if (!command.takes_over && !command.writer) attachment->are_writers_recorded = false;
