@@ -205,9 +205,14 @@ TEST_F(BucketSnapshot, RestoreEmptiesTheShardsThatWereAddedLater) {
 }
 
 TEST_F(BucketSnapshot, CutAtAnyStepOfASplitHasEachObjectOnce) {
+  std::vector<std::pair<std::size_t, Duration>> cut_starts;  // A count of requests, and a further delay.
+  for (std::size_t step = 1; step < 40; ++step) cut_starts.emplace_back(step, 0s);
+  // A slice is undecided only briefly, so one draw of the latencies can miss that.
+  for (Duration delay = 2us; delay < 200us; delay += 2us) cut_starts.emplace_back(1, delay);
   std::set<bool> verdicts;  // Of the slices in transit.
-  for (std::size_t step = 1; step < 40 && !HasFailure(); ++step) {
-    SCOPED_TRACE(step);
+  for (const auto& [step, delay] : cut_starts) {
+    if (HasFailure()) break;
+    SCOPED_TRACE(fmt::format("step {}, delay {} us", step, delay / 1us));
     create_bucket();
     const PropertyChange growth{.min_shard_count = 2, .shard_type = ShardType::range};
     ASSERT_TRUE(caller->run_task(update_volume(get_transport(), "data", growth, "test")));
@@ -218,6 +223,7 @@ TEST_F(BucketSnapshot, CutAtAnyStepOfASplitHasEachObjectOnce) {
       execute(0, PutObject{key},
               contents[key] = std::string(key == keys.back() ? kShardSize : kMaxInlineSize + 1, 'x'));
     run_until_request(step);
+    if (delay != 0s) cluster->simulator.run_for(delay);
     run_task(snapshot::execute_command(*root, snapshot::Create{"s", {1}})).value();
     cluster->simulator.run_for(5s);
     const snapshot::SnapshotInfo info = run_task(snapshot::find_snapshot(*root, "s")).value();
