@@ -32,6 +32,16 @@ A wrong correction lasts a hundred times its size. In 0.5, any gateway that set 
 | The same, and the request sets a retention | The sender's clock alone, since an owner that was fast from the start agrees with the volume's clock. A sender from before the bucket's creation does not count |
 | A sender has agreed with it | The later of the two, and only when a retention is set |
 
+## Cost
+
+The median latency of a put on one connection, in three alternating runs with three local nodes on a loaded machine. The noise exceeds any difference.
+
+| put | before | after |
+|---|---|---|
+| 100 bytes | 1.48, 1.20, 1.02 ms | 1.59, 1.09, 0.93 ms |
+| 100 bytes, versioned | 1.11, 1.74, 1.27 ms | 1.13, 1.29, 1.01 ms |
+| 1 MiB | 7.65, 7.05, 6.89 ms | 7.65, 6.98, 6.76 ms |
+
 ## What remains
 
 Each of these takes two wrong clocks.

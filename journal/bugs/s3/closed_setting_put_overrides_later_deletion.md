@@ -13,7 +13,8 @@ not even send it.
 **Fix:** The gateway always sends `PutSetting`, and its footprint is the setting that it names. A bucket that never had a setting still
 gets no epoch from a deletion.
 
-**Cost:** Such a deletion is a replicated write instead of a read.
+**Cost:** Such a deletion is a replicated write instead of a read: a median of 1.0 to 1.2 ms instead of 0.13 to 0.21 ms, in three
+alternating runs with three local nodes on a loaded machine.
 
 **Test:** `test_s3_change_in_a_frozen_gateway_never_overwrites_a_later_one_that_changes_nothing` in
 `tests/integration/test_closed_connections.py`.
