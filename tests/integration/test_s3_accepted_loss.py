@@ -1,10 +1,12 @@
-"""An accepted loss of a bucket's or a key volume's writes never revives a revoked access key, or hides a valid one."""
+"""An accepted loss of a bucket's or a key volume's writes revives no revoked key or grant, and hides no valid key."""
 
 import botocore.exceptions
 import pytest
 
+from harness import wait_until
 from harness.accepted_loss import lose_writes
 from harness.s3 import S3Endpoint, expect_s3_error
+from harness.splitting_bucket import SplittingBucket
 
 
 def is_key_accepted(endpoint, key):
@@ -82,3 +84,29 @@ def test_key_whose_revocation_only_a_bucket_stores_cannot_be_resumed(cluster):
     assert not is_key_accepted(S3Endpoint(cluster, "--retry-timeout", "30s"), key)
     cluster.run("key", "revoke", key["access_key"])
     assert list_states() == []
+
+
+def test_loss_in_a_range_shard_suspends_the_grants(create_cluster):
+    def get_anonymous_status():
+        wait_until(lambda: endpoint.send_signed(bucket.key, "HEAD", "/photos/a").status == 200, "the range's repair")
+        return endpoint.send_raw("GET", "/photos/a").status
+
+    cluster, spare_names = create_cluster(5), ("n3", "n4")
+    cluster.run("node", "cordon", *spare_names)
+    endpoint = S3Endpoint(cluster, "--retry-timeout", "60s")
+    bucket = SplittingBucket(endpoint, "photos")
+    bucket.put_object("a", ACL="public-read")
+    while bucket.count_ranges() == 1:
+        bucket.put_random_objects(4)
+    # The lowest keys go to shard 1. Its copies get nodes of their own, so that the root loses nothing.
+    cluster.run("node", "uncordon", *spare_names)
+    for role, name in zip(("owner", "mirror"), spare_names):
+        cluster.run("move", "photos", "--shard", 1, "--from", cluster.get_volume("photos")["shards"][1][role],
+                    "--to", name)
+    assert get_anonymous_status() == 200
+    with lose_writes(cluster, "photos", 1):
+        bucket.client.put_object_acl(Bucket="photos", Key="a", ACL="private")
+
+    assert get_anonymous_status() == 403
+    bucket.client.delete_bucket_policy(Bucket="photos")
+    assert get_anonymous_status() == 200

@@ -29,11 +29,12 @@ Task<bool> is_shard_serving(VolumeClient& root, std::uint32_t index) {
 }
 
 // Yields nullopt if the shard answers no poll. The command itself can wait for long behind the chunks of other puts.
-Task<std::optional<S3Result<Bytes>>> open_shard_blob(BucketHandle& bucket, bucket::ShardBlob blob, std::uint64_t size,
-                                                     std::uint64_t shard_size) {
+Task<std::optional<S3Result<Bytes>>> open_shard_blob(BucketHandle& bucket, bucket::BlobReply staged,
+                                                     std::uint64_t size) {
+  const bucket::ShardBlob blob = *staged.shard_blob;
+  const bucket::OpenShardBlob command{blob.id, size, staged.shard_size, staged.counts_snapshots};
   TaskScope scope;
-  Future<S3Result<Bytes>> answer = start_task(
-      scope, bucket.execute_on_shard(blob.shard, bucket::OpenShardBlob{blob.id, size, shard_size}, {}, Step::boundary));
+  Future<S3Result<Bytes>> answer = start_task(scope, bucket.execute_on_shard(blob.shard, command, {}, Step::boundary));
   while (!co_await answer.wait_for(kShardPollInterval)) {
     const std::optional<bool> is_serving =
         co_await await_with_timeout(is_shard_serving(*bucket.get_volume(), blob.shard), kShardPollTimeout);
@@ -147,16 +148,19 @@ void ContentWriter::discard_blob() {
 Task<S3Result<bucket::BlobReply>> ContentWriter::request_blob(bucket::StageBlob stage) {
   bool needs_assignment =
       stage.size > bucket::kMaxRootOnlySize && has_range_shards(bucket_.get_volume()->get_configuration().properties);
-  for (std::uint64_t shard_size = 0;; needs_assignment = true) {
+  for (bucket::BlobReply assignment;; needs_assignment = true) {
     if (needs_assignment) {
       const bucket::AssignShard command{stage.may_overfill, stage.avoided_shards};
       FHV_TRY_VALUE(co_return, assigned, co_await bucket_.execute(command));
       stage.assigned = assigned.reply.shard_blob;
       stage.may_overfill = true;
-      shard_size = assigned.reply.shard_size;
+      assignment = assigned.reply;
     }
     FHV_TRY_VALUE(co_return, staged, co_await bucket_.execute(stage));
-    if (needs_assignment) staged.reply.shard_size = shard_size;
+    if (needs_assignment) {
+      staged.reply.shard_size = assignment.shard_size;
+      staged.reply.counts_snapshots = assignment.counts_snapshots;
+    }
     if (!staged.reply.needs_assignment) co_return staged.reply;
   }
 }
@@ -174,8 +178,7 @@ Task<S3Status> ContentWriter::stage_blob(bucket::StageBlob stage) {
     TaskScope opening_renewal;
     opening_renewal.spawn(renew_lease());
     const std::uint32_t shard = shard_blob_->shard;
-    const std::optional<S3Result<Bytes>> answer =
-        co_await open_shard_blob(bucket_, *shard_blob_, stage.size, staged.shard_size);
+    const std::optional<S3Result<Bytes>> answer = co_await open_shard_blob(bucket_, staged, stage.size);
     S3Result<Bytes> opened = answer.value_or(make_s3_error(kSlowDown, "Data shard {} does not answer.", shard));
     if (opened) {
       unavailable_shards.record_success(root, shard);
@@ -183,7 +186,12 @@ Task<S3Status> ContentWriter::stage_blob(bucket::StageBlob stage) {
       co_return S3Status();
     }
     discard_blob();
-    if (attempt_count == kMaxStageCount) co_return std::unexpected(std::move(opened.error()));
+    if (attempt_count == kMaxStageCount) {
+      // A restore makes the root forget which shards the snapshots fill, and it learns of one per attempt.
+      if (!opened.error().has_kind(kInsufficientStorage) || std::exchange(stage.may_overfill, true))
+        co_return std::unexpected(std::move(opened.error()));
+      attempt_count = 0;
+    }
     // A missing blob is no fault of the shard: it has freed a later one.
     if (!opened.error().has_kind(kInternalError)) stage.avoided_shards.push_back(shard);
     // A shard that is moving or failing over will have room again, so it is no reason to add one.

@@ -82,11 +82,13 @@ Task<Status> RangeCoordinator::run_repair() {
   FHV_TRY(co_return, co_await describe_ranges(root_));
   FenceRange fence{.restarts = true};
   std::vector<BoundsClaim> claims;
+  bool has_shard_loss = false;
   std::map<std::uint32_t, std::pair<std::size_t, Generation>> fenced;  // The index of the claim, and the latest loss.
   // NOLINTNEXTLINE(*-capturing-lambda-coroutines): the closure outlives its tasks.
   const RangeVisitor fence_range = [&](std::uint32_t index, VolumeClient& range) -> Task<Status> {
     FHV_TRY_VALUE(co_return, status, co_await run_operation(range, fence));
     if (index == 0) fence.epoch = status.state.fence;
+    has_shard_loss |= index != 0 && !status.is_confirmed();
     const FindLastKey search;
     FHV_TRY_VALUE(co_return, last, co_await run_operation(range, search));
     fenced[index] = {claims.size(), status.loss_generation};
@@ -94,6 +96,8 @@ Task<Status> RangeCoordinator::run_repair() {
     co_return Status();
   };
   FHV_TRY(co_return, co_await visit_ranges(root_, fence_range));
+  // Such a shard serves nothing before its SetBounds, and then only under the new settings (R38).
+  if (has_shard_loss) FHV_TRY(co_return, co_await run_operation(root_, RecordProgress{.suspends_grants = true}));
   // This also confirms that the generation, and with it the map, has outlasted the fences.
   FHV_TRY(co_return, co_await publish_settings(root_));
   const std::vector<KeyBounds> bounds = repair_bounds(claims);

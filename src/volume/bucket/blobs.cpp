@@ -237,7 +237,10 @@ Handled<BlobReply> handle_command(Bucket& bucket, StageBlob& command) {
   // The root's count of a shard's blobs omits those that only snapshots hold.
   const bool needs_size_check =
       shard_blob && !command.may_overfill && bucket.get_transaction().get_snapshot_bytes() != 0;
-  return BlobReply{id, shard_blob, needs_size_check ? get_shard_size(bucket.get_transaction().get_properties()) : 0};
+  return BlobReply{.blob = id,
+                   .shard_blob = shard_blob,
+                   .shard_size = needs_size_check ? get_shard_size(bucket.get_transaction().get_properties()) : 0,
+                   .counts_snapshots = true};
 }
 
 Handled<WriteChunk::Reply> handle_command(Bucket& bucket, WriteChunk& command) {

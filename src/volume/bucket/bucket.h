@@ -336,6 +336,8 @@ SettingsEpoch get_named_settings_epoch(Bucket& bucket);
 SettingsEpoch raise_settings_epoch(Bucket& bucket);
 // For a root. Writes nothing if it has these already.
 void replace_named_settings(Bucket& bucket, std::vector<Setting> settings, bool suspends_grants);
+// For a root. Admits only the owner's keys until a PutSetting with resumes_grants.
+void suspend_grants(Bucket& bucket);
 bool is_closing(Bucket& bucket);
 Handled<SettingsEpoch> handle_command(Bucket& bucket, PutSetting& command);
 Handled<SettingsEpoch> handle_command(Bucket& bucket, SetVersioning& command);

@@ -418,6 +418,7 @@ struct BlobReply {
   std::optional<ShardBlob> shard_blob;
   std::uint64_t shard_size = 0;   // For OpenShardBlob.
   bool needs_assignment = false;  // Nothing was staged. The caller runs AssignShard, and sets may_overfill.
+  bool counts_snapshots = false;  // For OpenShardBlob. A root of release 0.5 ignores the reports of their bytes.
 };
 
 // Reserves `size` bytes of quota for an object, or for a part of `upload`. `condition` is checked early for `key`.
@@ -726,7 +727,9 @@ struct OpenShardBlob {
   using Reply = NoReply;
   ShardBlobId id;
   std::uint64_t size = 0;
-  std::uint64_t shard_size = 0;  // Unless 0, a shard that holds this much, with snapshots, answers `shards_full`.
+  std::uint64_t shard_size = 0;  // Unless 0, a shard that holds this much answers `shards_full`.
+  // That includes what only snapshots hold. A gateway of release 0.5 cannot report those bytes to the root.
+  bool counts_snapshots = false;
 };
 
 // Writes the request's data to a blob that is open.

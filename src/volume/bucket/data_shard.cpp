@@ -15,7 +15,8 @@ Handled<NoReply> handle_command(Bucket& bucket, OpenShardBlob& command) {
   if (bucket.load<ShardBlobRecord>(key)) return {};
   if (command.id <= bucket.get_state().highest_freed_id) return std::unexpected(Outcome::blob_expired);
   Transaction& transaction = bucket.get_transaction();
-  if (command.shard_size != 0 && get_held_bytes(bucket) + transaction.get_snapshot_bytes() >= command.shard_size)
+  const std::uint64_t snapshot_bytes = command.counts_snapshots ? transaction.get_snapshot_bytes() : 0;
+  if (command.shard_size != 0 && get_held_bytes(bucket) + snapshot_bytes >= command.shard_size)
     return std::unexpected(Outcome::shards_full);
   if (transaction.get_free_bytes() < command.size) {
     return bucket.fail(make_error(ErrorCode::no_space, "a copy of shard '{}' has {} bytes free, but the blob has {}",

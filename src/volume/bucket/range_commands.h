@@ -240,6 +240,7 @@ struct RecordProgress {
   std::uint32_t requested_range_shard_count = 0;
   HistoryPosition published_settings_epoch;
   std::optional<Recall> recall;
+  bool suspends_grants = false;  // To a root: a range shard has lost writes, such as an object's ACL or tags.
 };
 
 }  // namespace fhv::bucket

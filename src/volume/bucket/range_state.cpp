@@ -202,6 +202,7 @@ Handled<RangeStatus> handle_command(Bucket& bucket, RecordProgress& command) {
   if (command.ends_split) bucket.edit_range().is_splitting = false;
   if (command.requested_range_shard_count > range.requested_range_shard_count)
     bucket.edit_range().requested_range_shard_count = command.requested_range_shard_count;
+  if (command.suspends_grants) suspend_grants(bucket);
   SplitState& split = bucket.get_split_state();
   split.published_settings_epoch = std::max(split.published_settings_epoch, command.published_settings_epoch);
   if (command.recall && command.recall->epoch == range.version.epoch) {

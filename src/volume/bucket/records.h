@@ -143,7 +143,7 @@ struct FeatureState {
   // The lead of the volume's clock over the retention clock, and the former's time when it was found.
   std::uint64_t clock_lead_ms = 0;
   std::uint64_t clock_lead_time_ms = 0;
-  bool has_imported_suspension = false;  // An import has suspended the grants, as an accepted loss does.
+  bool has_imported_suspension = false;  // An import or a range shard's loss has suspended the grants.
   // The lead of the retention clock over the volume's at clock_lead_time_ms. Only one of the two leads is not 0.
   std::uint64_t clock_lag_ms = 0;
   std::uint64_t compliance_until_ms = 0;  // The latest end of a retention in compliance mode, since release 0.6.

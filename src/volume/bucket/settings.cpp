@@ -116,6 +116,13 @@ void replace_named_settings(Bucket& bucket, std::vector<Setting> settings, bool 
   set_grant_suspension(bucket, suspends_grants);
 }
 
+// A bucket that never had a setting has no grant: an object's ACL needs one too.
+void suspend_grants(Bucket& bucket) {
+  if (get_named_settings_epoch(bucket) == SettingsEpoch() || are_grants_suspended(bucket)) return;
+  raise_named_settings_epoch(bucket);
+  set_grant_suspension(bucket, true);
+}
+
 // An attempt that a snapshot shows concerns only the current content.
 bool is_closing(Bucket& bucket) {
   const std::optional<SplitState>& split = bucket.get_state().split;

@@ -104,7 +104,8 @@ Handled<std::optional<ShardBlob>> choose_shard(Bucket& bucket, const AssignShard
 Handled<BlobReply> handle_command(Bucket& bucket, AssignShard& command) {
   FHV_TRY_VALUE(return, shard_blob, choose_shard(bucket, command));
   return BlobReply{.shard_blob = shard_blob,
-                   .shard_size = command.may_overfill ? 0 : get_shard_size(bucket.get_transaction().get_properties())};
+                   .shard_size = command.may_overfill ? 0 : get_shard_size(bucket.get_transaction().get_properties()),
+                   .counts_snapshots = true};
 }
 
 Handled<ReportShardUsage::Reply> handle_command(Bucket& bucket, ReportShardUsage& command) {

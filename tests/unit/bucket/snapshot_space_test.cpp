@@ -3,6 +3,7 @@
 #include <numeric>
 
 #include "client/snapshot_client.h"
+#include "fleet/snapshots.h"
 #include "gateway_fixture.h"
 
 namespace fhv::s3 {
@@ -15,9 +16,9 @@ constexpr int kRoundCount = 4;
 // The parameter is true for a bucket with a range shard, whose root does not count the blobs itself.
 class SnapshotSpace : public SimulatedFleet, public testing::WithParamInterface<bool> {
  protected:
-  SnapshotSpace() {
+  explicit SnapshotSpace(std::uint64_t shard_size = kShardSize) {
     start_cluster(5, 5, 0);
-    const VolumeSpec spec{{.name = "data", .kind = VolumeKind::bucket, .shard_size = kShardSize}};
+    const VolumeSpec spec{{.name = "data", .kind = VolumeKind::bucket, .shard_size = shard_size}};
     EXPECT_TRUE(caller->run_task(create_volume(get_transport(), spec, "test")));
     process.emplace(*cluster, "client");
     root = process->caller->run_task(process->client->open_volume("data")).value();
@@ -94,7 +95,47 @@ TEST_P(SnapshotSpace, SmallObjectsOverfillNoShardAndReuseTheSpaceOfDeletedSnapsh
   check_space(bucket::kMaxRootOnlySize);
 }
 
+class OneObjectPerShard : public SnapshotSpace {
+ protected:
+  OneObjectPerShard() : SnapshotSpace(kObjectSize) {}
+};
+
+TEST_P(OneObjectPerShard, PutsSucceedAfterARestoreToBeforeManyFullShards) {
+  constexpr int kObjectCount = 130;  // The root draws from its first 96 shards with room.
+  const auto put_objects = [&](int count) {
+    for (int index = 0; index < count; ++index) {
+      const S3Status put =
+          process->caller->run_task(put_object(*process->gateway, access_key, std::to_string(index), 'a'));
+      ASSERT_TRUE(put) << put.error().message;
+    }
+  };
+  put_objects(4);
+  change_snapshot<snapshot::Create>(0);
+  put_objects(kObjectCount);
+  change_snapshot<snapshot::Create>(1);
+  ASSERT_TRUE(caller->run_task(snapshot::restore_snapshot(get_transport(), {"data", "s0"})));
+  put_objects(12);
+}
+
+TEST_P(SnapshotSpace, DataShardCountsItsSnapshotsOnlyForAGatewayThatReportsThem) {
+  overwrite_objects(kObjectSize, 'a');
+  change_snapshot<snapshot::Create>(0);
+  const std::uint32_t index = list_shard_indexes(root->get_configuration().properties, ShardType::data).front();
+  VolumeClient& shard = *process->caller->run_task(bucket::open_bucket_shard(*root, index)).value();
+  const auto execute = [&](auto operation) {
+    return process->caller->run_task(bucket::execute_operation(shard, operation)).value();
+  };
+  overwrite_objects(kObjectSize, 'b');
+  const bucket::BucketInfo info = execute(bucket::GetBucket{}).reply;
+  ASSERT_GT(info.snapshot_bytes, 0U);
+  bucket::OpenShardBlob command{{UINT32_MAX, 1}, 1, info.used_bytes + 1, /*counts_snapshots=*/true};
+  EXPECT_EQ(execute(command).outcome, bucket::Outcome::shards_full);
+  command.counts_snapshots = false;
+  EXPECT_EQ(execute(command).outcome, bucket::Outcome::ok);
+}
+
 INSTANTIATE_TEST_SUITE_P(Buckets, SnapshotSpace, testing::Bool());
+INSTANTIATE_TEST_SUITE_P(Buckets, OneObjectPerShard, testing::Bool());
 
 }  // namespace
 }  // namespace fhv::s3
