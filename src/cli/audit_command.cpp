@@ -1,13 +1,13 @@
 // The audit log of the commands, and the command that reads it.
 
 #include <fmt/chrono.h>
-#include <fmt/ranges.h>
 
 #include <nlohmann/json.hpp>
 #include <set>
 
 #include "base/log.h"
 #include "base/try.h"
+#include "base/visible_text.h"
 #include "cli/fleet_output.h"
 #include "orchestrator/audit_json.h"
 
@@ -34,6 +34,13 @@ std::string describe_actor(const AuditEvent& event) {
                      event.user);
 }
 
+// A tenant chooses the bytes of its request.
+std::string describe_request(const AuditEvent& event) {
+  std::string text = event.action;
+  for (const std::string& argument : event.arguments) text += ' ' + argument;
+  return validate_visible_text("request", text) ? text : fmt::format("{:?}", text);
+}
+
 Task<Status> run_audit(const Arguments& arguments, Transport& transport) {
   const auto get_time_before = [&](const std::string& option) {
     const std::uint64_t now_ms = get_unix_milliseconds();
@@ -57,8 +64,7 @@ Task<Status> run_audit(const Arguments& arguments, Transport& transport) {
   rows.reserve(page.events.size());
   for (const AuditEvent& event : page.events) {
     rows.push_back({fmt::format("{:%FT%T}Z", fmt::gmtime(static_cast<std::time_t>(event.unix_ms / 1000))),
-                    describe_actor(event), std::string(get_outcome_name(event)),
-                    fmt::format("{} {}", event.action, fmt::join(event.arguments, " "))});
+                    describe_actor(event), std::string(get_outcome_name(event)), describe_request(event)});
   }
   print_table({"TIME", "WHO", "OUTCOME", "REQUEST"}, rows);
   if (page.is_truncated) print_line("Earlier events are omitted: see --limit");

@@ -12,6 +12,9 @@ namespace {
 
 using s3::AccessKey;
 
+// The header of a bucket's backup stream lists its keys, also the revoked ones, in at most 4 MiB.
+constexpr std::ptrdiff_t kMaxTenantKeyCount = 1000;
+
 struct KeyScope {
   AccessKey key;    // Without an id.
   VolumeId bucket;  // 0 for a tenant.
@@ -31,6 +34,20 @@ Task<Result<KeyScope>> find_key_scope(Client& client, const ApiRequest& request)
                          get_kind_name(kind));
   }
   co_return KeyScope{{.name = std::string(get_original_name(name))}, volume->get_configuration().volume};
+}
+
+// A repetition of the request that has stored scope.key passes.
+Task<Status> check_key_count(Client& client, const KeyScope& scope) {
+  FHV_TRY_VALUE(co_return, entries, co_await s3::list_stored_keys(client, scope.key.name, scope.bucket));
+  const auto is_bucket_key = [](const bucket::KeyEntry& entry) {
+    const std::optional<AccessKey> key = s3::parse_access_key(entry.access_key);
+    return key && key->scope == AccessKey::Scope::bucket;
+  };
+  if (std::ranges::count_if(entries, is_bucket_key) < kMaxTenantKeyCount ||
+      std::ranges::count(entries, scope.key.id, &bucket::KeyEntry::id) > 0)
+    co_return Status();
+  co_return make_error(ErrorCode::no_space, "bucket '{}' has had {} access keys, so only an operator can create more",
+                       scope.key.name, kMaxTenantKeyCount);
 }
 
 }  // namespace
@@ -53,6 +70,7 @@ ApiHandler::Response ApiHandler::post_key(ApiRequest& request) {
   scope.key.is_read_only = is_read_only;
   // A repetition stores the same key. A later bucket with the name gets another one.
   scope.key.id = {request.compute_repetition_hash(std::to_string(scope.bucket.value))};
+  if (scope.bucket && !request.caller.tenant.empty()) FHV_TRY(co_return, co_await check_key_count(*client, scope));
   FHV_TRY_VALUE(co_return, key, co_await s3::create_access_key(transport_, *client, scope.key));
   if (scope.key.id) {
     const auto entries = co_await s3::list_access_keys(transport_, *client, scope.key);

@@ -1,11 +1,12 @@
-"""The cost of refusing a request of the HTTP API is bounded, whatever its body or query."""
+"""What a request of the HTTP API costs, stores and prints is bounded, whatever its body or query."""
 
 import http.client
 import json
+import subprocess
 
 import pytest
 
-from harness.api import DescribedApi
+from harness.api import VOLUME, DescribedApi
 
 BODIES = {
     "nested_arrays": ('{"a":' + "[" * 65_520 + "]" * 65_520 + ',"b":1}', "more than 8 levels"),
@@ -46,3 +47,18 @@ def test_creation_has_the_same_limits(api):
 def test_query_has_few_parameters(api):
     query = "&".join(f"{index}=" for index in range(5000))
     assert "more than 64 parameters" in read_refusal(api, "GET", "/volumes?" + query)
+
+
+def test_audit_table_escapes_a_body_that_is_not_text(api):
+    read_refusal(api, "PUT", "/volumes/tree/export", b"\x9b2J\xff")
+    assert rb"\x9b2J\xff" in api.cluster.run("audit", "tree", text=False, stderr=subprocess.DEVNULL).stdout
+
+
+def test_token_creates_a_bounded_number_of_bucket_keys(api):
+    api.call("post", "/volumes", {"name": "bucket", "kind": "bucket"}, expected_status=201)
+    first = api.call("post", VOLUME + "/keys", expected_status=201, idempotency_key="first", name="bucket")
+    for _ in range(999):
+        response, _ = api.send_request("post", "/volumes/bucket/keys", headers={"Authorization": f"Bearer {api.token}"})
+        assert response.status == 201
+    assert api.call("post", VOLUME + "/keys", expected_status=409, name="bucket")["error"] == "no_space"
+    assert api.call("post", VOLUME + "/keys", expected_status=201, idempotency_key="first", name="bucket") == first
