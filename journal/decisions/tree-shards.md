@@ -58,7 +58,8 @@ Those shards also hold what the source wrote after the snapshot, and a clone can
 |---|---|
 | The creator waits for the sweep | Not enough: the clone's tenant can open it once it is activated |
 | Pull only the referenced ranges | No, on paper. Each pull would need the root's references, which only the clone's nodes have |
-| A shard stores its own id with its first blob, and refuses reads while it has another's. The sweep replaces it | Built, with the creator's wait. The first sweep of a clone starts at once, and a read costs one more cached key |
+| A shard stores its own id with its first blob, and refuses reads while it has another's. The sweep replaces it | Built, with the creator's wait. The first sweep of a clone starts at once, and a read costs one more cached key. It [broke the upgrade](../bugs/upgrades/tree_clone_unreadable_during_upgrade.md) from 0.5 |
+| The same, but the clone's creator has the id stored, once all nodes are upgraded | Chosen |
 
 ## Clients of 0.4
 

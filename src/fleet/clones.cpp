@@ -6,7 +6,9 @@
 
 #include "client/data_shard_client.h"
 #include "client/snapshot_client.h"
+#include "fleet/feature_level.h"
 #include "fleet/initial_content.h"
+#include "fleet/scan.h"
 #include "io/task_pool.h"
 #include "ownership/shards.h"
 #include "protocol/claim_messages.h"
@@ -25,6 +27,7 @@ constexpr std::size_t kSourcesPerPull = 2;
 struct SourceShard {
   std::shared_ptr<VolumeClient> volume;
   snapshot::CutDescription cut;
+  bool has_inherited_blobs = false;  // Of a data shard.
 
   std::vector<ClaimSource> list_copies() const {
     const Configuration& configuration = volume->get_configuration();
@@ -174,9 +177,24 @@ class SnapshotContent final : public InitialContent {
   Task<Status> fill_tree(std::vector<Task<Status>> fills) {
     FHV_TRY(co_return, co_await std::move(fills.front()));
     fills.erase(fills.begin());
+    marks_blob_holders_ = co_await record_upgrade();
     FHV_TRY(co_return, co_await await_first_failure(std::move(fills), kMaxConcurrentShardCount));
     // After a forced deletion of the snapshot, the data shards can have freed its bytes.
     co_return co_await describe_shard(0);
+  }
+
+  // Yields true if no node of 0.5 can own a shard of a clone.
+  Task<bool> record_upgrade() {
+    if (co_await has_recorded_upgrade()) co_return true;
+    const NodeTable nodes = co_await query_nodes(transport_, transport_.list_nodes());
+    co_await record_node_level(transport_, nodes);
+    co_return get_common_node_level(nodes) >= FeatureLevel::release_0_6 || co_await has_recorded_upgrade();
+  }
+
+  Task<bool> has_recorded_upgrade() {
+    const std::string owner_name = shards_.front().volume->get_configuration().owner.name;
+    const Result<NodeStatus> owner = co_await transport_.call(owner_name, GetNodeRequest{});
+    co_return owner && owner->intent.common_node_level >= FeatureLevel::release_0_6;
   }
 
   bool is_data_shard(std::uint32_t index) const { return index != 0 && file::has_data_shards(properties_); }
@@ -193,6 +211,7 @@ class SnapshotContent final : public InitialContent {
     if (is_data_shard(index)) {
       FHV_TRY_VALUE(co_return, status, co_await snapshot::execute_command(*shard.volume, file::DescribeDataShard{}));
       shard.cut = {status.sequence, status.allocated_bytes};
+      shard.has_inherited_blobs = status.has_inherited_blobs;
       co_return Status();
     }
     FHV_TRY_VALUE(co_return, cut, co_await execute_command(*shard.volume, snapshot::DescribeCut{snapshot_.cut}));
@@ -205,6 +224,12 @@ class SnapshotContent final : public InitialContent {
     if (is_data_shard(index)) {
       FHV_TRY(co_return, co_await describe_shard(index));
       if (shards_[index].cut.sequence == 0) co_return Status();
+      if (marks_blob_holders_ && !shards_[index].has_inherited_blobs) {
+        // The copies then count as inherited, as those of a shard with inherited blobs already do.
+        file::FreeBlobRanges adoption{.adopts_inherited_blobs = true};
+        FHV_TRY(co_return, co_await snapshot::execute_command(*shards_[index].volume, std::move(adoption)));
+        FHV_TRY(co_return, co_await describe_shard(index));
+      }
     }
     Distribution distribution(shards_[index].list_copies(), file::has_data_shards(properties_));
     TaskScope fills;
@@ -271,6 +296,7 @@ class SnapshotContent final : public InitialContent {
   snapshot::SnapshotInfo snapshot_;
   VolumeProperties properties_;
   std::vector<SourceShard> shards_;  // Those that hold a part of the snapshot's range.
+  bool marks_blob_holders_ = false;
   std::uint64_t copied_bytes_ = 0;
   std::uint64_t total_bytes_ = 0;
 };

@@ -12,16 +12,13 @@ static_assert(kMaxShardCount * kShardOffsetLimit <= kRemoteAddressLimit);
 
 constexpr std::uint64_t kBlobObject = 0;
 constexpr std::size_t kMaxListedRangeCount = 8192;
-// Its value is the encoded id of the shard whose tree may read the blobs. It is copied with them.
+// Its value is the encoded id of the shard whose tree may read the blobs. It is copied with them. Nodes of 0.5
+// ignore it, so a clone's creator has it stored only once the fleet's common level is FeatureLevel::release_0_6.
 constexpr std::string_view kHolderKey = "h";
 
 bool has_inherited_blobs(Transaction& transaction) {
   const std::optional<Bytes> holder = transaction.get_value(kHolderKey);
   return holder && decode<VolumeId>(*holder) != transaction.get_volume_id();
-}
-
-void adopt_blobs(Transaction& transaction) {
-  transaction.put_value(std::string(kHolderKey), encode(transaction.get_volume_id()));
 }
 
 std::uint64_t get_next_offset(const Transaction& transaction) { return transaction.get_sequence() * kMaxBlobSize; }
@@ -63,7 +60,6 @@ Result<std::uint64_t> run_command(Transaction& transaction, const AppendBlob& co
     return make_error(ErrorCode::no_space, "data shard '{}' has no unused address at sequence {}",
                       get_display_name(transaction.get_properties()), transaction.get_sequence());
   }
-  if (!transaction.get_value(kHolderKey)) adopt_blobs(transaction);
   transaction.write_extent(kBlobObject, get_next_offset(transaction), data);
   return get_next_offset(transaction);
 }
@@ -99,7 +95,8 @@ Result<std::uint64_t> run_command(Transaction& transaction, const FreeBlobRanges
     transaction.punch_extent({kBlobObject, offset, length});
     byte_count += length;
   }
-  if (command.adopts_inherited_blobs) adopt_blobs(transaction);
+  if (command.adopts_inherited_blobs)
+    transaction.put_value(std::string(kHolderKey), encode(transaction.get_volume_id()));
   return byte_count;
 }
 

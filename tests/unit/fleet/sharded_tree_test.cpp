@@ -192,7 +192,9 @@ TEST_F(ShardedTree, CloneNeverServesBytesThatItsSourceGotAfterTheSnapshot) {
   write_blocks(20, 20);
   cluster->simulator.run_for(10s);
   bool is_sweep_blocked = true;
-  filter.is_rejected = [&](const ReceivedCall& call) { return is_sweep_blocked && has_command<FreeBlobRanges>(call); };
+  filter.is_rejected = [&](const ReceivedCall& call) {
+    return is_sweep_blocked && call.client_name != "operator" && has_command<FreeBlobRanges>(call);
+  };
   const std::vector<CloneSpec> specs(1, CloneSpec{{{.name = "clone"}}});
   ASSERT_TRUE(caller->run_task(create_clones(get_transport(), {"tree", "s"}, specs, "test")).front());
   const ProcessContext context(caller->get_process());
@@ -217,6 +219,28 @@ TEST_F(ShardedTree, CloneNeverServesBytesThatItsSourceGotAfterTheSnapshot) {
   EXPECT_EQ(find_latest_write(), 20);
   const auto read = caller->run_task(FileClient(clone).execute({}, Read{inode, 0, kMaxTransferSize}));
   EXPECT_TRUE(read.value().data.view() == snapshot_content);
+}
+
+// An owner of 0.5 adopts no inherited blobs in its sweeps, and reports none.
+TEST_F(ShardedTree, CloneIsReadableWithoutASweepWhileANodeHasThePreviousLevel) {
+  create_tree();
+  filter.rewrite_reply = [](const ReceivedCall& call, const Bytes& reply) {
+    if (call.method != std::to_underlying(GetNodeRequest::kMethod) || call.server_name != "n5") return reply;
+    NodeStatus status = decode<NodeStatus>(reply).value();
+    status.feature_level = FeatureLevel::release_0_5;
+    return encode(status);
+  };
+  write_blocks(0, 20);
+  ASSERT_TRUE(caller->run_task(snapshot::execute_command(*root, snapshot::Create{"s", {1}})));
+  cluster->simulator.run_for(10s);
+  filter.is_rejected = [](const ReceivedCall& call) {
+    return call.client_name != "operator" && has_command<FreeBlobRanges>(call);
+  };
+  const std::vector<CloneSpec> specs(1, CloneSpec{{{.name = "clone"}}});
+  ASSERT_TRUE(caller->run_task(create_clones(get_transport(), {"tree", "s"}, specs, "test")).front());
+  const FileClient clone(caller->run_task(client->open_volume("clone")).value());
+  const auto read = caller->run_task(clone.execute({}, Read{inode, 0, kMaxTransferSize}));
+  EXPECT_TRUE(read && read->data.view() == expected);
 }
 
 }  // namespace
