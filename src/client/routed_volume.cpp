@@ -2,10 +2,10 @@
 
 #include "base/metrics.h"
 #include "client/proof_batch.h"
+#include "io/scoped_amount.h"
 #include "io/timeouts.h"
 #include "rpc/handshake_refusal.h"
 #include "volume/file/commands.h"
-#include "volume/request_class.h"
 
 namespace fhv {
 namespace {
@@ -32,8 +32,9 @@ void count_failure(ErrorCode code) {
 // raises the epoch, so that the attempt cannot take effect after a later request.
 class RoutedVolume::MutationGuard {
  public:
-  MutationGuard(RoutedVolume& volume, IoRequest& request) : volume_(volume) {
+  MutationGuard(RoutedVolume& volume, IoRequest& request, SlotShare& share) : volume_(volume) {
     if (request.request_id) return;
+    used_share_.emplace(share.used_count, 1, share.slot_freed);
     if (volume.free_slots_.empty()) volume.free_slots_.push_back(volume.slot_count_++);
     slot_ = volume.free_slots_.back();
     volume.free_slots_.pop_back();
@@ -43,15 +44,14 @@ class RoutedVolume::MutationGuard {
   MutationGuard& operator=(const MutationGuard&) = delete;
   ~MutationGuard() {
     if (!is_settled_) ++volume_.epoch_;
-    if (!slot_) return;
-    volume_.free_slots_.push_back(*slot_);
-    volume_.slot_freed_.notify_all();
+    if (slot_) volume_.free_slots_.push_back(*slot_);
   }
   void mark_settled() { is_settled_ = true; }
 
  private:
   RoutedVolume& volume_;
   std::optional<std::uint32_t> slot_;
+  std::optional<ScopedAmount> used_share_;
   bool is_settled_ = false;
 };
 
@@ -69,11 +69,13 @@ Task<Result<IoReply>> RoutedVolume::execute(IoCall call) {
                     .data = std::move(call.data),
                     .snapshot_command = std::move(call.snapshot_command),
                     .is_background = options_.is_background};
+  const RequestClass request_class = classify_request(get_configuration().properties.kind, request);
   std::optional<MutationGuard> guard;
   if (call.is_mutation) {
     request.request_id = call.request_id;
-    while (!call.request_id && free_slots_.empty() && slot_count_ == kMaxSlotCount) co_await slot_freed_.wait();
-    guard.emplace(*this, request);
+    SlotShare& share = get_slot_share(request_class);
+    while (!call.request_id && share.used_count == share.max_count) co_await share.slot_freed.wait();
+    guard.emplace(*this, request, share);
   }
 
   // It outlasts a handoff, during which other mutations would use up the probes for a generation that has ended.
@@ -86,9 +88,10 @@ Task<Result<IoReply>> RoutedVolume::execute(IoCall call) {
   for (int failure_count = 1; !get_configuration().is_deleted; ++failure_count) {
     const std::uint64_t report_count = tracker_.get_report_count();
     const Instant send_time = get_time();
-    Result<IoReply> reply = co_await (call.is_mutation && call.connection != nullptr
-                                          ? send_for_connection(request, *call.connection, probe_lock, reroute_delay)
-                                          : send_attempt(request, reroute_delay));
+    Result<IoReply> reply =
+        co_await (call.is_mutation && call.connection != nullptr
+                      ? send_for_connection(request, request_class, *call.connection, probe_lock, reroute_delay)
+                      : send_attempt(request, request_class, reroute_delay));
     if (reply) {
       if (guard) guard->mark_settled();
       is_access_denied_ = false;
@@ -136,6 +139,11 @@ Task<Result<IoReply>> RoutedVolume::execute(IoCall call) {
   co_return std::unexpected(std::move(error));
 }
 
+RoutedVolume::SlotShare& RoutedVolume::get_slot_share(RequestClass request_class) {
+  if (request_class == RequestClass::data) return data_slots_;
+  return request_class == RequestClass::control ? control_slots_ : renewal_slots_;
+}
+
 std::shared_ptr<void> RoutedVolume::hold_snapshot_open(std::uint64_t cut, HoldMode mode) {
   std::erase_if(snapshot_leases_, [](const auto& entry) { return entry.second.is_idle(); });
   // A reader's record can outlive its process, and a backup would then keep that snapshot for ever.
@@ -175,7 +183,8 @@ void RoutedVolume::record_base(CallerConnection& connection) {
 }
 
 // Sends the mutation with a base that was known before `connection` was seen open, until the owner finds no conflict.
-Task<Result<IoReply>> RoutedVolume::send_for_connection(IoRequest& request, CallerConnection& connection,
+Task<Result<IoReply>> RoutedVolume::send_for_connection(IoRequest& request, RequestClass request_class,
+                                                        CallerConnection& connection,
                                                         LivenessProof::ProbeLock& probe_lock, Duration reroute_delay) {
   static Metric& conflict_count = get_metric(MetricType::counter, "fhv_client_conflicts_total",
                                              "Mutations refused because another connection had just written there.");
@@ -209,7 +218,7 @@ Task<Result<IoReply>> RoutedVolume::send_for_connection(IoRequest& request, Call
     base.known_number = valid.known_number;
     if (refused_at.generation != get_configuration().generation) base.first_sequence = 0;
 
-    Result<IoReply> reply = co_await send_attempt(request, reroute_delay);
+    Result<IoReply> reply = co_await send_attempt(request, request_class, reroute_delay);
     if (reply && reply->next_base != 0)
       valid.position = std::max(valid.position, {request.target.generation, reply->next_base});
     if (reply || reply.error().code != ErrorCode::conflict) co_return reply;
@@ -221,10 +230,10 @@ Task<Result<IoReply>> RoutedVolume::send_for_connection(IoRequest& request, Call
   }
 }
 
-Task<Result<IoReply>> RoutedVolume::send_attempt(IoRequest& request, Duration reroute_delay) {
+Task<Result<IoReply>> RoutedVolume::send_attempt(IoRequest& request, RequestClass request_class,
+                                                 Duration reroute_delay) {
   const Configuration& configuration = get_configuration();
   const VolumeProperties& properties = configuration.properties;
-  const RequestClass request_class = classify_request(properties.kind, request);
   std::optional<LimitedTraffic::Request> limited_request;
   if (request_class == RequestClass::data && (properties.iops_limit != 0 || properties.bandwidth_limit != 0)) {
     limited_request.emplace(context_.limited_traffic, tracker_.get_route_name(), configuration.volume,

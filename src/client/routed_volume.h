@@ -4,6 +4,7 @@
 #include "client/client.h"
 #include "client/open_lease.h"
 #include "client/owner_tracker.h"
+#include "volume/request_class.h"
 
 namespace fhv {
 
@@ -33,13 +34,21 @@ class RoutedVolume final : public VolumeClient {
     Instant reroute_time;  // From then on, another route to the same owner supersedes it.
     bool is_late = false;  // Unanswered for kLateRequestTimeout.
   };
+  // The slots that one RequestClass may hold at a time.
+  struct SlotShare {
+    const std::size_t max_count;
+    std::size_t used_count = 0;
+    Signal slot_freed;
+  };
   class MutationGuard;
   enum class Reaction : std::uint8_t { fail, resend, wait_for_attachment, wait_for_failover, back_off };
 
   Task<Status> locate_shard(VolumeId shard);
-  Task<Result<IoReply>> send_for_connection(IoRequest& request, CallerConnection& connection,
-                                            LivenessProof::ProbeLock& probe_lock, Duration reroute_delay);
-  Task<Result<IoReply>> send_attempt(IoRequest& request, Duration reroute_delay);
+  SlotShare& get_slot_share(RequestClass request_class);
+  Task<Result<IoReply>> send_for_connection(IoRequest& request, RequestClass request_class,
+                                            CallerConnection& connection, LivenessProof::ProbeLock& probe_lock,
+                                            Duration reroute_delay);
+  Task<Result<IoReply>> send_attempt(IoRequest& request, RequestClass request_class, Duration reroute_delay);
   Reaction classify_failure(const IoRequest& request, const Error& error);
   Task<bool> wait_before_resend(Reaction reaction, std::uint64_t report_count, Instant retry_start_time,
                                 int failure_count, Duration retry_timeout);
@@ -59,7 +68,10 @@ class RoutedVolume final : public VolumeClient {
   // The volume stores one result per slot, so the most recently freed slot is reused first.
   std::vector<std::uint32_t> free_slots_;
   std::uint32_t slot_count_ = 0;
-  Signal slot_freed_;
+  // Data can wait for a limit or for another client, which must delay neither a fence nor a renewal.
+  SlotShare control_slots_{kReservedSlotCount};
+  SlotShare renewal_slots_{kReservedSlotCount};
+  SlotShare data_slots_{kMaxDataMutationCount};
   boost::intrusive::list<Attempt, boost::intrusive::constant_time_size<false>> attempts_;
   SharedPositions own_positions_;  // Used without ClientOptions::shared_positions.
   SharedPositions::Entry& shared_entry_;

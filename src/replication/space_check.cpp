@@ -11,6 +11,8 @@ namespace {
 // What the keys of a request may take beyond the limits, and how much more for each deletion or punch.
 constexpr std::uint64_t kKeyAllowance = 512;
 constexpr std::uint64_t kRemovalAllowance = 2 * kKiB;
+// The uncharged values of a mutation that uses the reserve: half of the least overdraft while that is not exhausted.
+constexpr std::uint64_t kMaxUnchargedReserveBytes = 256 * kKiB;
 // An extent with more holes than this counts as unallocated beyond them.
 constexpr std::size_t kMaxListedExtents = 8192;
 
@@ -19,12 +21,15 @@ struct Demand {
   std::uint64_t replaced_extent_bytes = 0;
   std::uint64_t value_bytes = 0;
   std::uint64_t added_key_bytes = 0;
+  std::uint64_t uncharged_bytes = 0;  // Of values, and in neither of the above.
   std::uint64_t key_allowance = kKeyAllowance;
 
   std::uint64_t get_added_bytes() const {
     return extent_bytes - replaced_extent_bytes + (added_key_bytes > key_allowance ? added_key_bytes : 0);
   }
-  bool may_use_reserve() const { return extent_bytes == 0 && value_bytes <= key_allowance; }
+  bool may_use_reserve() const {
+    return extent_bytes == 0 && value_bytes <= key_allowance && uncharged_bytes <= kMaxUnchargedReserveBytes;
+  }
 };
 
 // Returns 0 if there is none. It may also be an uncommitted deletion of one.
@@ -47,6 +52,25 @@ Result<std::uint64_t> measure_freed_bytes(Store& store, VolumeId volume, const O
   return std::min<std::uint64_t>(byte_count, get_payload_size(operation));
 }
 
+// Adds a put that has a reduced charge. Returns false, and adds nothing, for other operations.
+// A snapshot keeps at most one version of each such record, so it is disregarded.
+Result<bool> add_reduced_charge(Store& store, const Configuration& configuration, const Operation& operation,
+                                Demand& demand) {
+  if (operation.type != Operation::Type::put_key) return false;
+  const RecordCharge charge = get_kind_traits(configuration.properties.kind).get_record_charge(operation.key);
+  if (charge == RecordCharge::full) return false;
+  std::uint64_t uncharged_bytes = operation.data.size();
+  if (charge != RecordCharge::none) {
+    FHV_TRY_VALUE(return, old_value, store.get_value(configuration.volume, operation.key));
+    if (!old_value) return false;
+    if (charge == RecordCharge::growth) uncharged_bytes = std::min<std::uint64_t>(uncharged_bytes, old_value->size());
+  }
+  demand.uncharged_bytes += uncharged_bytes;
+  demand.value_bytes += operation.data.size() - uncharged_bytes;
+  demand.added_key_bytes += operation.data.size() - uncharged_bytes;
+  return true;
+}
+
 // Uncommitted mutations are not considered, so what one of them allocates counts twice.
 Result<Demand> measure_demand(Store& store, const Configuration& configuration,
                               const std::vector<Operation>& operations) {
@@ -60,6 +84,8 @@ Result<Demand> measure_demand(Store& store, const Configuration& configuration,
       demand.key_allowance += kRemovalAllowance;  // Deleting a snapshot is how a full volume gets space.
       continue;
     }
+    FHV_TRY_VALUE(return, is_reduced, add_reduced_charge(store, configuration, operation, demand));
+    if (is_reduced) continue;
     if (snapshot != 0 && operation.type == Operation::Type::write_extent) {
       FHV_TRY_VALUE(return, freed_bytes, measure_freed_bytes(store, volume, operation, snapshot));
       demand.extent_bytes += size;

@@ -16,6 +16,7 @@ Result<std::uint64_t> measure_allocation(Store& store, const Configuration& conf
 // - What they add to the live content must fit into the free bytes. Keys may add a little more, so that a deletion, a
 //   rename or a session works on a full node; the volume kinds refuse the small requests that add content.
 // - What they overwrite must fit into the write limit. Only small changes of keys may use the reserve instead.
+// - Each put counts as its RecordCharge says.
 Status check_space(Store& store, const Configuration& configuration, const std::vector<Operation>& operations,
                    const StoreUsage& usage);
 

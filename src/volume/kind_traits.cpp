@@ -40,6 +40,7 @@ constexpr KindTraits kTreeTraits{
     // A client that may not write must not use the tree's space for stored results either.
     .is_result_stored = [](const Bytes& result) { return !file::is_export_refusal(result); },
     .classify_space = classify_tree_space,
+    .get_record_charge = file::get_record_charge,
     .has_remote_extents = file::has_data_shards,
     .has_deadlines = true,
     .charges_stored_results = true,

@@ -13,6 +13,10 @@ enum class RequestClass : std::uint8_t {
   poll,     // Like `renewal`, but the owner delays its reply for up to file::kNoticePollDurationMs.
 };
 
+// Of a client's kMaxSlotCount slots, `control` and `renewal` mutations have this many each, and `data` has the rest.
+inline constexpr std::size_t kReservedSlotCount = 256;
+inline constexpr std::size_t kMaxDataMutationCount = kMaxSlotCount - 2 * kReservedSlotCount;
+
 // A malformed command is `data`.
 RequestClass classify_request(VolumeKind kind, const IoRequest& request);
 

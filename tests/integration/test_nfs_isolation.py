@@ -1,5 +1,6 @@
 """One NFS client, or one tree, takes neither another's rights nor its resources."""
 
+import contextlib
 import re
 import socket
 import subprocess
@@ -12,6 +13,7 @@ from harness import nfs_client as nfs
 from harness import wait_until
 from harness.files import create_tree, send_verb
 from harness.gateway import freeze_gateway
+from harness.mounts import get_cached_mode_and_size
 from harness.nfs_client import NfsClient
 
 ACCESS, PATHCONF = 4, 20
@@ -154,3 +156,38 @@ def test_local_client_without_an_identifiable_socket_needs_the_allow_address_opt
     wait_until(lambda: "--allow-address 127.0.0.3" in gateway.log_file.read_text(), "the refusal")
     assert "127.0.0.2" not in gateway.log_file.read_text()
     NfsClient(gateway, source_host="127.0.0.2").mount(tree)
+
+
+@pytest.mark.root
+def test_writes_that_await_a_frozen_reader_delay_no_other_tree(shared_cluster, gateway):
+    """The writes exceed the 128 MiB of running requests at which the owner stops reading the gateway's connection."""
+    tree, other_tree = (create_tree(shared_cluster, owner="n0", mirror="n1") for _ in range(2))
+    writers = [NfsClient(gateway) for _ in range(4)]
+    names = [f"log{index}" for index in range(len(writers))]
+    files = [writer.create_file(writer.mount(tree), name.encode()) for writer, name in zip(writers, names)]
+    observer = NfsClient(gateway)
+    other_root = observer.mount(other_tree)
+    mount = shared_cluster.start_mount(tree, "--session-timeout", "1h")
+    write_count = 35
+
+    def extend_file(writer, file, offset):
+        """Returns once the write has run."""
+        writer.send_call(nfs.WRITE, file, 0, offset, MIB, nfs.FILE_SYNC, bytes(MIB))
+        wait_until(lambda: int.from_bytes(observer.call(nfs.GETATTR, file)[1][20:28], "big") == offset + MIB,
+                   "the write to run", interval=0.005)
+
+    def has_reply(writer):
+        """Up to two bytes can precede a reply as probes."""
+        return writer.has_input(0) and len(writer.socket.recv(3, socket.MSG_PEEK)) == 3
+
+    with contextlib.ExitStack() as stack:
+        readers = [stack.enter_context((mount.path / name).open("rb", 0)) for name in names]
+        with freeze_gateway(mount):  # A subprocess would wait for the mount, to close its copies of the descriptors.
+            for index in range(write_count):
+                for writer, file in zip(writers, files):
+                    extend_file(writer, file, index * MIB)
+            assert observer.call(nfs.GETATTR, other_root)[0] == nfs.OK
+            assert not any(map(has_reply, writers))
+        for writer, reader in zip(writers, readers):
+            assert [writer.receive_result()[0] for _ in range(write_count)] == [nfs.OK] * write_count
+            assert get_cached_mode_and_size(reader.fileno())[1] == write_count * MIB

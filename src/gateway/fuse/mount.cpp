@@ -71,8 +71,7 @@ class KernelMount final : public FuseMount {
     if (const FileResult<void> started = co_await state_.session.start(); !started) {
       co_return describe_failure(get_volume_name(), started.error());
     }
-    Status mounted = check_owner_version();
-    if (mounted) mounted = mount_in_kernel();
+    const Status mounted = mount_in_kernel();
     if (!mounted) co_await state_.session.close();
     co_return mounted;
   }
@@ -99,14 +98,6 @@ class KernelMount final : public FuseMount {
 
  private:
   std::string get_volume_name() const { return state_.session.get_client().get_name(); }
-
-  Status check_owner_version() const {
-    if (!state_.session.has_outdated_owner()) return {};
-    return make_error(
-        ErrorCode::unsupported,
-        "node {}, which owns file tree '{}', has a version before 0.5; upgrade every node before the mounts",
-        state_.session.get_client().get_volume().get_configuration().owner.name, get_volume_name());
-  }
 
   Status mount_in_kernel() {
     fuse_lowlevel_ops operations{.init = configure_connection};

@@ -89,9 +89,13 @@ Task<> MountSession::renew() {
   is_renewing_ = false;
   renewal_ended_.notify_all();
   if (!reply && reply.error() == kSessionFenced) record_fence(caller.session);
+  const bool was_refused = std::exchange(is_renewal_refused_, !reply && reply.error() == ENOSPC);
+  if (is_renewal_refused_ && !was_refused) {
+    log_message(LogLevel::warning, "mount session {} is not renewed: a node of file tree {} has exhausted its reserve",
+                caller.session, client_.get_name());
+  }
   if (!reply || caller.session != id_) co_return;
   observed_sequence_ = reply->sequence;
-  owner_level_ = FeatureLevel{reply->feature_level};
   next_orphan_ = reply->next_orphan;
   if (next_orphan_ == 0) ended_sessions_.clear();
   shortest_timeout_ = std::min<Duration>(timeout_, reply->shortest_timeout_ms * 1ms);

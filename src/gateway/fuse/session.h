@@ -6,6 +6,8 @@
 #include <unordered_set>
 
 #include "client/file_client.h"
+#include "io/scoped_amount.h"
+#include "volume/request_class.h"
 
 namespace fhv::file {
 
@@ -38,6 +40,11 @@ class MountSession {
                                    std::is_same_v<Request, AcquireLookupGrant> ||
                                    std::is_same_v<Request, ReleaseCapabilities>;
     constexpr bool kMayRelyOnLocks = (Request::kIsMutation && !kChangesGrant) || std::is_same_v<Request, Read>;
+    std::optional<ScopedAmount> acquisition;
+    if constexpr (std::is_same_v<Request, AcquireCapability>) {
+      while (acquisition_count_ == kMaxAcquisitionCount) co_await acquisition_ended_.wait();
+      acquisition.emplace(acquisition_count_, 1, acquisition_ended_);
+    }
     if (const FileResult<void> opened = co_await ensure_open(); !opened) co_return std::unexpected(opened.error());
     if (epoch != grant_epoch_) co_return std::unexpected(kSessionFenced);
     if (kMayRelyOnLocks && has_lost_locks_) co_return std::unexpected(EIO);
@@ -77,8 +84,6 @@ class MountSession {
   SessionId get_id() const { return id_; }
   const FileClient& get_client() const { return client_; }
   Generation get_generation() const { return client_.get_volume().get_configuration().generation; }
-  // True if the owner that answered the last renewal has no capabilities.
-  bool has_outdated_owner() const { return owner_level_ < FeatureLevel::release_0_5; }
   // While set, reads and mutations fail with EIO, since a lock on one file may protect any other.
   void set_lost_locks(bool has_lost_locks) { has_lost_locks_ = has_lost_locks; }
 
@@ -100,6 +105,9 @@ class MountSession {
 
  private:
   static constexpr std::size_t kMaxListedInodeCount = 256;
+  // An acquisition keeps its slot until another mount has written back and released the file. The remaining slots let
+  // this mount do the same for that one.
+  static constexpr std::size_t kMaxAcquisitionCount = kMaxDataMutationCount - 512;
 
   Task<FileResult<void>> ensure_open();
   Task<Done> open_session();
@@ -119,9 +127,10 @@ class MountSession {
   std::optional<Future<Done>> opening_;
   int open_error_ = 0;
   bool has_lost_locks_ = false;
-  FeatureLevel owner_level_ = kFeatureLevel;
   std::uint64_t grant_epoch_ = 0;
   Generation loss_generation_ = 0;
+  std::size_t acquisition_count_ = 0;
+  Signal acquisition_ended_;
 
   std::unordered_map<InodeNumber, std::size_t> open_counts_;
   std::unordered_set<InodeNumber> open_orphans_;
@@ -134,6 +143,7 @@ class MountSession {
   InodeNumber next_orphan_ = 0;
   Duration shortest_timeout_ = timeout_;  // Of the volume's sessions.
   bool is_renewing_ = false;
+  bool is_renewal_refused_ = false;  // For lack of space.
   Signal renewal_ended_;
   bool is_renewal_due_ = false;
   Signal renewal_requested_;

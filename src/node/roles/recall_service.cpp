@@ -12,8 +12,11 @@ namespace {
 
 // While a request waits for a mount, the owner ends the expired sessions this often.
 constexpr Duration kExpiryInterval = 500ms;
-// A connection stops reading at a limit of running bytes, so one unresponsive mount must not use all of that.
-constexpr std::size_t kMaxDelayedBytes = 64 * kMiB;
+// A connection stops reading at 128 MiB of running requests, so those that wait for mounts must not use all of that.
+// Each tree may take half of what the other trees leave.
+constexpr std::size_t kMaxDelayedBytes = 112 * kMiB;
+// Beyond this many delayed bytes of its tree, a write that has run leaves the wait for its updates to the client.
+constexpr std::size_t kMaxUpdateDelayedBytes = 16 * kMiB;
 constexpr std::size_t kMaxNoticesPerReply = 1024;
 
 }  // namespace
@@ -46,6 +49,7 @@ struct RecallService::TreeState {
   std::map<file::SessionId, Mailbox> mailboxes;
   // The calls that conflict with a capability, by inode and in order of arrival. Only the first one recalls.
   std::map<file::InodeNumber, std::list<FileCall*>> queues;
+  std::size_t delayed_bytes = 0;  // Its part of RecallService::delayed_bytes_.
   Instant next_expiry_time;
   RequestId expiry_id{draw_id<ClientId>()};
   Signal progress;
@@ -61,6 +65,7 @@ class RecallService::FileCall {
   ~FileCall() {
     withdraw_notices();
     leave_queue();
+    end_delay();
   }
 
   template <typename Command>
@@ -78,7 +83,7 @@ class RecallService::FileCall {
     if constexpr (std::is_same_v<Command, file::PollNotices>) {
       response->reply->notices = co_await call.wait_for_notices(command);
       reply->result = encode(*response);
-    } else if (!response->pending_updates.empty()) {
+    } else if (!response->pending_updates.empty() && call.start_delay(kMaxUpdateDelayedBytes)) {
       call.post_updates(response->pending_updates);
       if constexpr (std::is_same_v<Command, file::AwaitUpdates>)
         response->reply->is_shared = !call.posted_notices_.empty();
@@ -128,7 +133,7 @@ class RecallService::FileCall {
       if (!conflict || conflict->inode != queued_inode_) leave_queue();
       if (!conflict) co_return reply;
       if (queued_inode_ == 0) {
-        if (service_.delayed_bytes_ + request_.data.size() > kMaxDelayedBytes) {
+        if (!start_delay(kMaxDelayedBytes)) {
           co_return make_error(ErrorCode::busy, "writes of {} bytes already wait for mounts to release their files",
                                service_.delayed_bytes_);
         }
@@ -233,16 +238,35 @@ class RecallService::FileCall {
     for (const auto& [id, session] : std::exchange(posted_notices_, {})) tree_->mailboxes.at(session).notices.erase(id);
   }
 
+  // Counts the payload as delayed. Returns false instead if that would exceed the tree's share or `max_tree_bytes`.
+  bool start_delay(std::size_t max_tree_bytes) {
+    const std::size_t byte_count = request_.data.size();
+    if (byte_count == 0) return true;
+    const std::size_t tree_bytes = get_tree().delayed_bytes;
+    if (tree_bytes + byte_count > max_tree_bytes ||
+        service_.delayed_bytes_ + tree_bytes + byte_count > kMaxDelayedBytes)
+      return false;
+    delayed_bytes_ = byte_count;
+    tree_->delayed_bytes += byte_count;
+    service_.delayed_bytes_ += byte_count;
+    return true;
+  }
+
+  void end_delay() {
+    if (delayed_bytes_ == 0) return;
+    tree_->delayed_bytes -= delayed_bytes_;
+    service_.delayed_bytes_ -= std::exchange(delayed_bytes_, 0);
+  }
+
   void join_queue(file::InodeNumber inode) {
     get_tree().queues[inode].push_back(this);
     queued_inode_ = inode;
-    service_.delayed_bytes_ += request_.data.size();
   }
 
   void leave_queue() {
     if (queued_inode_ == 0) return;
     const auto queue = tree_->queues.find(std::exchange(queued_inode_, 0));
-    service_.delayed_bytes_ -= request_.data.size();
+    end_delay();
     queue->second.remove(this);
     if (queue->second.empty()) {
       tree_->queues.erase(queue);
@@ -257,6 +281,7 @@ class RecallService::FileCall {
   const Executor execute_;
   std::shared_ptr<TreeState> tree_;
   file::InodeNumber queued_inode_ = 0;
+  std::size_t delayed_bytes_ = 0;
   std::map<std::uint64_t, file::SessionId> posted_notices_;  // The receivers of the unanswered ones, by id.
   Signal woken_;
 };

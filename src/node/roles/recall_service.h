@@ -34,7 +34,7 @@ class RecallService {
   std::map<std::pair<VolumeId, Generation>, std::weak_ptr<TreeState>> trees_;
   LookupTracker lookups_;
   std::uint64_t last_notice_id_ = 0;
-  std::size_t delayed_bytes_ = 0;  // The payload of the requests that await a release.
+  std::size_t delayed_bytes_ = 0;  // The payload of the requests that await a release or an acknowledgement.
 };
 
 }  // namespace fhv

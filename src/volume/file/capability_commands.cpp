@@ -140,6 +140,7 @@ InodeNumber delete_obsolete_capabilities(Tree& tree, InodeNumber first_inode) {
       make_key(KeyType::capabilities, first_inode), make_key(KeyType::capabilities, UINT64_MAX), kFilePageSize);
   for (const KeyValue& row : rows) {
     const InodeNumber inode = parse_key_number(row.key);
+    if (tree.is_cleanup_limit_reached()) return inode;
     std::vector<Holder> holders = load_stored_holders(tree, inode);
     if (erase_ended_holders(tree, holders)) store_holders(tree, inode, holders);
   }

@@ -40,6 +40,23 @@ Status check_not_exported(Transaction& transaction) {
                     transaction.get_properties().name);
 }
 
+RecordCharge get_record_charge(std::string_view key) {
+  if (key.empty()) return RecordCharge::full;
+  switch (static_cast<KeyType>(key.front())) {
+    case KeyType::locks:
+    case KeyType::capabilities:
+      return RecordCharge::growth;
+    case KeyType::orphan:
+      return RecordCharge::creation_only;
+    case KeyType::session:
+    case KeyType::expired_session:
+    case KeyType::service_clock:
+      return RecordCharge::none;
+    default:
+      return RecordCharge::full;
+  }
+}
+
 std::string make_export_rules_key() { return make_key(KeyType::export_rules); }
 
 }  // namespace fhv::file

@@ -104,6 +104,7 @@ InodeNumber delete_obsolete_locks(Tree& tree, InodeNumber first_inode) {
       make_key(KeyType::locks, first_inode), make_key(KeyType::locks, UINT64_MAX), kLockedFilePageSize);
   for (const KeyValue& row : rows) {
     const InodeNumber inode = parse_key_number(row.key);
+    if (tree.is_cleanup_limit_reached()) return inode;
     std::vector<Lock> locks = load_stored_locks(tree, inode);
     if (erase_obsolete_locks(tree, locks)) store_locks(tree, inode, locks);
   }

@@ -22,6 +22,11 @@ constexpr std::int64_t kMaxClockStepMs = kMaxRenewalIntervalMs + 1000;
 constexpr std::uint32_t kMinStepsPerTimeout = 3;
 constexpr std::uint64_t kRetentionMs = 3'600'000;
 constexpr std::size_t kMaxStoredInodeCount = 1024;
+// Sessions are exempt from the space check, so they have these lower limits below kAmpleFreeBytes: the stored inodes
+// of all sessions together, and the sessions in one stored result of ExpireSessions.
+constexpr std::uint64_t kAmpleFreeBytes = 64 * kKiB;
+constexpr std::size_t kMaxExemptInodeCount = 16 * kMaxStoredInodeCount;
+constexpr std::size_t kMaxExemptEndedSessionCount = 32;
 
 struct Session {
   SessionId id = 0;
@@ -69,6 +74,8 @@ ServiceClock load_clock(Tree& tree) {
   return tree.load_record<ServiceClock>(make_key(KeyType::service_clock)).value_or(ServiceClock{});
 }
 
+bool has_ample_space(Tree& tree) { return tree.transaction.get_free_bytes() >= kAmpleFreeBytes; }
+
 void store_clock(Tree& tree, const ServiceClock& clock) { tree.store_record(make_key(KeyType::service_clock), clock); }
 
 // Deletes one page of the locks and of the capabilities of ended sessions. Returns true if more may be left.
@@ -86,6 +93,16 @@ class SessionTable {
 
   const std::vector<Session>& get_open_sessions() const { return open_; }
 
+  // Returns how many open inodes `session` may store. That is never fewer than it has.
+  std::size_t get_inode_limit(const Session& session) const {
+    if (has_ample_space(tree_)) return kMaxStoredInodeCount;
+    std::size_t unused_count = kMaxExemptInodeCount;
+    for (const std::vector<Session>* sessions : {&open_, &expired_}) {
+      for (const Session& other : *sessions) unused_count -= std::min(unused_count, other.open_inodes.size());
+    }
+    return std::min(session.open_inodes.size() + unused_count, kMaxStoredInodeCount);
+  }
+
   // Ends the sessions that have expired by now, except the caller's. The caller stores the result.
   ServiceClock advance_clock() {
     ServiceClock clock = load_clock(tree_);
@@ -97,7 +114,8 @@ class SessionTable {
       const std::uint64_t excess_ms =
           step_ms - std::min<std::uint64_t>(step_ms, session.timeout_ms / kMinStepsPerTimeout);
       session.renewed_at_ms += excess_ms;
-      if (session.id != tree_.caller.session && clock.elapsed_ms - session.renewed_at_ms > session.timeout_ms) {
+      if (session.id != tree_.caller.session && clock.elapsed_ms - session.renewed_at_ms > session.timeout_ms &&
+          !tree_.is_cleanup_limit_reached()) {
         tree_.transaction.delete_key(make_key(KeyType::session, session.id));
         tree_.store_record(make_key(KeyType::expired_session, session.id), session);
         expired_.push_back(std::move(session));
@@ -154,6 +172,7 @@ template <typename Function>
 InodeNumber release_orphan_page(Tree& tree, InodeNumber first_orphan, Function update_holders) {
   std::vector<Orphan> orphans = scan_from<Orphan>(tree, KeyType::orphan, first_orphan, kOrphanPageSize);
   for (Orphan& orphan : orphans) {
+    if (tree.is_cleanup_limit_reached()) return orphan.inode;
     const std::vector<SessionId> previous_holders = orphan.holders;
     update_holders(orphan);
     if (orphan.holders == previous_holders) continue;
@@ -243,7 +262,7 @@ FileResult<RenewSession::Reply> run_command(Tree& tree, const RenewSession& comm
     if (session.id != id) continue;
     Session renewed{id,          session.timeout_ms,   clock.elapsed_ms, command.observed_sequence,
                     open_inodes, session.polls_notices};
-    renewed.open_inodes.resize(std::min(open_inodes.size(), kMaxStoredInodeCount));
+    renewed.open_inodes.resize(std::min(open_inodes.size(), sessions.get_inode_limit(session)));
     tree.store_record(make_key(KeyType::session, id), renewed);
   }
 
@@ -284,6 +303,7 @@ FileResult<ExpireSessions::Reply> run_command(Tree& tree, const ExpireSessions& 
   for (const SessionId id : command.checked_sessions | std::views::take(kMaxSessionCount)) {
     if (!std::ranges::binary_search(sessions.get_open_sessions(), id, {}, &Session::id))
       reply.ended_sessions.push_back(id);
+    if (reply.ended_sessions.size() == kMaxExemptEndedSessionCount && !has_ample_space(tree)) break;
   }
   return reply;
 }

@@ -118,8 +118,12 @@ class Tree {
     Encoder encoder;
     encoder.write(kFormatVersion);
     encoder.write(record);
-    transaction.put_value(std::move(key), std::move(encoder).finish_contiguous());
+    Bytes value = std::move(encoder).finish_contiguous();
+    stored_bytes_ += value.size();
+    transaction.put_value(std::move(key), std::move(value));
   }
+  // If true, the command leaves its remaining cleanup to the next one, so that it fits into a full node's reserve.
+  bool is_cleanup_limit_reached() const { return stored_bytes_ >= kMaxCleanupBytes; }
 
   // Fails with ESTALE if the inode does not exist.
   FileResult<Inode> load_inode(InodeNumber number);
@@ -167,7 +171,10 @@ class Tree {
   }
   void report_format_error(const std::string& key, const Bytes& value);
 
+  static constexpr std::size_t kMaxCleanupBytes = 64 * kKiB;
+
   std::vector<PreviousAttributes> loaded_attributes_;  // In load order.
+  std::size_t stored_bytes_ = 0;
 };
 
 // Sets the size, discarding the data beyond it. The caller stores `inode`.
