@@ -25,6 +25,7 @@ struct Options {
   int loss_limit = 1;       // Its old disks between two passes of an orchestrator.
   int offload_limit = 0;    // Unless 0, searches OffloadProtocol instead, with that many mutations.
   int slice_limit = 0;      // Unless 0, searches SplitProtocol instead, with that many slices.
+  int keeper_drains = 0;    // Searches KeeperProtocol instead.
   int images = 0;           // Searches OldDiskProtocol instead, which has replacement_limit too.
   int lineage = 0;          // Searches LineageProtocol instead.
   int replacement_limit = 3;   // Its restarts with another disk.
@@ -116,6 +117,9 @@ struct Options {
   int declares_before_publication = 0;
   int proposes_before_publication = 0;
   int one_confirmed_copy_suffices = 0;
+  int drained_keeper_confirms = 0;
+  int uncordoned_keeper_confirms = 0;
+  int releases_unresponsive_keeper = 0;
   int skips_with_reverted_copy = 0;
   int skips_with_reverted_witness = 0;
   int ignores_credits = 0;

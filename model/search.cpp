@@ -6,6 +6,7 @@
 
 #include "credit_protocol.h"
 #include "inventory_protocol.h"
+#include "keeper_protocol.h"
 #include "lineage_protocol.h"
 #include "name_index_protocol.h"
 #include "name_protocol.h"
@@ -117,6 +118,7 @@ SearchResult search_states(const Options& options) {
   if (options.builder_count != 0) return search_protocol<NameIndexProtocol>(options);
   if (options.offload_limit != 0) return search_protocol<OffloadProtocol>(options);
   if (options.revival) return search_protocol<RevivalProtocol>(options);
+  if (options.keeper_drains) return search_protocol<KeeperProtocol>(options);
   if (options.images) return search_protocol<OldDiskProtocol>(options);
   if (options.lineage) return search_protocol<LineageProtocol>(options);
   return options.names ? search_protocol<NameProtocol>(options) : search_protocol<Protocol>(options);

@@ -6,8 +6,10 @@
 #include "base/try.h"
 #include "fleet/completeness.h"
 #include "fleet/drain_members.h"
+#include "fleet/drain_spread.h"
 #include "fleet/entries.h"
 #include "fleet/intent.h"
+#include "fleet/inventory_editor.h"
 #include "fleet/name_index_builder.h"
 #include "fleet/names.h"
 #include "fleet/reachability.h"
@@ -217,6 +219,10 @@ Task<Result<Handover>> plan_handover(Transport& transport, const FleetView& view
   FHV_TRY_VALUE(co_return, copies, co_await list_needed_deletion_copies(transport, view.nodes, request.node_names));
   FHV_TRY_VALUE(co_return, registrar_loss, co_await assess_registrar_loss(transport, request.node_names, view.nodes));
   FHV_TRY(co_return, co_await hand_over_entries(transport, view.nodes, request.node_names));
+  if (!request.is_removal) {
+    FHV_TRY(co_return, co_await release_drained_nodes(transport, view.nodes, request.node_names));
+    FHV_TRY(co_return, co_await update_voters(transport, view.nodes));
+  }
   co_return Handover{std::move(copies), registrar_loss};
 }
 

@@ -7,7 +7,9 @@
 
 #include "base/try.h"
 #include "fleet/fleet_broadcast.h"
+#include "fleet/peer_drains.h"
 #include "io/partial_effect.h"
+#include "protocol/peer_drain.h"
 #include "rpc/cluster.h"
 
 namespace fhv {
@@ -17,12 +19,42 @@ constexpr int kBallotRandomBits = 40;  // They keep the ballots of concurrent ed
 constexpr Duration kContentionTimeout = 30s;
 constexpr Duration kMaxBackoff = 1s;
 constexpr std::size_t kMaxListedCount = 16;
+constexpr std::size_t kMinVoterCount = 3;  // No drain leaves fewer nodes.
+constexpr std::size_t kInventorySampleSize = 3;
 
 std::vector<std::string> list_voters(const PublishedInventory& inventory) {
   const std::set<std::string> non_voters(inventory.non_voters.begin(), inventory.non_voters.end());
   std::vector<std::string> names = list_entry_names(inventory.nodes);
   std::erase_if(names, [&](const std::string& name) { return non_voters.contains(name); });
   return names;
+}
+
+// True if the next edit would improve the voters of `inventory` in the way that update_voters states.
+bool has_outdated_voters(const PublishedInventory& inventory, const NodeTable& nodes, const PeerDrains& drains) {
+  const auto is_drained = [&](const std::string& name) { return drains.contains(name) && is_open(drains.at(name)); };
+  const auto can_vote = [&](const std::string& name) {
+    const NodeView* node = nodes.find_node(name);
+    return node != nullptr && node->status && !has_drain(*node);
+  };
+  const auto has_returned = [&](const std::string& name) { return drains.contains(name) && can_vote(name); };
+  if (std::ranges::any_of(inventory.non_voters, has_returned)) return true;
+  const std::vector<std::string> voters = list_voters(inventory);
+  const std::size_t remaining_count = voters.size() - std::ranges::count_if(voters, is_drained);
+  const std::size_t candidate_count = std::ranges::count_if(inventory.nodes, can_vote, &NodeEntry::name);
+  return candidate_count >= kMinVoterCount &&
+         get_inventory_quorum(std::max(remaining_count, kMinVoterCount)) < get_inventory_quorum(voters.size());
+}
+
+Task<PublishedInventory> fetch_inventory(Transport& transport, const NodeTable& nodes) {
+  PublishedInventory inventory;
+  std::size_t request_count = 0;
+  for (const NodeView& node : nodes) {
+    if (!node.status) continue;
+    auto later = co_await transport.call(node.entry.name, FetchInventoryRequest{inventory.version}, {.timeout = 2s});
+    if (later && *later) inventory = std::move(**later);
+    if (++request_count == kInventorySampleSize) break;
+  }
+  co_return inventory;
 }
 
 class InventoryEditor {
@@ -116,7 +148,8 @@ class InventoryEditor {
     std::ranges::copy(std::views::keys(remaining), std::back_inserter(edit.removed_names));
     if (edit.non_voters.size() == nodes.size())
       return make_error(ErrorCode::unreachable, "none of the {} nodes of the new inventory answers", nodes.size());
-    if (edit.non_voters.size() + 2 * draining_names.size() < nodes.size())
+    if (nodes.size() - edit.non_voters.size() - draining_names.size() >=
+        std::min(draining_names.size() + 1, kMinVoterCount))
       std::ranges::move(draining_names, std::back_inserter(edit.non_voters));
     return edit;
   }
@@ -204,6 +237,23 @@ Task<Result<PublishedInventory>> publish_inventory(Transport& transport, Invento
                                                    bool ignores_missing_voters) {
   InventoryEditor editor(transport, std::move(change), ignores_missing_voters);
   co_return co_await editor.publish_change();
+}
+
+Task<Status> update_voters(Transport& transport, NodeTable nodes) {
+  co_await fetch_drain_tables(transport, nodes);
+  const PeerDrains drains = list_latest_drains(nodes);
+  if (drains.empty() || !has_outdated_voters(co_await fetch_inventory(transport, nodes), nodes, drains))
+    co_return Status();
+  bool is_outdated = true;
+  const Result<PublishedInventory> published =
+      co_await publish_inventory(transport, [&](const PublishedInventory& base) -> Result<std::vector<NodeEntry>> {
+        is_outdated = has_outdated_voters(base, nodes, drains);
+        if (is_outdated) return base.nodes;
+        return make_error(ErrorCode::wrong_state, "another process has updated the voters");
+      });
+  if (published || !is_outdated) co_return Status();
+  co_return make_error(published.error().code == ErrorCode::unreachable ? ErrorCode::unreachable : ErrorCode::busy,
+                       "the drained nodes are still voters: {}", published.error().message);
 }
 
 }  // namespace fhv

@@ -4,6 +4,7 @@
 
 #include <functional>
 
+#include "fleet/view.h"
 #include "protocol/inventory_messages.h"
 
 namespace fhv {
@@ -21,5 +22,9 @@ std::size_t get_inventory_quorum(std::size_t voter_count);
 // the others never run again.
 Task<Result<PublishedInventory>> publish_inventory(Transport& transport, InventoryChange change,
                                                    bool ignores_missing_voters = false);
+
+// Publishes a version with the same nodes if drained voters raise the quorum, or if a node is no voter although its
+// drain has ended. `nodes` is a recent query of the whole fleet. Fails like publish_inventory.
+Task<Status> update_voters(Transport& transport, NodeTable nodes);
 
 }  // namespace fhv

@@ -99,10 +99,12 @@ Task<Result<std::vector<WaitingVolume>>> resume_without_nodes(Transport& transpo
   // The archived records can hold a generation that both remaining members have missed.
   FleetView view = co_await scan_fleet(transport, {.includes_archived = true, .proves_absence = true});
   FHV_TRY(co_return, view.nodes.require_any_answer());
-  if (std::ranges::all_of(node_names, [&](const std::string& name) { return view.nodes.get_status(name).has_value(); }))
+  // A volume also waits for the former disk of a node that answers with a new one.
+  std::vector<WaitingVolume> volumes = list_waiting_volumes(view, node_names);
+  const auto has_answered = [&](const std::string& name) { return view.nodes.get_status(name).has_value(); };
+  if (volumes.empty() && std::ranges::all_of(node_names, has_answered))
     co_return make_error(ErrorCode::wrong_state, "no volume waits for {}, which answers",
                          fmt::join(node_names, " or "));
-  std::vector<WaitingVolume> volumes = list_waiting_volumes(view, node_names);
   if (!is_dry_run) {
     std::span<WaitingVolume> remaining = volumes;
     TaskScope workers;

@@ -16,7 +16,7 @@ struct WaitingVolume {
 
 // Yields the volumes that wait for one of `node_names`, those with an obstacle first. Unless `is_dry_run`, the caller
 // asserts that no other machine was reverted, and the volumes without an obstacle have resumed. Fails with
-// `wrong_state` if all those nodes answer.
+// `wrong_state` if all those nodes answer, and no volume waits for a former disk of one.
 Task<Result<std::vector<WaitingVolume>>> resume_without_nodes(Transport& transport, std::set<std::string> node_names,
                                                               bool is_dry_run);
 

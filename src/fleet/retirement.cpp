@@ -7,6 +7,7 @@
 
 #include "base/try.h"
 #include "fleet/completeness.h"
+#include "fleet/drain_spread.h"
 #include "fleet/erasure.h"
 #include "fleet/intent.h"
 #include "fleet/name_index_builder.h"
@@ -15,6 +16,7 @@
 #include "io/partial_effect.h"
 #include "ownership/shards.h"
 #include "protocol/identity_messages.h"
+#include "protocol/peer_drain.h"
 
 namespace fhv {
 namespace {
@@ -225,6 +227,21 @@ Task<Status> check_lone_copies(Transport& transport, const FleetView& view, cons
   co_return plan_deletions(view, entries, assertions, retirement);
 }
 
+// An open drain stays, and tells the nodes as much.
+std::vector<PeerDrain> list_vacancies(const NodeTable& nodes, const std::vector<std::string>& vacant_names,
+                                      const std::vector<Member>& members) {
+  const PeerDrains drains = list_latest_drains(nodes);
+  std::vector<PeerDrain> vacancies;
+  for (const std::string& name : vacant_names) {
+    if (drains.contains(name) && is_open(drains.at(name))) continue;
+    PeerDrain& vacancy = vacancies.emplace_back(name, choose_drain_version(drains, name), PeerDrain::State::vacated);
+    for (const Member& member : members) {
+      if (member.name == name) add_node_ids(vacancy.node_ids, {member.id});
+    }
+  }
+  return vacancies;
+}
+
 // Adds to `ids` those that `view` shows under `names`.
 Task<Result<Retirement>> plan_retirement(Transport& transport, const FleetView& view,
                                          const std::set<std::string>& names, const RetirementAssertions& assertions,
@@ -235,7 +252,9 @@ Task<Result<Retirement>> plan_retirement(Transport& transport, const FleetView& 
   std::erase_if(retirement.missed_nodes, [&](const std::string& name) { return names.contains(name); });
   std::ranges::copy_if(names, std::back_inserter(retirement.vacant_names),
                        [&](const std::string& name) { return !view.nodes.get_status(name); });
-  for (const Member& member : list_unresponsive_members(view, names)) ids.insert(member.id);
+  const std::vector<Member> members = list_unresponsive_members(view, names);
+  for (const Member& member : members) ids.insert(member.id);
+  retirement.vacancies = list_vacancies(view.nodes, retirement.vacant_names, members);
   for (const NodeView& node : view.nodes) {
     if (!node.status) continue;
     retirement.survivors.push_back(node.entry);
@@ -366,6 +385,7 @@ Task<Status> commit_retirement(Transport& transport, const Retirement& retiremen
   if (const Status informed = co_await inform_survivors(transport, retirement); !informed)
     co_return fail_after_ban(informed.error());
   SetIntentRequest request{.vacant_names = retirement.vacant_names,
+                           .draining_peers = retirement.vacancies,
                            .may_retired_nodes_run = !retirement.are_nodes_powered_off};
   (retirement.missed_nodes.empty() ? request.retired_nodes : request.excluded_nodes) = retirement.node_ids;
   const Status stored = require_answers(co_await set_intent(transport, retirement.survivors, std::move(request)));

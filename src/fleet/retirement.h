@@ -40,6 +40,7 @@ struct Retirement {
   std::vector<std::pair<std::string, InformRequest>> deletions;  // With their receivers' names.
   bool are_nodes_powered_off = false;                            // As in RetirementAssertions.
   Status assertion_check;                                        // In a dry run, the refusal for a missing assertion.
+  std::vector<PeerDrain> vacancies;                              // For the nodes that start with a new disk later.
 };
 
 // The first phase: bans the ids on every other node, and only then scans for later generations. `node_names` selects

@@ -371,6 +371,8 @@ class RecordQuery {
       record_failure(*view_.nodes.find_node(name), "no reply");
     }
     for (const NodeId node : exclude_retired_nodes(view_.nodes)) discard_reports(node);
+    if (is_fleet_query_ && may_hide_drain(view_.nodes, /*includes_unresponsive=*/options_.names.empty()))
+      co_await fetch_drain_tables(transport_, view_.nodes);
     apply_peer_cordons(view_.nodes);
   }
 
@@ -622,6 +624,8 @@ Task<NodeTable> broadcast_request(Transport& transport, std::vector<NodeEntry> e
     }
   }
   exclude_retired_nodes(nodes);
+  if (method == Method::get_node && may_hide_drain(nodes, /*includes_unresponsive=*/true))
+    co_await fetch_drain_tables(transport, nodes);
   apply_peer_cordons(nodes);
   co_return nodes;
 }

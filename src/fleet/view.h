@@ -98,6 +98,11 @@ class NodeTable {
   const std::optional<std::vector<std::string>>& get_unreported_volumes() const { return unreported_volumes_; }
   void set_unreported_volumes(std::vector<std::string> names) { unreported_volumes_ = std::move(names); }
 
+  // The nodes' drain tables by digest, as far as fetch_drain_tables has needed them. That of a failed fetch is null.
+  using DrainTables = std::map<std::uint64_t, std::shared_ptr<const std::vector<PeerDrain>>>;
+  const DrainTables& get_drain_tables() const { return drain_tables_; }
+  DrainTables& get_drain_tables() { return drain_tables_; }
+
   auto begin() const { return nodes_.begin(); }
   auto end() const { return nodes_.end(); }
   std::size_t size() const { return nodes_.size(); }
@@ -109,6 +114,7 @@ class NodeTable {
   std::vector<NodeView> nodes_;
   std::unordered_map<std::string, std::size_t> index_by_name_;
   std::optional<std::vector<std::string>> unreported_volumes_;
+  DrainTables drain_tables_;
 };
 
 struct FleetView {

@@ -16,20 +16,15 @@
 #include "node/registry/usage_meter.h"
 #include "node/repair/scrubber.h"
 #include "node/roles/shared_limits.h"
-#include "protocol/peer_drain.h"
 
 namespace fhv {
 namespace {
 
-// Covers the first queries of the peers. A drain that a later query reports can have been requested for this disk.
-constexpr Duration kNewDiskPeriod = 2s;
-
 class StorageNode final : public Node {
  public:
-  StorageNode(NodeOptions options, Store& store, Transport& transport, LoadedMetadata metadata,
-              std::optional<Instant> creation_time, std::shared_ptr<PositionFile> position_file)
-      : creation_time_(creation_time),
-        context_{.options = std::move(options),
+  StorageNode(NodeOptions options, Store& store, Transport& transport, LoadedMetadata metadata, bool has_new_id,
+              std::shared_ptr<PositionFile> position_file)
+      : context_{.options = std::move(options),
                  .store = store,
                  .transport = transport,
                  .self = {metadata.node->id, draw_id<BootId>(), metadata.node->name},
@@ -45,7 +40,7 @@ class StorageNode final : public Node {
     fleet_state_.start(dispatcher_);
     context_.known_peers = std::move(metadata.node->known_peers);
     context_.root_key_ids = std::move(metadata.node->root_key_ids);
-    context_.disk_check.start(dispatcher_, std::move(metadata.disk), std::move(position_file));
+    context_.disk_check.start(dispatcher_, std::move(metadata.disk), std::move(position_file), has_new_id);
     context_.keeper.start(dispatcher_, metadata.kept_positions);
     context_.registrar.add_handlers(dispatcher_, context_.self, context_.disk_check,
                                     [this] { return context_.is_self_banned(); });
@@ -88,14 +83,11 @@ class StorageNode final : public Node {
     add_bans(context_, volumes_, peer.intent.banned_nodes);
     raise_enabled_feature_level(context_, peer.intent.enabled_feature_level);
     raise_common_node_level(context_, std::min(peer.intent.common_node_level, kFeatureLevel));
-    const bool is_disk_new = creation_time_ && get_time() < *creation_time_ + kNewDiskPeriod;
-    if (adopt_peer_drains(context_.intent, peer.intent, context_.self.name, is_disk_new)) {
-      context_.save_intent();
-      std::ignore = context_.store.sync();
-    }
+    context_.disk_check.get_drains().adopt_drains(peer.intent.draining_peers);
+    if (peer.feature_level >= FeatureLevel::release_0_6)
+      context_.disk_check.get_drains().start_comparison(peer.node.name, peer.drain_digest);
   }
 
-  std::optional<Instant> creation_time_;  // Set if this boot has drawn the node's id.
   NodeContext context_;
   EntryService entries_;
   FleetState fleet_state_;
@@ -113,12 +105,11 @@ class StorageNode final : public Node {
 Task<Result<std::unique_ptr<Node>>> start_node(NodeOptions options, Store& store, Transport& transport) {
   Result<LoadedMetadata> metadata = load_node_metadata(store);
   if (!metadata) co_return std::unexpected(std::move(metadata.error()));
-  std::optional<Instant> creation_time;
-  if (!metadata->node) {
+  const bool has_new_id = !metadata->node;
+  if (has_new_id) {
     metadata->node = {.id = draw_id<NodeId>(), .name = options.name};
     save_node_metadata(store, *metadata->node);
     co_await store.sync();
-    creation_time = get_time();
   }
   if (metadata->node->name != options.name) {
     co_return make_error(ErrorCode::invalid_argument, "the data directory belongs to node '{}', not to '{}'",
@@ -132,7 +123,7 @@ Task<Result<std::unique_ptr<Node>>> start_node(NodeOptions options, Store& store
   if (!position_file) co_return std::unexpected(std::move(position_file.error()));
   log_message(LogLevel::info, "node {} ({:016x}) starts with {} records", options.name, metadata->node->id.value,
               metadata->records.size());
-  co_return std::make_unique<StorageNode>(std::move(options), store, transport, std::move(*metadata), creation_time,
+  co_return std::make_unique<StorageNode>(std::move(options), store, transport, std::move(*metadata), has_new_id,
                                           std::move(*position_file));
 }
 

@@ -137,6 +137,9 @@ NodeStatus VolumeTable::get_node_status() const {
                     .feature_level = kFeatureLevel};
   status.reserved_bytes = usage.promised_bytes;
   status.write_limit = usage.get_write_limit();
+  status.drain_digest = node_.disk_check.get_drains().get_digest();
+  status.drained_keeper_names = node_.disk_check.list_awaited_drained_keepers();
+  status.has_uncopied_entries = node_.disk_check.get_drains().has_uncopied_entries();
   status.name_index = node_.registrar.get_status();
   status.outdated_caller = node_.transport.find_outdated_caller();
   status.disk_stall_ms = node_.get_disk_stall_ms();

@@ -157,6 +157,10 @@ void plan_volume(Planner& planner, ClearanceSearch& clearances, const VolumeView
   }
   if (has_uninformed_copy(planner, volume) && planner.add_informs(volume)) return planner.add_pending(volume);
   if (volume.state == VolumeState::unknown) return planner.add_pending(volume, describe_unknown_state(volume));
+  if (volume.lost_mutation_count > 0) {
+    return planner.add_pending(
+        volume, "it is STOPPED with lost writes: return a current disk, or run fhv volume accept-loss", true);
+  }
   if (volume.state == VolumeState::moving ||
       (planner.is_failover_due(volume) && planner.add_unresponsive_report(volume)))
     return planner.add_pending(volume);

@@ -1,10 +1,12 @@
 #include "orchestrator/draining_peers.h"
 
+#include "base/log.h"
 #include "base/try.h"
+#include "fleet/drain_spread.h"
 #include "fleet/intent.h"
+#include "fleet/inventory_editor.h"
 #include "fleet/reachability.h"
 #include "fleet/scan.h"
-#include "io/task_pool.h"
 #include "protocol/peer_drain.h"
 
 namespace fhv {
@@ -12,58 +14,22 @@ namespace {
 
 using State = PeerDrain::State;
 
-constexpr std::size_t kMinEndHolderCount = 3;
 constexpr Duration kRequestedNodeTimeout = 500ms;
 
-// An operator's change overrides a concurrent one of reconcile_draining_peers, which adds 1. The clock orders it after
-// the versions that only unresponsive nodes store.
-std::uint64_t choose_version(const PeerDrains& drains, const std::string& node_name) {
-  const auto latest = drains.find(node_name);
-  return std::max((latest == drains.end() ? 0 : latest->second.version) + 2, get_unix_milliseconds());
-}
-
-// Sends each node the versions that it lacks, of `changes` and of the drains in `nodes`. Every node stores a drain that
-// is in effect, since any other can be erased. Ends are frequent and enlarge every status, so an end goes only to the
-// node that it names, the holders of an earlier version, and one node per rack, on at least kMinEndHolderCount hosts.
-// Fails if no receiver confirms.
-Task<Status> store_drains(Transport& transport, const NodeTable& nodes, std::vector<PeerDrain> changes) {
-  PeerDrains drains = list_latest_drains(nodes);
-  std::set<std::string> changed_names;
-  for (const PeerDrain& change : changes) {
-    changed_names.insert(change.node_name);
-    drains[change.node_name] = change;
-  }
-  std::set<std::string> rack_names, host_names;
-  std::vector<Task<NodeTable>> calls;
-  for (const NodeView& node : nodes) {
-    if (!node.status) continue;
-    const bool holds_ends = is_schedulable(node) && !changed_names.contains(node.entry.name) &&
-                            (rack_names.insert(node.entry.rack).second || host_names.size() < kMinEndHolderCount) &&
-                            host_names.insert(get_host_name(node.entry)).second;
-    SetIntentRequest request;
-    for (const auto& [name, drain] : drains) {
-      const PeerDrain* stored = find_peer_drain(node.status->intent, name);
-      const bool is_requested = drain.state == State::requested && nodes.find_node(name) != nullptr;
-      const bool is_holder = name == node.entry.name || is_requested || (holds_ends && changed_names.contains(name));
-      if (stored != nullptr ? stored->version < drain.version : is_holder) request.draining_peers.push_back(drain);
-    }
-    if (!request.draining_peers.empty()) calls.push_back(set_intent(transport, {node.entry}, std::move(request)));
-  }
-  Status status;
-  for (const NodeTable& reply : co_await await_all(std::move(calls))) {
-    status = reply.require_any_answer();
-    if (status) break;
-  }
-  co_return status;
+// Fails if no receiver confirms. The others learn of `changes` from those that do.
+Task<Status> store_changes(Transport& transport, const NodeTable& nodes, std::vector<PeerDrain> changes) {
+  co_return (co_await store_drains(transport, nodes, std::move(changes))).require_any_answer();
 }
 
 // The query `nodes` can take seconds, and so predate a cancellation of `drain`.
 Task<bool> is_latest_version(Transport& transport, const NodeTable& nodes, const PeerDrain& drain) {
   std::vector<NodeEntry> holders;
   for (const NodeView& node : nodes) {
-    if (node.status && find_peer_drain(node.status->intent, drain.node_name) != nullptr) holders.push_back(node.entry);
+    if (node.status) holders.push_back(node.entry);
   }
-  PeerDrains current_drains = list_latest_drains(co_await query_nodes(transport, std::move(holders)));
+  NodeTable current_nodes = co_await query_nodes(transport, std::move(holders));
+  co_await fetch_drain_tables(transport, current_nodes);
+  PeerDrains current_drains = list_latest_drains(current_nodes);
   co_return current_drains[drain.node_name].version == drain.version;
 }
 
@@ -112,25 +78,28 @@ Task<> add_draining_peers(Transport& transport, const NodeTable& nodes, std::set
   for (const std::string& name : node_names) {
     if (!nodes.get_status(name)) {
       PeerDrain& drain = changes.emplace_back(PeerDrain{.node_name = name,
-                                                        .version = choose_version(drains, name),
+                                                        .version = choose_drain_version(drains, name),
                                                         .rate_limit = rate_limit,
                                                         .keeps_racks_apart = keeps_racks_apart});
+      if (drains.contains(name) && is_open(drains.at(name))) drain.keeper_epoch = drains.at(name).keeper_epoch;
       for (const Member& node : known_nodes) {
         if (node.name == name && std::ranges::count(drain.node_ids, node.id) == 0) drain.node_ids.push_back(node.id);
       }
     } else if (drains.contains(name) && drains.at(name).state == State::cancelled) {
-      changes.push_back({name, choose_version(drains, name), State::superseded});
+      const NodeStatus& status = *nodes.find_node(name)->status;
+      changes.push_back(make_confirmed_drain(status.node, status.intent, choose_drain_version(drains, name)));
     }
   }
-  co_await store_drains(transport, nodes, std::move(changes));
+  if (!changes.empty()) co_await store_drains(transport, nodes, std::move(changes));
 }
 
 Task<Status> remove_draining_peers(Transport& transport, NodeTable nodes, std::set<std::string> node_names) {
   const PeerDrains drains = list_latest_drains(nodes);
   std::vector<PeerDrain> changes;
   changes.reserve(node_names.size());
-  for (const std::string& name : node_names) changes.push_back({name, choose_version(drains, name), State::cancelled});
-  co_return co_await store_drains(transport, nodes, std::move(changes));
+  for (const std::string& name : node_names)
+    changes.push_back({name, choose_drain_version(drains, name), State::cancelled});
+  co_return co_await store_changes(transport, nodes, std::move(changes));
 }
 
 Task<Status> transfer_peer_drains(Transport& transport, NodeTable nodes, std::set<std::string> node_names) {
@@ -153,10 +122,10 @@ Task<Result<std::vector<std::string>>> enable_new_disks(Transport& transport, st
   for (const NodeView& node : nodes) {
     if (!node.awaits_rebalance || !node_names.contains(node.entry.name)) continue;
     names.push_back(node.entry.name);
-    changes.push_back({node.entry.name, choose_version(drains, node.entry.name), State::superseded});
+    changes.push_back({node.entry.name, choose_drain_version(drains, node.entry.name), State::superseded});
   }
   if (changes.empty()) co_return names;
-  FHV_TRY(co_return, co_await store_drains(transport, nodes, std::move(changes)));
+  FHV_TRY(co_return, co_await store_changes(transport, nodes, std::move(changes)));
   co_return names;
 }
 
@@ -172,18 +141,19 @@ Task<Status> enable_requested_nodes(Transport& transport, std::set<std::string> 
 
 Task<> reconcile_draining_peers(Transport& transport, NodeTable nodes) {
   const PeerDrains drains = list_latest_drains(nodes);
-  std::vector<PeerDrain> changes;
   for (const auto& [name, drain] : drains) {
-    const NodeView* node = nodes.find_node(name);
-    if (drain.state != State::requested || (node != nullptr && node->awaits_rebalance)) continue;
-    if (is_in_effect(drain, nodes)) {
-      if (!nodes.get_status(name)) continue;
-      if (!co_await transfer_drain(transport, nodes, drain)) continue;
-    }
-    changes.push_back({name, drain.version + 1, State::superseded});
+    if (is_in_effect(drain, nodes) && nodes.get_status(name)) co_await transfer_drain(transport, nodes, drain);
   }
+  std::vector<PeerDrain> changes = list_missing_confirmations(nodes);
+  for (const auto& [name, drain] : drains) {
+    if (drain.state == State::requested && nodes.find_node(name) == nullptr)
+      changes.push_back({name, drain.version + 1, State::superseded});
+  }
+  co_await fetch_drain_tables(transport, nodes);
   co_await store_drains(transport, nodes, std::move(changes));
   co_await relay_drains(transport, nodes, drains);
+  if (const Status status = co_await update_voters(transport, std::move(nodes)); !status)
+    log_message(LogLevel::debug, "{}", status.error().message);
 }
 
 }  // namespace fhv

@@ -1,8 +1,7 @@
 #pragma once
 
-// Other nodes store the requested drain of an unresponsive one (NodeIntent::draining_peers), so that every orchestrator
-// knows of it. They also store its end, which overrides a holder that has missed it. In each function, `nodes` is a
-// recent query of the whole fleet.
+// Requests and ends the drains that every node stores (fleet/drain_spread.h), so that every orchestrator knows of them.
+// In each function, `nodes` is a recent query of the whole fleet.
 
 #include "fleet/peer_drains.h"
 
@@ -11,8 +10,8 @@ namespace fhv {
 // True if the drain of `node_name` was cancelled after the last add_draining_peers for it.
 bool is_peer_drain_cancelled(const NodeTable& nodes, const std::string& node_name);
 
-// Stores the drain of those of `node_names` that are unresponsive, on every node that answers. Like the removal and the
-// reconciliation, it also copies the other stored drains to the nodes that lack them.
+// Stores the drain of those of `node_names` that are unresponsive, on every node that answers, and overrides the
+// cancellations of the others' earlier drains.
 Task<> add_draining_peers(Transport& transport, const NodeTable& nodes, std::set<std::string> node_names,
                           std::optional<std::uint64_t> rate_limit = {}, bool keeps_racks_apart = false);
 
@@ -30,8 +29,9 @@ Task<Result<std::vector<std::string>>> enable_new_disks(Transport& transport, st
 // its drain.
 Task<Status> enable_requested_nodes(Transport& transport, std::set<std::string> node_names);
 
-// Stores the intent on each drained node that answers again with its disk, and then ends its stored drain. Also ends
-// those of nodes that have left the inventory, and relays the intent to a node that only its peers reach.
+// Stores the intent on each drained node that answers again with its disk, or that only its peers reach, and each drain
+// on the nodes that lack it. Also ends the requested drains of nodes that have left the inventory, and calls
+// update_voters.
 Task<> reconcile_draining_peers(Transport& transport, NodeTable nodes);
 
 }  // namespace fhv

@@ -37,6 +37,7 @@ struct FleetStateReply {
   std::uint64_t inventory_version = 0;
   std::optional<PublishedInventory> inventory;  // If its version is above the known one.
   std::optional<Revocations> revocations;       // If a known digest is given, and differs.
+  std::optional<std::uint64_t> drain_digest;    // As in NodeStatus. Absent up to version 0.5.
 };
 
 // Durably merges `inventory` and `revocations`, and returns what the sender lacks.

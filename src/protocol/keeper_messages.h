@@ -12,6 +12,7 @@ struct KeepPositionReply {
   Member node;
   LogPosition position;  // What the keeper now has on stable storage for the sender.
   bool is_draining = false;
+  std::uint64_t epoch = 0;  // As in KeeperEpoch.
 };
 
 // Stores `position` in place of a lower offset of its boot, or of exactly `replaced`. So a position of another boot,

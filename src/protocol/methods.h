@@ -75,6 +75,7 @@ enum class Method : std::uint16_t {
   join_cluster,
   check_rack,
   claim_expiry_scan,
+  sync_drains,
 };
 
 // Names what a request is meant for. The receiver checks all three fields.

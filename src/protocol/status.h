@@ -63,12 +63,21 @@ struct VolumeStatus {
   std::uint64_t snapshot_bytes = 0;   // What only snapshots hold, here or in remote extents.
 };
 
-// What other nodes store about the drain of a node that could not store its own intent.
+// A keeper confirms a disk only in the epoch in which it was chosen, and each of its drains starts a later one (R28).
+struct KeeperEpoch {
+  NodeId node;
+  std::uint64_t number = 0;
+  bool operator==(const KeeperEpoch&) const = default;
+};
+
+// What every node stores about the drain of a node name, so that it outlasts the disks under that name.
 struct PeerDrain {
   enum class State : std::uint8_t {
-    requested,
+    requested,  // While the node was unresponsive.
     cancelled,
     superseded,  // By the intent of the node that has the name now.
+    confirmed,   // The node has stored the intent. Version 0.5 takes this state and the next for ends.
+    vacated,     // No drain is in effect, but the node is retired, and no new one has started under its name.
   };
 
   std::string node_name;
@@ -77,6 +86,7 @@ struct PeerDrain {
   std::vector<NodeId> node_ids;  // Those known under the name at the request. If empty, it applies to any.
   std::optional<std::uint64_t> rate_limit;
   bool keeps_racks_apart = false;
+  KeeperEpoch keeper_epoch;  // One that a node under that name has reached.
 };
 
 // The nodes that an operator has drained together with a node.
@@ -108,13 +118,16 @@ struct NodeIntent {
   // Retired while further nodes were unresponsive, which may hold a later generation. A catch-up does not wait for
   // these, but no member continues alone (R21).
   std::vector<NodeId> excluded_nodes;
-  std::vector<PeerDrain> draining_peers;  // At most one per name, the most recently changed last.
+  // The part of the DrainTable that every status carries: the node's own drain, the requested ones, and the latest
+  // versions that have replaced those. At most one per name, the most recently changed last.
+  std::vector<PeerDrain> draining_peers;
   // Those of `retired_nodes` that the operator has not asserted to be powered off. No copy continues without two (R21).
   std::vector<NodeId> possibly_running_nodes;
   // Every node of the fleet was seen with this level. Unlike `enabled_feature_level`, it excludes no program.
   FeatureLevel common_node_level = FeatureLevel::base;
   DrainScope drain_scope = DrainScope::node;  // Shows that an unresponsive node belongs to this one's drain.
   Slowness slowness;
+  std::uint64_t keeper_epoch = 0;
 };
 
 inline bool is_slow(const NodeIntent& intent) { return intent.slowness.cause != SlowCause::none; }
@@ -163,6 +176,9 @@ struct NodeStatus {
   std::optional<std::uint64_t> write_limit;        // StoreUsage::get_write_limit. Absent up to version 0.3.0.
   std::optional<std::uint64_t> recent_latency_us;  // HealthMeter::get_recent_latency. Absent up to version 0.4.0.
   std::string slowest_mirror_name;                 // Of the slowest request that it has served as owner in that period.
+  std::uint64_t drain_digest = 0;                  // Of its DrainTable; 0 if that is empty, and up to version 0.5.
+  std::vector<std::string> drained_keeper_names;   // Those for which its failovers can still wait.
+  bool has_uncopied_entries = false;               // It has yet to replace the copies of its entries on drained nodes.
 };
 
 // A node refuses further seeds with `busy`.

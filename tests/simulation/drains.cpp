@@ -52,8 +52,13 @@ PeerDrain find_latest_peer_drain(const SimulatedCluster& cluster, const std::str
   PeerDrain latest{.state = PeerDrain::State::superseded};
   for (const SimulatedHost& host : cluster.hosts) {
     const std::optional<NodeMetadata> metadata = find_metadata(host);
-    const PeerDrain* drain = metadata ? find_peer_drain(metadata->intent, name) : nullptr;
-    if (drain != nullptr && drain->version > latest.version) latest = *drain;
+    if (!metadata) continue;
+    const auto& values = host.get_image().metadata;
+    const DiskRecord disk = values.contains("disk") ? decode<DiskRecord>(values.at("disk")).value() : DiskRecord();
+    for (const auto* drains : {&metadata->intent.draining_peers, &disk.drain_record.drains}) {
+      const auto drain = std::ranges::find(*drains, name, &PeerDrain::node_name);
+      if (drain != drains->end() && is_later(*drain, latest)) latest = *drain;
+    }
   }
   return latest;
 }
@@ -109,6 +114,10 @@ Task<> DrainOperator::run_drains(Transport& transport) {
   std::vector<NodeEntry> nodes;
   for (int count = 0; count < kMaxDrainCount; ++count) {
     co_await sleep_for(random_.draw_duration(10ms, scenario_.fault_phase_duration / 16));
+    co_await run_on_hosts([this] {
+      if (!erased_names_.empty() && check_no_roles(std::exchange(erased_names_, {})))
+        report_.increment_counter("drains.erased_nodes_without_roles");
+    });
     co_await enable_new_disks(transport, get_node_names(transport.list_nodes()));
     if (nodes.empty() || random_.draw_chance(0.2)) nodes = draw_nodes();
     if (co_await drain_and_erase(transport, nodes)) nodes.clear();
@@ -169,6 +178,14 @@ Task<bool> DrainOperator::drain_and_erase(Transport& transport, std::vector<Node
     report_.increment_counter("drains.unfinished");
     co_return false;
   }
+  // A drain succeeds without a node's answer only while it is requested on other nodes.
+  std::set<std::string> answering_names;
+  for (const auto& [name, drain] : earlier_peer_drains) {
+    if (!stops_nodes && drain.state != PeerDrain::State::requested &&
+        find_latest_peer_drain(cluster_, name).state == PeerDrain::State::confirmed) {
+      answering_names.insert(name);
+    }
+  }
   if (random_.draw_chance(0.5)) co_await sleep_for(random_.draw_duration(1ms, 10s));
 
   bool is_erased = false;
@@ -178,19 +195,14 @@ Task<bool> DrainOperator::drain_and_erase(Transport& transport, std::vector<Node
       if (!disk_loss_.can_erase_drained_disk(cluster_.get_host(name))) return;
       if (std::ranges::count(lost_names, name) > 0) replaced_names.insert(name);
     }
-    // A node that has answered its drain stores it only on its own disk. The loss of that disk was its erasure.
+    // Earlier versions store only requested drains. The loss of any other drained disk was then its erasure.
+    const bool has_earlier_version = scenario_.released_node_probability > 0;
     std::erase_if(names, [&](const std::string& name) {
-      return std::ranges::count(lost_names, name) > 0 &&
+      return has_earlier_version && std::ranges::count(lost_names, name) > 0 &&
              find_latest_peer_drain(cluster_, name).state != PeerDrain::State::requested;
     });
     if (names.empty() || !check_no_roles(names)) return;
-    // A drain succeeds without a node's answer only while other nodes store it.
-    std::set<std::string> answering_names;
-    for (const auto& [name, drain] : earlier_peer_drains) {
-      if (replaced_names.contains(name)) continue;
-      if (drain.state != PeerDrain::State::requested && find_latest_peer_drain(cluster_, name).version == drain.version)
-        answering_names.insert(name);
-    }
+    for (const std::string& name : replaced_names) answering_names.erase(name);
     for (const VolumeId id : deleted_ids) {
       if (!check_deletion_hosts(id, names, answering_names, lost_names.size())) return;
     }
@@ -202,6 +214,7 @@ Task<bool> DrainOperator::drain_and_erase(Transport& transport, std::vector<Node
       draining_names_.erase(name);
     }
     report_.increment_counter(uses_api ? "drains.erasures_by_api" : "drains.erasures_by_command");
+    if (!has_earlier_version) erased_names_ = names;
     is_erased = true;
   });
   co_return is_erased;

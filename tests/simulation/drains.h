@@ -46,6 +46,7 @@ class DrainOperator {
   Report& report_;
   DiskLoss& disk_loss_;
   std::set<std::string> draining_names_;  // Selected, and not erased yet.
+  std::set<std::string> erased_names_;    // Since the last enable_new_disks.
   std::set<std::string> stopped_names_;
   std::unique_ptr<SimulatedCaller> caller_;
 };

@@ -95,6 +95,7 @@ TEST_F(Simulation, FixedSeedsKeepEveryPromise) {
                               "drains.erasures_by_command",
                               "drains.erasures_by_api",
                               "drains.erased_running_nodes",
+                              "drains.erased_nodes_without_roles",
                               "drains.erased_stopped_nodes",
                               "drains.erased_deletion_records",
                               "upgrades"}) {

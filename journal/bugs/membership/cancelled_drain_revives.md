@@ -14,7 +14,10 @@ that have missed the end.
 
 **Failed attempts:** None.
 
-**Cost:** A node's status lists up to 64 ended drains. A peer that is down for longer than 64 further ends can still
-revive one.
+**Second fix:** A node kept only 64 ends, so a peer that was down during the cancelled drain of 64 other nodes still revived
+the first. A node's [table of drains](../../decisions/drain-table.md) now forgets none, and a reader fetches it if the nodes' digests differ
+(`DrainedDuties.NodeThatMissedACancellationDoesNotReviveTheDrainAfterManyOtherEnds`).
+
+**Cost:** Each node stores about 40 bytes for every name that was ever drained.
 
 **Test:** `test_peer_that_missed_the_cancellation_does_not_revive_the_drain` in tests/integration/test_api_drains.py.

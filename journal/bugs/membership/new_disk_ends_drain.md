@@ -14,7 +14,7 @@ dead disk is the same sequence followed by `fhv rebalance`, so that command ends
 
 **Rejected:** A cordon that only `node uncordon` ends breaks the procedures of 0.4.0. Using the new disk as a last resort still loses
 volumes in a small fleet. Storing the drains of answering nodes on all peers [enlarges every status](../../decisions/erasure-decision.md), and 0.4.0
-documents that such a node serves again once it is erased. Its drain therefore still ends with the disk that stores it.
+documents that such a node serves again once it is erased. Its drain therefore still ended with the disk that stored it, [until 0.6.0](erased_node_loses_cordon.md).
 
 **Test:** `StoredDrain.NewDisksOfTwoRacksGainNoRoleFromCreationsFailoversOrRepairs`. The simulator reports any role of such a disk. If its
 faults take the disk of a node that has answered the drain, it counts that as the node's erasure.

@@ -25,10 +25,10 @@ struct Candidates {
   bool survives_witness_failure = false;  // Some candidate is not retired, drained or in the witness's failure domain.
 };
 
-// An operator may switch a drained node off.
+// An operator may switch a drained node off. A node with a new disk knows of a retirement only from the table.
 bool is_drained(const NodeContext& node, const std::string& name) {
-  const PeerDrain* drain = find_peer_drain(node.intent, name);
-  return node.disk_check.is_drained(name) || (drain != nullptr && drain->state == PeerDrain::State::requested);
+  const PeerDrain* drain = node.disk_check.get_drains().find_drain(name);
+  return node.disk_check.is_drained(name) || (drain != nullptr && drain->state == PeerDrain::State::vacated);
 }
 
 // The replaced copy, which has become the witness, has usually just failed, and its rack may have too. The copies'

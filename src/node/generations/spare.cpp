@@ -95,7 +95,7 @@ Task<std::optional<Member>> query_sample(NodeContext& node, const Configuration&
     Result<NodeStatus> status = co_await Transport::decode_reply<NodeStatus>(queries[index]);
     if (!status || node.is_banned(status->node.id) || find_role(current, status->node.id) != Role::none) continue;
     if (status->node.name != nodes[index].entry.name) continue;  // Another node has that address now.
-    if (is_peer_drained(node.intent, *status) || has_missed_drain(node.intent, witness_drains, *status)) continue;
+    if (node.disk_check.get_drains().is_drained(*status, witness_drains)) continue;
     nodes[index].status = std::move(*status);
     Placement placement(nodes);
     if (const Candidate* best = choose_spare(placement, request, current.witness)) {
@@ -137,14 +137,14 @@ Task<Status> reserve_role(Volume& volume, Member candidate) {
   const Result<ExchangeReply> stored = co_await volume.get_peers().notify_peer(candidate);
   if (!stored) co_return refuse(ErrorCode::unreachable, stored.error().message);
   // The candidate was not cordoned when it had the record, so the scans of a later drain find that.
-  if (stored->node == candidate && stored->accepts_roles && find_peer_drain(node.intent, candidate.name) == nullptr)
+  if (stored->node == candidate && stored->accepts_roles && !node.disk_check.get_drains().is_drained(candidate.name))
     co_return Status();
   const Result<NodeStatus> status =
       co_await node.transport.call(candidate.name, GetNodeRequest{}, {.timeout = kReservationTimeout});
   if (!status) co_return refuse(ErrorCode::unreachable, status.error().message);
   if (status->node != candidate) co_return refuse(ErrorCode::unreachable, "it has restarted");
   const NodeIntent& intent = status->intent;
-  if (intent.is_cordoned || intent.is_draining || is_peer_drained(node.intent, *status))
+  if (intent.is_cordoned || intent.is_draining || node.disk_check.get_drains().is_drained(*status))
     co_return refuse(ErrorCode::wrong_state, "it is cordoned");
   co_return Status();
 }
@@ -154,12 +154,14 @@ Task<bool> has_missed_drain_of(Volume& volume, std::string node_name) {
   NodeContext& node = volume.get_node();
   const Result<NodeStatus> mirror =
       co_await node.transport.call(volume.get_other_copy().name, GetNodeRequest{}, kStatusCall);
-  if (!mirror) co_return false;
-  const std::vector<PeerDrain> drains = list_requested_drains(mirror->intent);
-  if (std::ranges::count(drains, node_name, &PeerDrain::node_name) == 0) co_return false;
+  const std::vector<PeerDrain> drains = mirror ? list_requested_drains(mirror->intent) : std::vector<PeerDrain>();
+  // This node can have learned of the drain from a peer, after its end.
+  if (!node.disk_check.get_drains().is_drained(node_name) &&
+      std::ranges::count(drains, node_name, &PeerDrain::node_name) == 0)
+    co_return false;
   const Result<NodeStatus> candidate = co_await node.transport.call(node_name, GetNodeRequest{}, kStatusCall);
   // Only the candidate's answer can show that the drain has ended.
-  co_return !candidate || has_missed_drain(node.intent, drains, *candidate);
+  co_return !candidate || node.disk_check.get_drains().is_drained(*candidate, drains);
 }
 
 }  // namespace fhv

@@ -20,8 +20,8 @@ Task<std::optional<Member>> reserve_spare_in_other_rack(Volume& volume, std::vec
 // the record, and waits until the volume is redundant.
 Task<Status> reserve_role(Volume& volume, Member candidate);
 
-// For an owner, before it gives `node_name` a role. Yields true if the mirror stores a drain of that node which neither
-// of them has received. Such a drain has not seen the new role, and may have succeeded.
+// For an owner, before it gives `node_name` a role. Yields true if a copy stores a drain of that node, which may have
+// succeeded without seeing the new role.
 Task<bool> has_missed_drain_of(Volume& volume, std::string node_name);
 
 }  // namespace fhv

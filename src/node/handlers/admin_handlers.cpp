@@ -14,7 +14,6 @@
 #include "ownership/bucket_names.h"
 #include "ownership/successor.h"
 #include "placement/topology.h"
-#include "protocol/peer_drain.h"
 #include "protocol/scan_cache.h"
 #include "protocol/space_messages.h"
 #include "replication/verify.h"
@@ -67,7 +66,7 @@ Task<Result<NodeStatus>> handle_set_intent(HandlerContext& context, SetIntentReq
   const bool was_evacuating = node.must_evacuate_copies();
   if (request.slow_cause) update_slowness(intent.slowness, *request.slow_cause);
   intent.is_cordoned = request.is_cordoned.value_or(intent.is_cordoned);
-  intent.is_draining = request.is_draining.value_or(intent.is_draining);
+  const bool was_draining = std::exchange(intent.is_draining, request.is_draining.value_or(intent.is_draining));
   intent.drain_scope = intent.is_draining ? std::max(intent.drain_scope, request.drain_scope) : DrainScope::node;
   intent.is_in_maintenance = request.is_in_maintenance.value_or(intent.is_in_maintenance);
   intent.keeps_racks_apart = request.keeps_racks_apart.value_or(intent.keeps_racks_apart);
@@ -86,8 +85,8 @@ Task<Result<NodeStatus>> handle_set_intent(HandlerContext& context, SetIntentReq
   for (std::string& name : request.vacant_names) {
     if (std::ranges::count(intent.vacant_names, name) == 0) intent.vacant_names.push_back(std::move(name));
   }
-  for (PeerDrain& drain : request.draining_peers)
-    merge_peer_drain(intent.draining_peers, std::move(drain), node.self.name);
+  if (request.is_draining) node.disk_check.get_drains().record_own_drain(was_draining);
+  node.disk_check.get_drains().merge_drains(request.draining_peers);
   raise_common_node_level(node, request.common_node_level);
   add_node_ids(request.banned_nodes, request.retired_nodes);
   add_node_ids(request.banned_nodes, request.excluded_nodes);
@@ -216,6 +215,11 @@ Status record_claim(HandlerContext& context, const Topology& topology, const Con
   }
   if (const Volume* volume = context.volumes.find_volume(claim.volume)) return volume->refuse_in_state("claim");
   if (context.node.is_cordoned()) return make_error(ErrorCode::wrong_state, "node {} is cordoned", self.name);
+  // A new disk may have yet to fetch its drain.
+  for (const Member* member : {&claim.owner, &claim.mirror, &claim.witness}) {
+    if (context.node.disk_check.get_drains().is_drained(member->name))
+      return make_error(ErrorCode::wrong_state, "node {} is cordoned", member->name);
+  }
   FHV_TRY(return, topology.check_other_host(claim.mirror.name, claim, claim.owner));
   FHV_TRY(return, topology.check_witness(claim.witness.name, claim));
   context.volumes.install(claim);

@@ -28,8 +28,10 @@ constexpr Duration kReplacementDelay = 10s;  // From a keeper's first failed req
 
 DiskCheck::~DiskCheck() { node_.store.set_sync_observer({}); }
 
-void DiskCheck::start(Dispatcher& dispatcher, DiskRecord record, std::shared_ptr<PositionFile> position_file) {
+void DiskCheck::start(Dispatcher& dispatcher, DiskRecord record, std::shared_ptr<PositionFile> position_file,
+                      bool has_new_id) {
   record_ = std::move(record);
+  drains_.start(dispatcher, record_.drain_record, has_new_id);
   position_file_ = std::move(position_file);
   add_boot(record_.boots, node_.self.boot, node_.store.get_recovered_log_offset());
   check_position(position_file_ ? position_file_->load_position() : LogPosition{}, "the position file");
@@ -69,7 +71,10 @@ void DiskCheck::check_position(LogPosition position, std::string_view source_nam
   save_record();
 }
 
-void DiskCheck::save_record() { save_disk_record(node_.store, record_); }
+void DiskCheck::save_record() {
+  record_.drain_record = drains_.make_record();
+  save_disk_record(node_.store, record_);
+}
 
 Task<> DiskCheck::publish_position(std::string relay_name) {
   co_await node_.store.sync();
@@ -150,7 +155,7 @@ void DiskCheck::schedule_review() {
 }
 
 void DiskCheck::record_drain_state(const std::string& node_name, bool is_draining) {
-  if (is_drained(node_name) == is_draining) return;
+  if ((std::ranges::count(record_.drained_names, node_name) > 0) == is_draining) return;
   std::erase(record_.drained_names, node_name);
   if (is_draining) record_.drained_names.push_back(node_name);
   save_record();
@@ -159,7 +164,15 @@ void DiskCheck::record_drain_state(const std::string& node_name, bool is_drainin
 }
 
 bool DiskCheck::is_drained(const std::string& node_name) const {
-  return std::ranges::count(record_.drained_names, node_name) > 0;
+  return std::ranges::count(record_.drained_names, node_name) > 0 || drains_.is_drained(node_name);
+}
+
+std::vector<std::string> DiskCheck::list_awaited_drained_keepers() const {
+  std::vector<std::string> names;
+  for (const auto& [id, link] : links_) {
+    if (is_drained(link.keeper.name) && !is_lost(link) && !is_released(link)) names.push_back(link.keeper.name);
+  }
+  return names;
 }
 
 void DiskCheck::update_links() {
@@ -213,13 +226,15 @@ Task<bool> DiskCheck::send_position(Link& link, std::string relay_name) {
     co_return false;
   }
   link.is_erased = reply->node.id != link.keeper.id;
-  if (is_lost(link)) co_return false;
+  if (link.is_erased || node_.is_banned(link.keeper.id)) co_return false;
+  link.epoch = reply->epoch;
   // A relayed reply can be overtaken.
   if (reply->position.boot != node_.self.boot || !has_offset(link, reply->position.offset))
     link.stored = reply->position;
   answered_.notify_all();
   check_position(reply->position, link.keeper.name);
   record_drain_state(link.keeper.name, reply->is_draining);
+  if (has_other_epoch(link)) schedule_review();
   co_return true;
 }
 
@@ -227,7 +242,10 @@ Task<bool> DiskCheck::send_position(Link& link, std::string relay_name) {
 void DiskCheck::update_verdict() {
   const auto has_result = [](const Link& link) { return link.stored || link.failure_time; };
   if (std::ranges::all_of(std::views::values(links_), has_result)) initial_check_.set_value({});
-  const auto has_answered = [&](const Member& keeper) { return links_.at(keeper.id).stored.has_value(); };
+  const auto has_answered = [&](const Member& keeper) {
+    const Link& link = links_.at(keeper.id);
+    return link.stored && !has_other_epoch(link);
+  };
   const std::size_t answer_count = std::ranges::count_if(record_.keepers.keepers, has_answered);
   is_confirmed_ |= initial_check_.is_ready() && answer_count >= record_.keepers.get_read_quorum();
 }
@@ -236,10 +254,24 @@ bool DiskCheck::has_offset(const Link& link, std::uint64_t offset) const {
   return link.stored && link.stored->boot == node_.self.boot && link.stored->offset >= offset;
 }
 
-bool DiskCheck::is_lost(const Link& link) const { return link.is_erased || node_.is_banned(link.keeper.id); }
+bool DiskCheck::is_lost(const Link& link) const {
+  return link.is_erased || node_.is_banned(link.keeper.id) || (link.failure_time && is_released(link));
+}
+
+bool DiskCheck::is_released(const Link& link) const {
+  const NodeId id = link.keeper.id;
+  const PeerDrain* drain = drains_.find_drain(link.keeper.name);
+  const std::uint64_t drain_epoch = drain != nullptr && drain->keeper_epoch.node == id ? drain->keeper_epoch.number : 0;
+  return std::max(link.epoch, drain_epoch) >
+         std::max(record_.keepers.get_epoch(id), record_.previous_keepers.get_epoch(id));
+}
+
+bool DiskCheck::has_other_epoch(const Link& link) const {
+  return link.stored && link.epoch != record_.keepers.get_epoch(link.keeper.id);
+}
 
 bool DiskCheck::needs_replacement(const Link& link) const {
-  return is_lost(link) || is_drained(link.keeper.name) ||
+  return is_lost(link) || is_drained(link.keeper.name) || has_other_epoch(link) ||
          (link.failure_time && get_time() >= *link.failure_time + kReplacementDelay);
 }
 
@@ -284,8 +316,9 @@ Task<> DiskCheck::run_keeper_reviews() {
 
 bool DiskCheck::can_change_keepers() const {
   // New keepers cannot confirm the earlier boots, so the hosts of the present ones get time to boot.
-  const std::size_t remaining_count =
-      std::ranges::count_if(std::views::values(links_), [&](const Link& link) { return !is_lost(link); });
+  const std::size_t remaining_count = std::ranges::count_if(std::views::values(links_), [&](const Link& link) {
+    return !is_lost(link) && !has_other_epoch(link) && !(link.failure_time && is_drained(link.keeper.name));
+  });
   const bool awaits_confirmation = record_.boots.size() > 1 && remaining_count >= record_.keepers.get_read_quorum() &&
                                    get_state(record_.boots[record_.boots.size() - 2].id) == DiskState::unrefuted;
   if (awaits_confirmation && get_time() < start_time_ + kConfirmationTimeout) return false;
@@ -296,9 +329,9 @@ bool DiskCheck::can_change_keepers() const {
 Task<> DiskCheck::review_keepers() {
   is_review_due_ = false;
   if (!can_change_keepers()) co_return;
-  std::vector<Member> fit_keepers = record_.keepers.keepers;
-  std::erase_if(fit_keepers, [&](const Member& keeper) { return needs_replacement(links_.at(keeper.id)); });
-  KeeperSet chosen = co_await choose_keepers(node_, std::move(fit_keepers));
+  KeeperSet fit_set = record_.keepers;
+  std::erase_if(fit_set.keepers, [&](const Member& keeper) { return needs_replacement(links_.at(keeper.id)); });
+  KeeperSet chosen = co_await choose_keepers(node_, std::move(fit_set));
   if (chosen == record_.keepers) co_return;
   const auto get_names = [](const KeeperSet& set) { return std::views::transform(set.keepers, &Member::name); };
   log_message(LogLevel::info, "the keepers change from [{}] to [{}]", fmt::join(get_names(record_.keepers), ", "),

@@ -4,6 +4,7 @@
 
 #include "node/identity/boot_history.h"
 #include "node/identity/keeper_choice.h"
+#include "node/registry/drain_table.h"
 #include "protocol/keeper_messages.h"
 #include "rpc/transport.h"
 
@@ -15,19 +16,20 @@ struct DiskRecord {
   // Those that an earlier image of the disk lists. They get every position until one follows the choice of `keepers`.
   KeeperSet previous_keepers;
   std::vector<std::string> drained_names;  // The keepers and candidates that were draining at their last answer.
+  DrainRecord drain_record;
 };
 
 // Tells whether this node's disk is old (R28). It stores the log position in the position file at every sync, publishes
 // it to the node's keepers, and compares the disk with what those hold from earlier boots.
 class DiskCheck {
  public:
-  explicit DiskCheck(NodeContext& node) : node_(node) {}
+  explicit DiskCheck(NodeContext& node) : node_(node), drains_(node, [this] { save_record(); }) {}
   DiskCheck(const DiskCheck&) = delete;
   DiskCheck& operator=(const DiskCheck&) = delete;
   ~DiskCheck();
 
   // Call it once, while no sync is in progress. `position_file` may be null. This object must outlive `dispatcher`.
-  void start(Dispatcher& dispatcher, DiskRecord record, std::shared_ptr<PositionFile> position_file);
+  void start(Dispatcher& dispatcher, DiskRecord record, std::shared_ptr<PositionFile> position_file, bool has_new_id);
 
   // Ready once every keeper has answered or failed, and at the latest a second after the start.
   const Future<Done>& get_initial_check() const { return initial_check_; }
@@ -48,13 +50,19 @@ class DiskCheck {
   void record_drain_state(const std::string& node_name, bool is_draining);
   // The keepers that have answered their last request, and are not drained.
   std::vector<Member> list_responsive_keepers() const;
+  // True if its last answer or the table says so.
   bool is_drained(const std::string& node_name) const;
+  DrainTable& get_drains() { return drains_; }
+  const DrainTable& get_drains() const { return drains_; }
+  // The drained keepers that still count towards a write quorum.
+  std::vector<std::string> list_awaited_drained_keepers() const;
 
  private:
   // This boot's exchange with one keeper.
   struct Link {
     Member keeper;
-    std::optional<LogPosition> stored;    // From its last answer.
+    std::optional<LogPosition> stored;  // From its last answer, like the next.
+    std::uint64_t epoch = 0;
     std::optional<Instant> failure_time;  // Of the first request that has failed since then.
     bool is_erased = false;  // Another id answers under its name, or it is silent and has left the inventory.
     bool is_request_due = false;
@@ -82,6 +90,9 @@ class DiskCheck {
   bool has_offset(const Link& link, std::uint64_t offset) const;
   // Such a keeper never confirms a disk again, so it counts as storing every position.
   bool is_lost(const Link& link) const;
+  // Nor does one whose drain has ended its epoch. It can still refute a disk, so it is lost only once it fails.
+  bool is_released(const Link& link) const;
+  bool has_other_epoch(const Link& link) const;
   bool is_responsive(const Link& link) const;
   void publish_to_all_keepers();
   bool needs_replacement(const Link& link) const;
@@ -94,6 +105,7 @@ class DiskCheck {
 
   NodeContext& node_;
   DiskRecord record_;
+  DrainTable drains_;
   std::shared_ptr<PositionFile> position_file_;
   std::uint64_t synced_offset_ = 0;
   std::uint64_t published_offset_ = 0;  // What requests carry.

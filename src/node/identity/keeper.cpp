@@ -17,7 +17,8 @@ Task<Result<KeepPositionReply>> Keeper::handle_keep(KeepPositionRequest request)
   FHV_TRY(co_return, node_.check_peer(request.sender));
   if (const std::string name = std::exchange(request.relayed_name, {}); !name.empty())
     co_return co_await node_.transport.call(name, request);
-  KeepPositionReply reply{.node = node_.self, .is_draining = node_.intent.is_draining};
+  KeepPositionReply reply{
+      .node = node_.self, .is_draining = node_.intent.is_draining, .epoch = node_.intent.keeper_epoch};
   if (request.receiver != node_.self.id) {
     co_await node_.store.sync();  // A node with a hung disk must not be chosen.
     co_return reply;

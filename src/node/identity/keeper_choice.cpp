@@ -16,8 +16,13 @@ constexpr CallOptions kProbeCall{.timeout = 1s};
 
 class KeeperChoice {
  public:
-  KeeperChoice(NodeContext& node, std::vector<Member> fit_keepers)
-      : node_(node), entries_(node.transport.list_nodes()), topology_(entries_), fit_keepers_(std::move(fit_keepers)) {}
+  KeeperChoice(NodeContext& node, KeeperSet fit_set)
+      : node_(node),
+        entries_(node.transport.list_nodes()),
+        topology_(entries_),
+        fit_keepers_(std::move(fit_set.keepers)) {
+    for (const KeeperEpoch& epoch : fit_set.epochs) epochs_[epoch.node] = epoch.number;
+  }
 
   Task<> add_keepers() {
     std::vector<std::string> candidates = list_candidates();
@@ -51,6 +56,10 @@ class KeeperChoice {
     KeeperSet set{keepers_,
                   static_cast<std::uint32_t>(std::min({kMaxWriteQuorum, (keepers_.size() + 1) / 2, survivor_count}))};
     std::ranges::sort(set.keepers, {}, &Member::name);
+    for (const Member& keeper : set.keepers) {
+      if (const auto epoch = epochs_.find(keeper.id); epoch != epochs_.end() && epoch->second != 0)
+        set.epochs.push_back({keeper.id, epoch->second});
+    }
     return set;
   }
 
@@ -67,7 +76,10 @@ class KeeperChoice {
     const bool has_answered = reply && reply->node.name == name && !node_.is_banned(reply->node.id);
     const bool is_discovery = has_answered && needs_every_drain() && !node_.disk_check.is_drained(name);
     if (has_answered) node_.disk_check.record_drain_state(name, reply->is_draining);
-    if (has_answered && !reply->is_draining) co_return Member{.id = reply->node.id, .name = std::move(name)};
+    if (has_answered && !node_.disk_check.is_drained(name)) {
+      epochs_[reply->node.id] = reply->epoch;
+      co_return Member{.id = reply->node.id, .name = std::move(name)};
+    }
     if (!is_discovery) failed_names_.push_back(std::move(name));
     co_return std::nullopt;
   }
@@ -80,6 +92,7 @@ class KeeperChoice {
     std::vector<std::tuple<bool, std::size_t, std::string_view>> ranks;
     ranks.reserve(entries_.size());
     for (const NodeEntry& entry : entries_) {
+      if (node_.disk_check.get_drains().is_drained(entry.name)) continue;
       ranks.emplace_back(needs_every_drain() && node_.disk_check.is_drained(entry.name),
                          std::hash<std::string>{}(node_.self.name + "/" + entry.name), entry.name);
     }
@@ -115,6 +128,7 @@ class KeeperChoice {
   const std::vector<NodeEntry> entries_;
   const Topology topology_;
   const std::vector<Member> fit_keepers_;
+  std::map<NodeId, std::uint64_t> epochs_;
   std::vector<std::string> failed_names_;
   std::vector<Member> keepers_;
   std::vector<std::string> names_;  // Of `keepers_`, and of the candidates that are being probed.
@@ -122,8 +136,13 @@ class KeeperChoice {
 
 }  // namespace
 
-Task<KeeperSet> choose_keepers(NodeContext& node, std::vector<Member> fit_keepers) {
-  KeeperChoice choice(node, std::move(fit_keepers));
+std::uint64_t KeeperSet::get_epoch(NodeId keeper) const {
+  const auto epoch = std::ranges::find(epochs, keeper, &KeeperEpoch::node);
+  return epoch == epochs.end() ? 0 : epoch->number;
+}
+
+Task<KeeperSet> choose_keepers(NodeContext& node, KeeperSet fit_set) {
+  KeeperChoice choice(node, std::move(fit_set));
   co_await choice.add_keepers();
   co_return choice.make_set();
 }

@@ -50,7 +50,7 @@ Task<Result<EntriesReply>> EntryService::read_entries(ReadEntriesRequest request
 }
 
 Task<Result<EntriesReply>> EntryService::store_entries(std::vector<AdminEntry> entries) {
-  if (node_.intent.is_draining || node_.is_self_banned())
+  if (node_.disk_check.get_drains().is_self_leaving())
     co_return make_error(ErrorCode::wrong_state, "node {} is being drained, or is retired", node_.self.name);
   if (node_.store.get_usage().free_bytes == 0)
     co_return make_error(ErrorCode::no_space, "node {} is full", node_.self.name);
@@ -103,7 +103,13 @@ void EntryService::queue_all_entries() {
 
 Task<> EntryService::run_triggers() {
   for (Instant repair_time = get_time() + draw_jitter(node_.options.entry_repair_interval);;) {
-    if (node_.intent.is_draining && !std::exchange(has_queued_all_, true)) queue_all_entries();
+    if (!std::exchange(has_queued_all_, node_.intent.is_draining) && node_.intent.is_draining) queue_all_entries();
+    if (departure_count_ != node_.disk_check.get_drains().get_departure_count()) {
+      departure_count_ = node_.disk_check.get_drains().get_departure_count();
+      departure_keys_.insert(table_.list_keys().begin(), table_.list_keys().end());
+      queue_all_entries();
+      if (departure_keys_.empty()) node_.disk_check.get_drains().confirm_copies(departure_count_);
+    }
     if (co_await node_.intent_changed.wait_until(repair_time)) continue;
     queue_all_entries();
     repair_time = get_time() + node_.options.entry_repair_interval;
@@ -114,6 +120,9 @@ Task<> EntryService::run_copies() {
   for (Backoff backoff(1s, 60s);;) {
     while (queued_keys_.empty()) co_await queued_.wait();
     last_batch_ = co_await copy_batch();
+    // A node that lists no other one has nowhere to copy to.
+    if (!last_batch_ && last_batch_.error().code == ErrorCode::unsupported) departure_keys_.clear();
+    if (departure_keys_.empty()) node_.disk_check.get_drains().confirm_copies(departure_count_);
     batch_ended_.notify_all();
     if (last_batch_) {
       backoff = Backoff(1s, 60s);
@@ -131,13 +140,18 @@ Task<Status> EntryService::copy_batch() {
   for (auto position = queued_keys_.begin();
        position != queued_keys_.end() && position->first == group && byte_count < kMaxBatchBytes;) {
     const AdminEntry* entry = table_.find_entry(position->second);
+    if (entry == nullptr) departure_keys_.erase(position->second);
     position = entry == nullptr ? queued_keys_.erase(position) : std::next(position);
     if (entry != nullptr) byte_count += estimate_entry_size(request.entries.emplace_back(*entry));
   }
   if (request.entries.empty()) co_return Status();
   co_await last_write_;
+  const std::uint64_t departure_count = departure_count_;
   FHV_TRY_VALUE(co_return, superseding_entries, co_await writer_.send_request(group, request));
+  // A receiver can have left since it stored the batch.
+  if (departure_count != departure_count_) request.entries.clear();
   for (const AdminEntry& sent : request.entries) {
+    departure_keys_.erase(sent.key);
     const AdminEntry* entry = table_.find_entry(sent.key);
     if (entry == nullptr || entry->version == sent.version) queued_keys_.erase({group, sent.key});
   }

@@ -10,8 +10,8 @@ namespace fhv {
 
 struct NodeContext;
 
-// Serves a node's administrative entries, and copies them to their holders: when the node is drained, and once a day,
-// which replaces the copies that were on lost disks.
+// Serves a node's administrative entries, and copies them to their holders: when this or another node is drained or
+// retired, and once a day, which replaces the copies that were on other lost disks.
 class EntryService {
  public:
   EntryService(NodeContext& node, std::vector<EntrySlot> slots);
@@ -39,7 +39,9 @@ class EntryService {
   EntryTable table_;
   EntryWriter writer_;
   std::set<std::pair<EntryGroup, std::string>> queued_keys_;
-  bool has_queued_all_ = false;  // For a handover, and no entry has arrived since.
+  std::set<std::string> departure_keys_;  // Those that have not been copied since departure_count_ last changed.
+  std::uint64_t departure_count_ = 0;     // As in DrainTable.
+  bool has_queued_all_ = false;           // For a handover, and no entry has arrived since.
   std::function<void()> flush_;
   Future<Done> last_write_ = Future<Done>::make_ready({});  // Ready once it is durable.
   Signal queued_;

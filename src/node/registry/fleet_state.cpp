@@ -69,8 +69,9 @@ Task<Result<FleetStateReply>> FleetState::handle_sync(SyncFleetStateRequest requ
       request.inventory || !request.revocations.credential_names.empty() || !request.revocations.token_names.empty();
   merge_state(std::move(request.inventory), request.revocations);
   if (has_changes) co_await node_.store.sync();
-  FleetStateReply reply{node_.self.name, node_.intent.is_draining || node_.is_self_banned(), record_.inventory.version,
+  FleetStateReply reply{node_.self.name, node_.disk_check.get_drains().is_self_leaving(), record_.inventory.version,
                         *co_await find_later_inventory(request.known_version)};
+  reply.drain_digest = node_.disk_check.get_drains().get_digest();
   if (!request.known_digest.empty() && request.known_digest != revocations_digest_)
     reply.revocations = record_.revocations;
   co_return reply;
@@ -115,6 +116,7 @@ Task<bool> FleetState::compare_with(std::string node_name) {
   Result<FleetStateReply> reply = co_await node_.transport.call(
       node_name, SyncFleetStateRequest{record_.inventory.version, revocations_digest_}, kSyncCall);
   if (!reply) co_return reply.error().code == ErrorCode::unsupported;
+  if (reply->drain_digest) node_.disk_check.get_drains().start_comparison(node_name, *reply->drain_digest);
   merge_state(std::move(reply->inventory), reply->revocations.value_or(Revocations{}));
   SyncFleetStateRequest update;
   if (reply->inventory_version < record_.inventory.version) update.inventory = record_.inventory;

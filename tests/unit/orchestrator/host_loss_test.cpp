@@ -224,6 +224,17 @@ TEST_F(MissingHost, SkipResumesItsVolumesAndItReturnsWithItsData) {
   EXPECT_LT(scan().nodes.get_status("n1")->transfer_bytes_received, data_size);
 }
 
+TEST_F(MissingHost, SkipResumesTheVolumesOfANodeThatAnswersWithANewDisk) {
+  start_cluster(5, 5, 10);
+  const std::size_t copy_count = count_copies("n1");
+  restart_without({"n1"});
+  cluster->get_host("n1").replace_disk({});
+  cluster->get_host("n1").start();
+  run_for(10s);
+  EXPECT_EQ(skip_stopped_nodes(), std::vector<std::string>(copy_count));
+  EXPECT_EQ(caller->run_task(access_volumes(false)), specs.size());
+}
+
 TEST_F(MissingHost, SkipResumesAFleetOfThreeHosts) {
   start_cluster(3, 3, 6);
   restart_without({"n1"});

@@ -1,0 +1,16 @@
+# Drained nodes remained voters of the inventory
+
+**Status:** fixed.
+
+**Found by:** model-run reading of the code of drains.
+
+**Symptom:** After seven of 13 nodes were drained and stopped, `remove-node` had no quorum.
+
+**Cause:** Only an edit changed the voters, and it kept the draining nodes unless they were a minority.
+
+**Fix:** [A drain publishes a version without them](../../decisions/drain-table.md) if that lowers the quorum. An orchestrator publishes
+another once they serve again.
+
+**Cost:** A drain can raise the inventory's version, and exits 1 if the inventory has no quorum.
+
+**Test:** `DrainedDuties.InventoryChangesWithoutTheDrainedMajorityAndWithItAfterItsReturn`.
