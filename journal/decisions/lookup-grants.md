@@ -1,5 +1,7 @@
 # Opening a file without a durable write
 
+**Removed before 0.6.0.** Commit 4d665263 has the code. [Why](#why-it-was-removed) is at the end.
+
 ## Problem
 
 [Capabilities](file-capabilities.md) are keys of the tree, so each open of a closed file stored one. Opening, reading and closing ran at 43% of the rate of 0.4.0.
@@ -61,3 +63,18 @@ rows. A profile puts 12 µs more into reading the capability's key and 8 into th
 | Cache the tombstone's absence between the prefetch and the apply (the commit "Cache the absence of a tombstone between a prefetch and its apply") | Removed: 327 and 153 µs against 315 and 158 |
 | A fixed set of keys, each for many files, which are never deleted | Not built: a grant would rewrite up to thousands of others, and an empty tree would use its quota |
 | Keep the holders in the inode's record | Not built: snapshots and clones drop capabilities by their key range |
+
+## Why it was removed
+
+The last row of the options has the flaw: a host that dies takes the owner's memory and a reading mount with it, which is no rare coincidence. Every write of a new file then
+[waited 30 s](../bugs/fuse/dead_reader_and_failover_stop_all_appends.md), where 0.5.0 promises to delay only the changes that need the dead mount. An owner of 0.5
+also [ignored the grant](../bugs/upgrades/old_owner_ignores_lookup_grant.md).
+
+| option | result |
+|---|---|
+| Use the grant only once the common level is 0.6 | Built, and it passed the upgrade's script. It leaves the failover |
+| A grant covers only the files that existed in its generation | Not built: it frees new files, but not an append to a log that the dead mount never saw |
+| One grant per directory | Not built: the same, within a directory |
+| The grant ends after a time | Rejected: a paused mount's kernel would serve an old size after an acknowledged change |
+| Replicate the looked-up inodes | That is the durable write which the grant was to save |
+| **Remove it** | **Chosen.** Opens are as fast as in 0.5.0 again |

@@ -1,5 +1,7 @@
 """File trees in a cluster where one node still runs the previous release."""
 
+import os
+
 import pytest
 
 from harness import BINARY
@@ -22,6 +24,16 @@ def mixed_cluster(create_cluster, previous_binary):
     for index in range(4):
         upgrade_node(cluster, f"n{index}")
     return cluster
+
+
+def test_previous_owner_understands_a_mount_that_opens_many_files(mixed_cluster):
+    mixed_cluster.create_volume("tree", kind="file", owner=PREVIOUS_NODE, mirror="n1")
+    writer, reader = (mixed_cluster.start_mount("tree") for _ in range(2))
+    for index in range(500):
+        os.mknod(writer.path / str(index))
+    for index in range(500):
+        assert (reader.path / str(index)).read_bytes() == b""
+    assert "malformed" not in reader.log_file.read_text()
 
 
 def test_clones_are_readable_before_and_after_the_last_upgrade(mixed_cluster):

@@ -8,7 +8,9 @@ import functools
 import mmap
 import os
 import random
+import signal
 import struct
+import subprocess
 import time
 
 import pytest
@@ -281,3 +283,21 @@ def test_changes_through_nfs_finish_beside_continuous_writes_of_mounts(shared_cl
         for _ in range(20):
             assert client.call(WRITE, handle, 0, 0, 3, FILE_SYNC, b"nfs")[0] == OK
             assert client.call(SETATTR, handle, 0, 0, 0, 1, 0, 2, 0, 0, 0)[0] == OK
+
+
+def test_dead_reader_and_owner_delay_no_other_file(cluster):
+    name = create_tree(cluster)
+    owner_pid = cluster.get_pid(cluster.get_volume(name)["owner"])
+    writer = cluster.mount(name, *RETRY_OPTIONS)
+    reader = cluster.start_mount(name, "--session-timeout", "1h")
+    for file_name in ("log", *map(str, range(200))):
+        os.mknod(writer / file_name)
+    for index in range(200):
+        (reader.path / str(index)).read_bytes()
+    reader.process.kill()
+    os.kill(owner_pid, signal.SIGKILL)
+    with subprocess.Popen(["sh", "-ec", "echo new > new; echo appended >> log"], cwd=writer) as shell:
+        try:
+            assert shell.wait(60) == 0
+        finally:
+            cluster.run("volume", "delete", name, "--force")  # Ends a write that waits.

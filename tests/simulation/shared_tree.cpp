@@ -11,7 +11,6 @@ using namespace file;
 namespace {
 
 constexpr const char* kTreeName = "modelled-tree";
-constexpr const char* kLogName = "log";
 constexpr std::size_t kMountCount = 3;
 constexpr std::uint32_t kTimeoutCountPerRun = 20;
 constexpr int kRenewalsPerTimeout = 4;
@@ -57,8 +56,6 @@ struct SharedTree::Session {
   std::optional<std::uint64_t> cached_value;
   bool has_stale_cache = false;  // The session must then have ended.
   std::vector<InodeNumber> open_inodes;
-  std::uint64_t log_size = 0;   // The highest that a reply or an update has shown.
-  bool has_log_lookup = false;  // Under the current lookup grant.
 };
 
 VolumeProperties SharedTree::get_properties() const { return {.name = kTreeName, .kind = VolumeKind::file}; }
@@ -72,8 +69,6 @@ Task<> SharedTree::run_clients() {
   if (!counter || !co_await setup.execute(rules)) co_return;
   counter_inode_ = counter->attributes.inode;
   co_await setup.execute(Write{counter_inode_, 0}, encode_number(0));
-  const Create create_log{{kRootInode, kLogName}, S_IFREG};
-  log_inode_ = (co_await setup.execute(create_log)).value_or(EntryReply{}).attributes.inode;
   TaskScope clients;
   for (std::size_t index = 0; index < kMountCount; ++index) clients.spawn(run_mount());
   clients.spawn(run_nfs_client(caller_->get_transport(), random_, report_, setup.tree.get_volume().get_configuration(),
@@ -95,7 +90,7 @@ Task<> SharedTree::run_mount() {
     while (!is_stopping_ && !session.has_ended) {
       co_await sleep_for(draw_jitter(scenario_.fault_phase_duration / 100));
       const std::array steps{&SharedTree::increment_counter, &SharedTree::cache_counter, &SharedTree::use_open_file,
-                             &SharedTree::remove_open_file,  &SharedTree::look_up_log,   &SharedTree::extend_log};
+                             &SharedTree::remove_open_file};
       co_await (this->*random_.draw_element(steps))(session);
       session.pause_sometimes(random_);
     }
@@ -127,8 +122,6 @@ Task<> SharedTree::run_notices(Session& session) {
         const ReleaseCapabilities release{{{recall->inode, recall->grant, /*keeps_attributes=*/true}}};
         if (co_await session.execute(release)) report_.increment_counter("sessions.recalls");
       } else {
-        const Attributes& file = std::get<Update>(notice.event).attributes;
-        if (file.inode == log_inode_) session.log_size = std::max(session.log_size, file.size);
         co_await session.execute(AcknowledgeUpdate{reply->generation, notice.id});
       }
     }
@@ -166,37 +159,6 @@ Task<> SharedTree::cache_counter(Session& session) {
   session.grant = reply->grant.id;
   const std::optional<std::uint64_t> value = co_await read_counter(session);
   if (session.grant > session.recalled_grant) session.cached_value = value;
-}
-
-// Replaces the lookup grant, and sometimes leaves the new one without a lookup.
-Task<> SharedTree::look_up_log(Session& session) {
-  session.has_log_lookup = false;
-  if (!co_await session.execute(AcquireLookupGrant{}) || random_.draw_chance(0.3)) co_return;
-  co_await sleep_for(draw_jitter(scenario_.fault_phase_duration / 100));
-  const Lookup command{{kRootInode, kLogName}};
-  const std::optional<EntryReply> entry = co_await session.execute(command);
-  if (!entry) co_return;
-  session.log_size = std::max(session.log_size, entry->attributes.size);
-  session.has_log_lookup = true;
-  session.has_stale_cache |= session.log_size < announced_log_size_;
-}
-
-// FileClient does not tell whether the updates were delivered, so this decodes the response.
-Task<> SharedTree::extend_log(Session& session) {
-  const std::uint64_t size = ++requested_log_size_;
-  const FileRequest request{{.session = session.id}, Write{log_inode_, size - 1}};
-  const IoCall call{encode(request), Bytes::copy_from("x"), /*is_mutation=*/true};
-  session.log_size = std::max(session.log_size, size);
-  const Result<IoReply> reply = co_await session.tree.get_volume().execute(call);
-  if (!reply) co_return;
-  const auto response = decode<FileResponse<Write::Reply>>(reply->result).value();
-  if (!response.reply || response.reply->size != size || !response.pending_updates.empty()) co_return;
-  announced_log_size_ = std::max(announced_log_size_, size);
-  for (Session* other : sessions_) {
-    if (other == &session || !other->has_log_lookup) continue;
-    other->has_stale_cache |= other->log_size < size;
-    report_.increment_counter("sessions.updates_by_lookup_grants");
-  }
 }
 
 // Opens a new file, or reads and perhaps closes the open one.

@@ -8,8 +8,7 @@
 namespace fhv::simulation {
 
 // A file tree with mounts that pause beyond their sessions' timeouts, and with an NFS client (nfs_client.h). While a
-// session lasts, its lock excludes the others, its cached pages and sizes are current, and its open files are not
-// freed.
+// session lasts, its lock excludes the others, its cached pages are current, and its open files are not freed.
 class SharedTree final : public ModelledVolume {
  public:
   using ModelledVolume::ModelledVolume;
@@ -27,17 +26,12 @@ class SharedTree final : public ModelledVolume {
   Task<> run_notices(Session& session);
   Task<> increment_counter(Session& session);
   Task<> cache_counter(Session& session);
-  Task<> look_up_log(Session& session);
-  Task<> extend_log(Session& session);
   Task<> use_open_file(Session& session);
   Task<> remove_open_file(Session& session);
   Task<std::optional<std::uint64_t>> read_counter(Session& session);
 
   file::InodeNumber counter_inode_ = 0;
   std::set<std::uint64_t> written_values_{0};  // The acknowledged values of the counter.
-  file::InodeNumber log_inode_ = 0;            // A file that only grows.
-  std::uint64_t requested_log_size_ = 0;
-  std::uint64_t announced_log_size_ = 0;  // The highest whose updates have been delivered.
   std::vector<Session*> sessions_;
   std::deque<std::string> removable_names_;  // Of files that some session has open.
   std::size_t file_count_ = 0;

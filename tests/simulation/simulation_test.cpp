@@ -81,7 +81,6 @@ TEST_F(Simulation, FixedSeedsKeepEveryPromise) {
                               "sessions.locked_writes",
                               "sessions.fenced_requests",
                               "sessions.recalls",
-                              "sessions.updates_by_lookup_grants",
                               "sessions.reads_of_unlinked_files",
                               "sessions.nfs_resends",
                               "names.creations_with_dead_hosts",

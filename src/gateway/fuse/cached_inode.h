@@ -122,7 +122,6 @@ struct CachedInode {
   bool may_be_mapped = false;  // The kernel has read a page since that count was 0. It then counts in MappingRegistry.
 
   Grant grant;
-  GrantId lookup_grant = 0;         // While the mount has this one, `latest` gets every update.
   bool has_unknown_change = false;  // Of this mount, so `latest` is unreliable until the next grant.
   std::optional<Future<int>> acquisition;
   bool is_acquiring_in_background = false;

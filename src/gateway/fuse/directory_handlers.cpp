@@ -60,15 +60,12 @@ Task<> look_up_entry(FuseRequest request, InodeNumber directory, std::string nam
   if (is_probe && name == mount.channel.get_reserved_name()) co_return reply_reserved_directory(request);
   if (directory == kRootInode) mount.channel.cache_reserved_directory(mount.inodes.get_inode(kRootInode));
   const std::uint64_t epoch = mount.session.get_lookup_epoch();
-  const GrantId grant = mount.lookup_grant.get_id();
-  const std::uint64_t notice_count = mount.closed_file_notice_count;
   const Lookup command{{directory, std::move(name)}};
   // As root, because Linux 6.1 drops an entry whose lookup is denied, with its submounts, for all users.
   const auto reply = co_await mount.session.execute({}, command);
   const InodeNumber inode = reply ? reply->attributes.inode : 0;
   const InodePointer file = reply ? record_attributes(mount, reply->attributes) : nullptr;
   if (reply) {
-    if (notice_count == mount.closed_file_notice_count) mount.lookup_grant.record_lookup(*file, grant);
     const FileResult<void> checked = co_await check_rename_source(request, command.entry, inode);
     if (!checked) co_return request.reply_status(checked);
     if (!is_probe) co_await prepare_lookup_reply(request, file);

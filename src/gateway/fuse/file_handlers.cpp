@@ -30,14 +30,10 @@ Capability get_preferred_capability(int flags) {
 // Call it while `file` counts as opening. On success, the kernel has its attributes, and the owner sends their updates.
 Task<FileResult<void>> prepare_open(MountState& mount, InodePointer file, int flags) {
   if (file->handles.empty() && (file->size.has_changed || file->is_unreachable)) file->size.needs_confirmation = true;
-  const Capability preferred = get_preferred_capability(flags);
-  if (preferred == Capability::attributes && mount.lookup_grant.cover_open(file)) {
-    if (!file->mount_clone) file->mount_clone = mount.channel.hold_mount_clone();
-  } else {
-    const auto acquired = co_await acquire_capability(mount, file, Capability::attributes, preferred);
-    // A tree without room for the grant stays readable.
-    if (!acquired && acquired.error() != ENOSPC) co_return acquired;
-  }
+  const auto acquired =
+      co_await acquire_capability(mount, file, Capability::attributes, get_preferred_capability(flags));
+  // A tree without room for the grant stays readable.
+  if (!acquired && acquired.error() != ENOSPC) co_return acquired;
   co_await wait_for_attributes(mount, file);
   while (file->is_probing) co_await file->changed.wait();  // It depends on the kinds of the handles.
   co_return FileResult<void>{};

@@ -7,11 +7,19 @@
 namespace fhv::file {
 namespace {
 
+// Saves the next open its round trip. A mount that dies meanwhile delays the file's writers for its session timeout.
+constexpr Duration kIdleReleaseDelay = 50ms;
 // Lets a page fault use its page before another mount's recall drops it.
 constexpr Duration kMinPageLifetime = 2ms;
 // A recall can overtake the reply that carries its grant. That reply can also be lost, and its resend be queued behind
 // the request that has caused the recall.
 constexpr Duration kGrantTimeout = 100ms;
+
+void queue_release(MountState& mount, ReleaseCapabilities::Release release) {
+  if (mount.session.get_client().is_snapshot()) return;
+  mount.queued_releases.push_back(release);
+  mount.releases_changed.notify_all();
+}
 
 // Yields 0 or an errno value.
 Task<int> send_acquisition(MountState& mount, InodePointer file, CapabilityRequest request) {
@@ -184,7 +192,6 @@ void schedule_idle_release(MountState& mount, const InodePointer& file) {
 
 void discard_grants(MountState& mount) {
   const bool is_fenced = mount.session.get_id() == 0;
-  mount.lookup_grant.discard();
   const std::vector<InodePointer> files = mount.inodes.list_inodes();
   for (const InodePointer& file : files) {
     if (file->stale_drop_count == 0) file->stale_page_time = file->latest.change_time;
@@ -197,12 +204,6 @@ void discard_grants(MountState& mount) {
     if (!file->is_open()) continue;
     mount.handlers.spawn(replace_lost_grant(mount, file));
   }
-}
-
-void queue_release(MountState& mount, ReleaseCapabilities::Release release) {
-  if (mount.session.get_client().is_snapshot()) return;
-  mount.queued_releases.push_back(release);
-  mount.releases_changed.notify_all();
 }
 
 Task<> run_releases(MountState& mount) {

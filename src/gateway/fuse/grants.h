@@ -6,9 +6,6 @@
 
 namespace fhv::file {
 
-// Saves the next open its round trip. A mount that dies meanwhile delays the file's writers for its session timeout.
-inline constexpr Duration kIdleReleaseDelay = 50ms;
-
 CapabilityRequest make_capability_request(const MountState& mount, Capability required, Capability preferred);
 // Call it after record_attributes, for the reply that carries `grant`.
 void record_grant(MountState& mount, const InodePointer& file, Grant grant);
@@ -30,7 +27,6 @@ void schedule_idle_release(MountState& mount, const InodePointer& file);
 // files.
 void discard_grants(MountState& mount);
 
-void queue_release(MountState& mount, ReleaseCapabilities::Release release);
 // Sends the queued releases, until it is cancelled.
 Task<> run_releases(MountState& mount);
 

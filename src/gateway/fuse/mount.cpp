@@ -83,11 +83,7 @@ class KernelMount final : public FuseMount {
       scope.spawn(dispatch_requests(result));
       scope.spawn(state_.kernel_inodes.run_pruning(fuse_session_fd(session_)));
       scope.spawn(run_releases(state_));
-      if (!state_.session.get_client().is_snapshot()) {
-        scope.spawn(run_notice_polls(state_));
-        // With a cache timeout, the kernel skips lookups, and the mount needs updates of all attributes.
-        if (state_.options.cache_timeout == 0s) scope.spawn(state_.lookup_grant.run_acquisitions(state_));
-      }
+      if (!state_.session.get_client().is_snapshot()) scope.spawn(run_notice_polls(state_));
       scope.spawn(complete_at_termination(result));
       co_await result.wait_until(Instant::max());
     }

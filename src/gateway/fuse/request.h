@@ -11,7 +11,6 @@
 #include "gateway/fuse/kernel_inodes.h"
 #include "gateway/fuse/kernel_names.h"
 #include "gateway/fuse/lock_table.h"
-#include "gateway/fuse/lookup_grant.h"
 #include "gateway/fuse/mapping_registry.h"
 #include "gateway/fuse/mount.h"
 #include "gateway/fuse/read_buffer.h"
@@ -42,7 +41,6 @@ struct MountState {
   KernelInodes kernel_inodes;  // Empty with a cache timeout, since the kernel then skips lookups.
   KernelNames kernel_names;
   InodeTable inodes;
-  LookupGrant lookup_grant;
   KernelChannel channel;
   std::shared_ptr<MappingRegistry> mapping_registry;
   std::unordered_map<pid_t, SubmissionCursor> submission_cursors;
@@ -54,7 +52,7 @@ struct MountState {
   std::uint64_t last_page_read_id = 0;
   std::map<std::uint64_t, pid_t> page_read_threads;  // Of the page reads in progress, by id.
   std::size_t directory_rename_count = 0;            // Of those in progress.
-  // Such a notice can concern a file whose create or lookup is in progress, and whose reply is then out of date.
+  // Such a notice can concern a file whose create is in progress, and whose grant is then out of date.
   std::uint64_t closed_file_notice_count = 0;
   std::uint64_t last_handle = 0;
   std::unordered_map<std::uint64_t, ListDirectory::Reply> directory_pages;  // The latest page of each handle.

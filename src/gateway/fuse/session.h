@@ -36,9 +36,8 @@ class MountSession {
   template <typename Request>
   Task<FileResult<typename Request::Reply>> execute_in_epoch(std::uint64_t epoch, Caller caller, Request command,
                                                              Bytes payload = {}, bool awaits_outcome = false) {
-    constexpr bool kChangesGrant = std::is_same_v<Request, AcquireCapability> ||
-                                   std::is_same_v<Request, AcquireLookupGrant> ||
-                                   std::is_same_v<Request, ReleaseCapabilities>;
+    constexpr bool kChangesGrant =
+        std::is_same_v<Request, AcquireCapability> || std::is_same_v<Request, ReleaseCapabilities>;
     constexpr bool kMayRelyOnLocks = (Request::kIsMutation && !kChangesGrant) || std::is_same_v<Request, Read>;
     std::optional<ScopedAmount> acquisition;
     if constexpr (std::is_same_v<Request, AcquireCapability>) {

@@ -78,16 +78,11 @@ class RecallService::FileCall {
     auto response = decode<file::FileResponse<typename Command::Reply>>(reply->result);
     if (!response || !response->reply) co_return reply;
     call.observe_command(command);
-    if constexpr (std::is_same_v<Command, file::AcquireLookupGrant>)
-      service.lookups_.start_record(call.request_.target, session, *response->reply);
     if constexpr (std::is_same_v<Command, file::PollNotices>) {
       response->reply->notices = co_await call.wait_for_notices(command);
       reply->result = encode(*response);
     } else if (!response->pending_updates.empty() && call.start_delay(kMaxUpdateDelayedBytes)) {
-      call.post_updates(response->pending_updates);
-      if constexpr (std::is_same_v<Command, file::AwaitUpdates>)
-        response->reply->is_shared = !call.posted_notices_.empty();
-      const bool is_delivered = co_await call.wait_for_mounts();
+      const bool is_delivered = co_await call.deliver_updates(response->pending_updates);
       if (is_delivered) response->pending_updates.clear();
       reply->result = encode(*response);
     }
@@ -107,8 +102,6 @@ class RecallService::FileCall {
   void observe_command(const auto&) {}
   void observe_command(const file::ReleaseCapabilities& command) {
     for (const auto& release : command.releases) {
-      if (release.inode == file::kLookupGrantInode)
-        service_.lookups_.drop_record(request_.target, {session_, release.grant});
       complete_notices(session_, [&](const file::Notice& notice) {
         const auto* recall = std::get_if<file::Recall>(&notice.event);
         return recall != nullptr && recall->inode == release.inode && recall->grant <= release.grant;
@@ -148,14 +141,12 @@ class RecallService::FileCall {
     }
   }
 
-  void post_updates(const std::vector<file::PendingUpdate>& updates) {
+  // Yields false if the generation ends first.
+  Task<bool> deliver_updates(const std::vector<file::PendingUpdate>& updates) {
     for (const file::PendingUpdate& pending : updates) {
       for (const file::SessionId session : pending.sessions) post_notice(session, {.event = pending.update});
-      for (const file::GrantHolder& holder : pending.lookup_holders) {
-        if (service_.lookups_.admit_update(request_.target, holder, pending.update.attributes.inode))
-          post_notice(holder.session, {.event = pending.update});
-      }
     }
+    return wait_for_mounts();
   }
 
   Task<std::vector<file::Notice>> wait_for_notices(file::PollNotices command) {
@@ -312,8 +303,6 @@ Task<Result<IoReply>> RecallService::serve_request(IoRequest request, Executor e
         if constexpr (Command::kIsMutation || file::kIsNoticeCommand<Command>) {
           return FileCall::serve_command(*this, std::move(request), decoded->caller.session, std::move(command),
                                          std::move(execute));
-        } else if constexpr (std::is_same_v<Command, file::Lookup>) {
-          return lookups_.serve_lookup(std::move(request), decoded->caller.session, std::move(execute));
         } else {
           return execute(std::move(request));
         }

@@ -1,9 +1,11 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <memory>
 
-#include "node/roles/lookup_tracker.h"
+#include "io/task.h"
+#include "protocol/client_messages.h"
 
 namespace fhv {
 
@@ -15,7 +17,7 @@ class VolumeTable;
 class RecallService {
  public:
   // Authorizes one request, and runs it on the owner's pipeline.
-  using Executor = LookupTracker::Executor;
+  using Executor = std::function<Task<Result<IoReply>>(IoRequest)>;
 
   explicit RecallService(VolumeTable& volumes) : volumes_(volumes) {}
 
@@ -32,7 +34,6 @@ class RecallService {
 
   VolumeTable& volumes_;
   std::map<std::pair<VolumeId, Generation>, std::weak_ptr<TreeState>> trees_;
-  LookupTracker lookups_;
   std::uint64_t last_notice_id_ = 0;
   std::size_t delayed_bytes_ = 0;  // The payload of the requests that await a release or an acknowledgement.
 };

@@ -6,8 +6,12 @@ namespace fhv::file {
 
 // The grants that must be released before a command on `inode` can run.
 struct CapabilityConflict {
+  struct Holder {
+    SessionId session = 0;
+    GrantId grant = 0;
+  };
   InodeNumber inode = 0;
-  std::vector<GrantHolder> holders;
+  std::vector<Holder> holders;
 };
 
 // The error with which the executor discards such a command. The node recalls the grants and runs the command again, so

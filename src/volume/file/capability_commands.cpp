@@ -1,8 +1,6 @@
 // The capabilities of mounts. They are keys of the tree, so every later owner has them, and each counts for as long as
 // its session's record exists.
 
-#include <sys/stat.h>
-
 #include <algorithm>
 
 #include "volume/file/capabilities.h"
@@ -66,13 +64,7 @@ void add_file_update(Tree& tree, const Attributes& file, const std::vector<Holde
       pending.sessions.push_back(holder.session);
     }
   }
-  if (affects_all_holders && S_ISREG(file.mode)) {
-    for (const Holder& holder : load_holders(tree, kLookupGrantInode)) {
-      if (holder.session != changing_session && std::ranges::count(pending.sessions, holder.session) == 0)
-        pending.lookup_holders.push_back({holder.session, holder.grant.id});
-    }
-  }
-  if (!pending.sessions.empty() || !pending.lookup_holders.empty()) tree.pending_updates.push_back(std::move(pending));
+  if (!pending.sessions.empty()) tree.pending_updates.push_back(std::move(pending));
 }
 
 }  // namespace
@@ -153,13 +145,6 @@ FileResult<AcquireCapability::Reply> run_command(Tree& tree, const AcquireCapabi
   FHV_RETURN_IF_ERROR(inode);
   if (!S_ISREG(inode->attributes.mode)) return std::unexpected(EINVAL);
   return AcquireCapability::Reply{grant_capability(tree, command.inode, command.request), inode->attributes};
-}
-
-FileResult<AcquireLookupGrant::Reply> run_command(Tree& tree, const AcquireLookupGrant&) {
-  const CapabilityRequest request;
-  FHV_RETURN_IF_ERROR(check_capability_request(tree.caller, request));
-  return AcquireLookupGrant::Reply{grant_capability(tree, kLookupGrantInode, request).id,
-                                   tree.transaction.get_generation()};
 }
 
 FileResult<EmptyReply> run_command(Tree& tree, const ReleaseCapabilities& command) {

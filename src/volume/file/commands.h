@@ -21,8 +21,6 @@ using GrantId = std::uint64_t;      // Increases within a volume; 0 means none.
 using Timestamp = std::int64_t;     // Nanoseconds since the Unix epoch.
 
 inline constexpr InodeNumber kRootInode = 1;
-// The number of no file. Lookup grants are stored and released under it.
-inline constexpr InodeNumber kLookupGrantInode = std::numeric_limits<InodeNumber>::max() - 2;
 inline constexpr std::size_t kMaxNameLength = 255;
 inline constexpr std::size_t kMaxLinkTargetLength = 4095;
 inline constexpr std::uint32_t kMaxLinkCount = 65000;
@@ -141,11 +139,6 @@ struct CapabilityRequest {
 struct Grant {
   Capability capability = Capability::none;
   GrantId id = 0;
-};
-
-struct GrantHolder {
-  SessionId session = 0;
-  GrantId grant = 0;
 };
 
 // The attributes after the command.
@@ -521,16 +514,6 @@ struct AcquireCapability {
   CapabilityRequest request;
 };
 
-// Replaces the lookup grant of Caller::session. The new one acts as Capability::attributes of each regular file that
-// the session finds with a Lookup that starts after the reply.
-struct AcquireLookupGrant {
-  static constexpr bool kIsMutation = true;
-  struct Reply {
-    GrantId grant = 0;
-    std::uint64_t generation = 0;  // In which the command ran.
-  };
-};
-
 struct ReleaseCapabilities {
   static constexpr bool kIsMutation = true;
   using Reply = EmptyReply;
@@ -594,11 +577,11 @@ inline constexpr bool kIsNoticeCommand =
     std::is_same_v<Request, PollNotices> || std::is_same_v<Request, AcknowledgeUpdate> ||
     std::is_same_v<Request, AwaitUpdates>;
 
-using Command = std::variant<Lookup, GetAttributes, SetAttributes, Create, Link, Remove, Rename, ReadLink,
-                             ListDirectory, Read, Write, Allocate, Seek, GetXattr, ListXattrs, SetXattr, GetUsage,
-                             OpenSession, RenewSession, CloseSession, TestLock, SetLock, GetExportRules, SetExportRules,
-                             ExpireSessions, RecordExport, RecountExtents, AcquireCapability, ReleaseCapabilities,
-                             PollNotices, AcknowledgeUpdate, AwaitUpdates, AcquireLookupGrant>;
+using Command =
+    std::variant<Lookup, GetAttributes, SetAttributes, Create, Link, Remove, Rename, ReadLink, ListDirectory, Read,
+                 Write, Allocate, Seek, GetXattr, ListXattrs, SetXattr, GetUsage, OpenSession, RenewSession,
+                 CloseSession, TestLock, SetLock, GetExportRules, SetExportRules, ExpireSessions, RecordExport,
+                 RecountExtents, AcquireCapability, ReleaseCapabilities, PollNotices, AcknowledgeUpdate, AwaitUpdates>;
 
 // The encoding of IoRequest::command.
 struct FileRequest {
@@ -617,7 +600,6 @@ struct PreviousAttributes {
 struct PendingUpdate {
   Update update;
   std::vector<SessionId> sessions;
-  std::vector<GrantHolder> lookup_holders;  // Further sessions, which need it if they may have looked the file up.
 };
 
 // The encoding of IoReply::result.

@@ -234,7 +234,6 @@ FileResult<RenewSession::Reply> run_command(Tree& tree, const RenewSession& comm
 FileResult<ExpireSessions::Reply> run_command(Tree& tree, const ExpireSessions& command);
 FileResult<CloseSession::Reply> run_command(Tree& tree, const CloseSession& command);
 FileResult<AcquireCapability::Reply> run_command(Tree& tree, const AcquireCapability& command);
-FileResult<AcquireLookupGrant::Reply> run_command(Tree& tree, const AcquireLookupGrant& command);
 FileResult<ReleaseCapabilities::Reply> run_command(Tree& tree, const ReleaseCapabilities& command);
 FileResult<PollNotices::Reply> run_command(Tree& tree, const PollNotices& command);
 FileResult<AcknowledgeUpdate::Reply> run_command(Tree& tree, const AcknowledgeUpdate& command);
