@@ -78,3 +78,9 @@ also [ignored the grant](../bugs/upgrades/old_owner_ignores_lookup_grant.md).
 | The grant ends after a time | Rejected: a paused mount's kernel would serve an old size after an acknowledged change |
 | Replicate the looked-up inodes | That is the durable write which the grant was to save |
 | **Remove it** | **Chosen.** Opens are as fast as in 0.5.0 again |
+
+The cost, in opens with a read of 4 KiB per second from one process, as the median and range of 7 alternating bursts of 0.4 s. The 32-core machine had a load average of 60.
+
+| with the grants | without | 0.5.0 |
+|---|---|---|
+| 1,010 (272–2,043) | 444 (229–586) | 399 (177–587) |

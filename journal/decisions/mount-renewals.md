@@ -38,3 +38,13 @@ are then refused alike, so no session ends.
 A write that has run needs its payload no more, but the connection counts it until the reply. Refusing it is impossible by then. The protocol already lets an owner
 answer with pending updates when its generation ends, so it does that beyond 16 MiB per tree. A fixed share per tree would not bound the node's total. With half of what the
 other trees leave, the first five blocked trees get 56, 28, 14, 7 and 3.5 MiB.
+
+## Speed
+
+One process overwrites a file on a mount. The table has calls per second, as the median and range of 7 alternating bursts of 0.4 s, on a 32-core machine with a load average of 50.
+The differences are within that noise.
+
+| write | before | after |
+|---|---|---|
+| 4 KiB | 1,188 (605–2,000) | 1,269 (677–2,175) |
+| 1 MiB | 236 (202–247) | 214 (192–261) |
