@@ -23,7 +23,10 @@ TenantRequest inspect_bucket_command(const bucket::Command& command, std::uint64
   using namespace bucket;
   const auto& operation = command.operation;
   if (holds_any<CheckVersions>(operation)) return {true, ReplyType::version_check};
-  if (holds_any<GetObject>(operation)) return {true, ReplyType::object, {.request_count = 1}};
+  if (const auto* get = std::get_if<GetObject>(&operation)) {
+    if (get->is_access_check && !get->includes_data) return {true, ReplyType::unbilled};
+    return {true, ReplyType::object, {.request_count = 1}};
+  }
   if (holds_any<ListEntries, ListParts>(operation)) return {true, ReplyType::data_and_result, {.request_count = 1}};
   if (holds_any<PutObject, DeleteObjects, CreateUpload, PutPart, CompleteUpload, AbortUpload, UpdateObject>(operation))
     return {true, ReplyType::data, {.request_count = 1, .received_bytes = data_bytes}};

@@ -128,6 +128,23 @@ def test_denied_deletions_are_no_write(endpoint, tenant, tmp_path):
     assert tenant.client.get_object(Bucket=name, Key="a")["Body"].read() == b"original"
 
 
+def test_stranger_costs_only_the_gets_that_an_acl_permits(endpoint, tenant):
+    for key, acl in [("public", "public-read"), ("private", "private")]:
+        tenant.client.put_object(Bucket=tenant.name, Key=key, Body=os.urandom(100_000), ACL=acl)
+    for _ in range(4):  # Each thread of the gateway may cache it.
+        tenant.client.get_object(Bucket=tenant.name, Key="private")["Body"].read()
+    stranger = Tenant(endpoint, f"{tenant.name}-stranger")
+    request_count, sent_bytes = tenant.get_usage()
+    for key in ("private", "absent") * 5:
+        assert get_status(endpoint, f"/{tenant.name}/{key}") == 403
+        with expect_s3_error("AccessDenied"):
+            stranger.client.copy_object(Bucket=stranger.name, Key="copy", CopySource=f"{tenant.name}/{key}")
+    assert tenant.get_usage() == (request_count, sent_bytes)
+    assert {get_status(endpoint, f"/{tenant.name}/public") for _ in range(3)} == {200}
+    stranger.client.copy_object(Bucket=stranger.name, Key="copy", CopySource=f"{tenant.name}/public")
+    assert tenant.get_usage() == (request_count + 4, sent_bytes + 400_000)
+
+
 def test_error_quotes_only_a_part_of_a_long_value(endpoint, tenant):
     body = b"<Tagging><TagSet/>" + "ü>".encode() * 1_000_000 + b"</Tagging>"
     response = endpoint.send_signed(tenant.key, "PUT", f"/{tenant.name}/a?tagging", body=body)

@@ -46,6 +46,13 @@ Task<S3Status> BucketHandle::open_volume() {
   co_return S3Status();
 }
 
+Task<S3Status> BucketHandle::authorize_stranger(bucket::GetObject command, Step step) {
+  const bucket::GetObject check{
+      .key = std::move(command.key), .includes_data = false, .version = command.version, .is_access_check = true};
+  FHV_TRY(co_return, co_await execute(check, {}, step));
+  co_return S3Status();
+}
+
 Task<S3Status> BucketHandle::locate_volume() {
   const bool is_named_by_key = key_.scope == AccessKey::Scope::bucket && key_.name == name_;
   if (!is_named_by_key && name_.starts_with(kKeyVolumePrefix)) co_return translate_outcome(Outcome::key_unknown, name_);

@@ -28,6 +28,10 @@ class BucketHandle {
   // Locates the volume and authorizes the request, as far as the cached settings show. execute does that itself when
   // needed.
   Task<S3Status> open_volume();
+  // True if a stranger's permission depends on an object that it has not read yet.
+  bool needs_access_check() const { return access_.needs_object() && !access_.is_owner(); }
+  // Decides that by the attributes of the object that `command` names. The tenant pays nothing for this read.
+  Task<S3Status> authorize_stranger(bucket::GetObject command, Step step = Step::boundary);
   // These two authorize nothing. After the second, get_settings is current.
   Task<S3Status> locate_volume();
   Task<S3Status> refresh_settings(Step step = Step::boundary);
@@ -49,8 +53,13 @@ class BucketHandle {
         FHV_TRY(co_return, co_await locate_volume());
       }
       if (!is_authorized()) FHV_TRY(co_return, co_await confirm_refusal(step));
-      if (Operation::kIsMutation && !bucket::kIsOneOf<Operation, bucket::RecordCopy> && access_.needs_object())
+      if (Operation::kIsMutation && !(bucket::kIsOneOf<Operation, bucket::RecordCopy> && access_.is_owner()) &&
+          access_.needs_object())
         co_return make_s3_error(kAccessDenied, "Access denied.");
+      if constexpr (std::is_same_v<Operation, bucket::GetObject>) {
+        if (!operation.is_access_check && needs_access_check())
+          FHV_TRY(co_return, co_await authorize_stranger(operation, step));
+      }
       attempts.requester = get_requester();
       if (is_foreign_key()) FHV_TRY(co_return, co_await check_tenant_key(gateway_, key_));
       attempts.range = volume_.get();

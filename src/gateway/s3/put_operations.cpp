@@ -95,10 +95,13 @@ S3Result<bucket::GetObject> prepare_source(const Context& context, const ObjectA
 // `source_bucket` has the request's own key, so a copy reads nothing that a get could not.
 Task<S3Result<ObjectResult>> open_copy_source(Context& context, BucketHandle& source_bucket,
                                               bucket::GetObject command) {
-  // A source must stay readable on a full node.
   const bucket::RecordCopy record{command.key};
-  if (auto recorded = co_await source_bucket.execute(record); !recorded && recorded.error().has_kind(kSlowDown))
-    co_return std::unexpected(std::move(recorded.error()));
+  auto recorded = co_await source_bucket.execute(record);
+  // That is a write, which a stranger may make only once its read is permitted.
+  if (!recorded && source_bucket.needs_access_check() && co_await source_bucket.authorize_stranger(command))
+    recorded = co_await source_bucket.execute(record);
+  // A source must stay readable on a full node.
+  if (!recorded && recorded.error().has_kind(kSlowDown)) co_return std::unexpected(std::move(recorded.error()));
   S3Result<ObjectResult> opened = co_await open_object(source_bucket, std::move(command));
   if (!opened) {
     // The headers of a delete marker would describe the target.

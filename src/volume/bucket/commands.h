@@ -288,6 +288,7 @@ struct GetObject {
   // For ObjectReply::parts. The second is at most kMaxPageSize.
   std::uint32_t skipped_part_count = 0;
   std::uint32_t max_part_count = 0;
+  bool is_access_check = false;  // The requester may yet be refused, so it is not billed.
 };
 
 // Precedes the read of a copy's source. The object that replaces it is then dated after the copy, even if its upload
