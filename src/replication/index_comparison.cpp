@@ -24,6 +24,7 @@ constexpr Duration kMaxConcurrentComparisonTime = 100ms;
 constexpr CallOptions kCompareOptions{Channel::background, 5s};
 // The source's read waits behind its other transfers.
 constexpr CallOptions kCompareDataOptions{Channel::background, 15s};
+constexpr std::array kEvidencePasses{RepairedData::uncontradicted, RepairedData::verified};
 
 // Joins the adjacent parts of an extent, which each copy splits differently.
 void append_change(std::vector<Change>& changes, Change change) {
@@ -210,26 +211,42 @@ std::unexpected<Error> make_difference_error(const RepairSource& source, const A
                     describe_address(start));
 }
 
+// Yields the end of a prefix of the repaired `range` that equals some source. A source cannot state the right checksum
+// of an altered part, so if each has one, no source equals the whole range.
+Task<Result<Address>> confirm_repair(std::vector<RepairSource>& sources, AddressRange range, DataComparison data) {
+  for (std::size_t chunk_bytes = kDataChunkBytes / 2;; chunk_bytes /= 2) {
+    Error error = make_difference_error(sources.front(), range.start).error();
+    bool differs_only_in_data = sources.size() > 1;
+    for (RepairSource& source : sources) {
+      Result<Comparison> comparison = co_await compare_with_source(source, range, data.after);
+      if (comparison && (comparison->is_equal() || comparison->verdict == Verdict::altered_data))
+        co_return std::move(comparison->next);
+      // The other current copy can have salvaged further sectors since the repair.
+      if (comparison && comparison->verdict == Verdict::unreadable_local_data && !data.may_repair)
+        co_return make_error(ErrorCode::busy, "the repair after {} is incomplete", describe_address(range.start));
+      differs_only_in_data &= comparison && comparison->verdict == Verdict::different_data;
+      if (!comparison && &source == &sources.front()) error = std::move(comparison.error());
+    }
+    if (!differs_only_in_data || chunk_bytes < kSectorSize) co_return std::unexpected(std::move(error));
+    const RepairSource& first = sources.front();
+    const ChangeRange selection{.start = range.start, .end = range.end};
+    FHV_TRY_VALUE(co_return, chunks, first.store->split_changes(first.target.volume, selection, chunk_bytes, 1));
+    range.end = std::move(chunks.front().end);
+  }
+}
+
 Task<Result<Address>> repair_difference(std::vector<RepairSource>& sources, AddressRange range, DataComparison data) {
   bool is_repaired = false;
-  // If the sources differ, the data of the first one remains, since a move deletes that copy. The second pass makes an
-  // exception for each extent whose checksum shows which bytes were written.
+  // If the sources differ, the data of the first one remains, since a move deletes that copy. The later passes make an
+  // exception for each extent whose checksum shows that its bytes were not written, or that they were.
   for (const RepairSource& source : sources | std::views::reverse)
     is_repaired |= (co_await repair_range(source, range)).has_value();
   if (!is_repaired) co_return make_error(ErrorCode::unreachable, "no node supplied {}", describe_address(range.start));
-  for (const RepairSource& source : sources | std::views::reverse)
-    std::ignore = co_await repair_range(source, range, RepairedData::verified);
-  Error error = make_difference_error(sources.front(), range.start).error();
-  for (RepairSource& source : sources) {
-    Result<Comparison> comparison = co_await compare_with_source(source, range, data.after);
-    if (comparison && (comparison->is_equal() || comparison->verdict == Verdict::altered_data))
-      co_return std::move(comparison->next);
-    // The other current copy can have salvaged further sectors since the repair.
-    if (comparison && comparison->verdict == Verdict::unreadable_local_data && !data.may_repair)
-      co_return make_error(ErrorCode::busy, "the repair after {} is incomplete", describe_address(range.start));
-    if (!comparison && &source == &sources.front()) error = std::move(comparison.error());
+  for (const RepairedData selection : kEvidencePasses) {
+    for (const RepairSource& source : sources | std::views::reverse)
+      std::ignore = co_await repair_range(source, range, selection);
   }
-  co_return std::unexpected(std::move(error));
+  co_return co_await confirm_repair(sources, std::move(range), data);
 }
 
 // The first source has passed on bytes that changed after their write, unless its checksums are wrong. If no source has

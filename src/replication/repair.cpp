@@ -105,9 +105,14 @@ Task<Result<RepairProgress>> repair_chunk(RepairSource source, AddressRange addr
                          batch.error().message);
   }
   const bool is_source_damaged = std::erase_if(batch->changes, is_lost_extent) > 0;
+  if (data == RepairedData::uncontradicted) {
+    std::erase_if(batch->changes,
+                  [](const Change& change) { return change.operation.checksum != 0 && !has_verified_data(change); });
+  }
   if (is_verified) {
     std::erase_if(batch->changes, std::not_fn(has_verified_data));
-    // The end of a chunk can divide an extent, whose parts have no checksum. The next chunk then has all of it.
+    // The end of a chunk can divide an extent, whose parts have no checksum in release 0.5. The next chunk has all of
+    // it.
     Address overlap_start = batch->next;
     overlap_start.offset -= std::min(overlap_start.offset, store::kMaxChecksummedSize);
     if (batch->next < range.end && overlap_start > range.start) batch->next = std::move(overlap_start);

@@ -25,8 +25,9 @@ struct RepairProgress {
 };
 
 enum class RepairedData : std::uint8_t {
-  intact,    // Whatever the source can read.
-  verified,  // Only the extents whose bytes have the checksum of their write.
+  intact,          // Whatever the source can read.
+  uncontradicted,  // The same, but no extent whose bytes differ from the checksum of their write.
+  verified,        // Only the extents whose bytes have the checksum of their write.
 };
 
 // Rewrites a prefix of `range` with whatever is intact at `source`. It has no effect if the local copy is dropped

@@ -244,6 +244,10 @@ struct PlanBuilder {
     if (!extent.is_local()) return;
     const std::uint64_t length = extent.range.length;
     if (!extent.has_data()) status = make_lost_extent_error(extent.range);
+    if (extent.has_parent()) {
+      plan.parts.push_back(extent);
+      plan.part_indexes.push_back(plan.batch.changes.size() - 1);
+    }
     plan.pieces.push_back({{extent.position, length}, plan.extent_bytes});
     plan.extent_bytes += length;
     remaining_bytes -= length;

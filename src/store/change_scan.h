@@ -14,6 +14,9 @@ struct ChangePlan {
   ChangeBatch batch;
   std::vector<ReadPiece> pieces;  // One per write_extent, with consecutive output offsets.
   std::uint64_t extent_bytes = 0;
+  // The extents that have a parent, and the index of each one's change.
+  std::vector<Extent> parts;
+  std::vector<std::size_t> part_indexes;
 
   // Removes the pieces of the extents that `filter` rejects.
   void select_pieces(const ExtentFilter& filter);

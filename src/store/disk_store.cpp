@@ -11,6 +11,7 @@
 #include "store/key_scanner.h"
 #include "store/merge_steps.h"
 #include "store/packed_changes.h"
+#include "store/part_checksums.h"
 #include "store/reclaimer.h"
 #include "store/recovery.h"
 #include "store/snapshot_key_scanner.h"
@@ -21,6 +22,9 @@ namespace fhv::store {
 namespace {
 
 constexpr Duration kFullMergeRetryInterval = 100ms;
+// A read of changes verifies parents of up to this multiple of its bytes, plus the second amount. Garbage collection
+// leaves no segment that is sparser than that.
+constexpr std::uint64_t kMaxParentAmplification = 8, kMinParentBudget = 2 * kMiB;
 
 template <typename T>
 Task<T> await_future(Future<T> future) {
@@ -54,7 +58,7 @@ class DiskStore final : public Store {
     streams_.emplace(files_, index_.get_segment_usage(), worker_,
                      StreamWriter::Options{recovered->log_segment, recovered->log_file},
                      BulkWriter::Options{recovered->bulk_segment, options.merge_write_interval});
-    const Components components{*database_, index_, catalog_, files_, *streams_, worker_};
+    const Components components = get_components();
     checkpointer_.emplace(components, recovered->checkpoint_number, options);
     admission_.emplace(components, *checkpointer_);
     loader_.emplace(*database_, index_, catalog_, worker_);
@@ -213,19 +217,22 @@ class DiskStore final : public Store {
   }
 
   Future<Result<ChangeBatch>> read_changes(VolumeId volume, const ChangeRange& range, std::size_t max_bytes) override {
-    return start_task(scope_, unpack_read_changes(read_packed_changes(volume, range, max_bytes, IoClass::repair)));
+    Result<ChangePlan> plan = plan_read(volume, range, max_bytes);
+    return start_task(scope_, unpack_read_changes(read_planned_changes(std::move(plan), IoClass::repair, false)));
   }
 
   Task<Result<PackedChanges>> read_packed_changes(VolumeId volume, const ChangeRange& range, std::size_t max_bytes,
                                                   IoClass io_class) override {
-    return await_future(start_task(scope_, read_planned_changes(plan_read(volume, range, max_bytes), io_class)));
+    Result<ChangePlan> plan = plan_read(volume, range, max_bytes);
+    // A repair chooses among the copies by their checksums. A scrub or an offload has no use for them.
+    const bool needs_checksums = io_class == IoClass::repair;
+    return await_future(start_task(scope_, read_planned_changes(std::move(plan), io_class, needs_checksums)));
   }
 
   Task<Result<StreamedChanges>> read_streamed_changes(VolumeId volume, const ChangeRange& range, std::size_t max_bytes,
                                                       IoClass io_class, ExtentFilter filter) override {
     Result<ChangePlan> plan = plan_read(volume, range, max_bytes);
-    if (plan && filter) plan->select_pieces(filter);
-    return await_future(start_task(scope_, stream_planned_changes(std::move(plan), io_class)));
+    return await_future(start_task(scope_, stream_planned_changes(std::move(plan), io_class, std::move(filter))));
   }
 
   Result<ChangeBatch> list_changes(VolumeId volume, const ChangeRange& range, std::size_t max_bytes) override {
@@ -277,6 +284,8 @@ class DiskStore final : public Store {
     Reservation reservation_;
     IoClass io_class_;
   };
+
+  Components get_components() { return {*database_, index_, catalog_, files_, *streams_, worker_}; }
 
   Result<ChangePlan> plan_read(VolumeId volume, const ChangeRange& range, std::size_t max_bytes) {
     Result<ChangePlan> plan = run_scan(plan_changes, volume, range, max_bytes);
@@ -406,15 +415,29 @@ class DiskStore final : public Store {
     checkpointer_->record_activity();
   }
 
-  Task<Result<PackedChanges>> read_planned_changes(Result<ChangePlan> plan, IoClass io_class) {
+  // The caller must pin the plan's pieces again before it suspends.
+  Task<> add_part_checksums(ChangePlan& plan, IoClass io_class) {
+    if (plan.parts.empty()) co_return;
+    const auto pins = streams_->pin_segments(sort_pieces(plan.pieces, directory_.get_layout()));
+    const std::uint64_t max_bytes = kMaxParentAmplification * plan.extent_bytes + kMinParentBudget;
+    const std::vector<std::uint32_t> checksums =
+        co_await compute_part_checksums(get_components(), std::move(plan.parts), max_bytes, io_class);
+    for (std::size_t index = 0; index < checksums.size(); ++index)
+      plan.batch.changes[plan.part_indexes[index]].operation.checksum = checksums[index];
+  }
+
+  Task<Result<PackedChanges>> read_planned_changes(Result<ChangePlan> plan, IoClass io_class, bool needs_checksums) {
     if (!plan) co_return std::unexpected(plan.error());
+    if (needs_checksums) co_await add_part_checksums(*plan, io_class);
     FHV_TRY_VALUE(co_return, payload,
                   co_await streams_->read_payload(std::move(plan->pieces), plan->extent_bytes, io_class));
     co_return PackedChanges{std::move(plan->batch), std::move(payload.parts), *payload.checksum};
   }
 
-  Task<Result<StreamedChanges>> stream_planned_changes(Result<ChangePlan> plan, IoClass io_class) {
+  Task<Result<StreamedChanges>> stream_planned_changes(Result<ChangePlan> plan, IoClass io_class, ExtentFilter filter) {
     if (!plan) co_return std::unexpected(plan.error());
+    co_await add_part_checksums(*plan, io_class);
+    if (filter) plan->select_pieces(filter);
     auto reader = co_await streams_->open_reader(std::move(plan->pieces), plan->extent_bytes, io_class);
     co_return StreamedChanges{std::move(plan->batch), std::move(reader)};
   }

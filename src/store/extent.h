@@ -16,7 +16,7 @@ struct ByteAddress {
 // Above the address of every byte.
 inline constexpr ByteAddress kAddressLimit{~0ULL, kMaxObjectSize};
 
-// A write is stored as extents of at most the second size, so that a small overwrite invalidates only one checksum.
+// A write is stored as extents of at most the second size, which bounds the read that verifies a part of one.
 // Below the first, a checksum would add half to the index.
 inline constexpr std::uint64_t kMinChecksummedSize = 8 * kKiB, kMaxChecksummedSize = 256 * kKiB;
 // Returns 0 for a checksum that no write has produced. Release 0.5.0 gave joined extents the checksum of the first.
@@ -27,6 +27,14 @@ inline std::uint32_t filter_checksum(std::uint32_t checksum, std::uint64_t lengt
 // A last part below that size has 0. A mutation that is replayed from the log has none.
 using WriteChecksums = std::vector<std::uint32_t>;
 
+// The extent with a checksum from which a part was cut. Its other bytes stay beside the part's until their segment is
+// freed. See store/part_checksums.h.
+struct ParentExtent {
+  std::uint32_t checksum = 0;  // 0 if there is no such extent.
+  std::uint32_t offset = 0;    // Of the part within it.
+  std::uint32_t length = 0;
+};
+
 // A stamped byte range of an object. The extents of a copy do not overlap.
 struct Extent {
   static constexpr Position kTombstone = ~0ULL;
@@ -36,7 +44,8 @@ struct Extent {
   Sequence stamp = 0;
   Position position = kTombstone;  // Of a remote extent: RemoteDescriptor::base.
   Sequence offload_stamp = 0;      // 0 unless the extent is remote.
-  std::uint32_t checksum = 0;      // As in Operation. A part of an extent has none.
+  std::uint32_t checksum = 0;      // As in Operation. A part of an extent has a parent instead.
+  ParentExtent parent;
 
   std::uint64_t get_end() const { return range.offset + range.length; }
   ByteAddress get_start_address() const { return {range.object, range.offset}; }
@@ -46,6 +55,14 @@ struct Extent {
   bool is_remote() const { return offload_stamp != 0; }
   bool is_local() const { return is_allocated() && !is_remote(); }
   Sequence get_change_stamp() const { return std::max(stamp, offload_stamp); }
+  bool has_parent() const { return parent.checksum != 0; }
+  // Precondition: has_parent().
+  StreamRange get_parent_data() const { return {position - parent.offset, parent.length}; }
+  // Whether both are parts of one extent, or neither has a parent.
+  bool shares_parent(const Extent& other) const {
+    return parent.checksum == other.parent.checksum && parent.length == other.parent.length &&
+           (!has_parent() || get_parent_data().position == other.get_parent_data().position);
+  }
   // Precondition: is_remote().
   RemoteExtent get_remote_extent() const { return RemoteDescriptor{position}.locate_range(range); }
   bool overrides_extent(const Extent& existing) const {
@@ -56,11 +73,13 @@ struct Extent {
   Extent clip(std::uint64_t start, std::uint64_t end) const {
     start = std::clamp(start, range.offset, get_end());
     end = std::clamp(end, start, get_end());
-    return {{range.object, start, end - start},
-            stamp,
-            has_data() ? position + (start - range.offset) : position,
-            offload_stamp,
-            end - start == range.length ? checksum : 0};
+    Extent part = *this;
+    part.range = {range.object, start, end - start};
+    if (has_data()) part.position += start - range.offset;
+    if (checksum != 0 && part.range.length != range.length)
+      part.parent = {std::exchange(part.checksum, 0), 0, static_cast<std::uint32_t>(range.length)};
+    if (part.has_parent()) part.parent.offset += start - range.offset;
+    return part;
   }
 };
 using ExtentList = boost::container::small_vector<Extent, 4>;

@@ -38,7 +38,7 @@ class ExtentCache {
   };
   using PageMap = boost::intrusive::set<Page, boost::intrusive::key_of_value<KeyOfPage>>;
 
-  // About 10 GiB of data in 4 KiB extents.
+  // About 9 GiB of data in 4 KiB extents.
   static constexpr std::size_t kDefaultByteCount = 160 * kMiB;
 
   ExtentCache(Table& table, std::size_t max_byte_count) : table_(table), max_byte_count_(max_byte_count) {}

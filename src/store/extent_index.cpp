@@ -112,10 +112,13 @@ void ExtentIndex::relocate_extent(CopyId copy, const Extent& source, Position ta
     const bool is_same_data = existing.position - existing.range.offset == source.position - source.range.offset;
     if (!existing.has_data() || !is_same_data) continue;
     const Extent removed = existing.clip(source.range.offset, source.get_end());
-    Extent moved = Extent{source.range, existing.stamp, target}.clip(removed.range.offset, removed.get_end());
-    if (moved.has_data()) moved.checksum = removed.checksum;
-    usage_.remove_live_data({removed.position, removed.range.length});
-    if (moved.has_data()) usage_.add_live_data(moved.position, {copy, moved.range});
+    const std::uint32_t checksum = target == Extent::kLost ? 0 : source.checksum;
+    const Extent moved =
+        Extent{source.range, existing.stamp, target, 0, checksum}.clip(removed.range.offset, removed.get_end());
+    if (target != source.position) {
+      usage_.remove_live_data({removed.position, removed.range.length});
+      if (moved.has_data()) usage_.add_live_data(moved.position, {copy, moved.range});
+    }
     replace_extent(copy, existing,
                    {existing.clip(0, source.range.offset), moved, existing.clip(source.get_end(), kMaxObjectSize)});
   }

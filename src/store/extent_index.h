@@ -26,6 +26,7 @@ class ExtentIndex {
   // prefix from `remainder`, and subtracts its extents from `budget`.
   ByteGrowth store_prefix(CopyId copy, Extent& remainder, std::size_t& budget);
   // Wherever the index still has the data of `source`, points it to the same offset from `target`, which may be kLost.
+  // The data takes the checksum of `source`.
   void relocate_extent(CopyId copy, const Extent& source, Position target);
   // Removes the tombstones that intersect `range` and satisfy `is_expired`. Subtracts the extents that it examines from
   // `budget`, which must be positive, and returns the part of `range` that it did not reach.

@@ -19,11 +19,16 @@ constexpr std::uint8_t kLocationMask = 7;
 constexpr std::uint8_t kHasObject = 8, kHasGap = 16, kHasLength = 32, kHasStamp = 64;
 constexpr std::uint8_t kHasChecksum = 128;  // Otherwise the extent has none.
 
+// In the byte with the index of an extent that has a parent: it is that of the previous such extent.
+constexpr std::uint8_t kHasSameParent = 128;
+
 constexpr std::size_t kMaxVarintSize = 10;
 constexpr std::size_t kMaxHeaderSize = kStampSize + 4 + 2 * kMaxVarintSize;
 constexpr std::size_t kMaxEntrySize = 1 + 4 * kMaxVarintSize + 2 * sizeof(std::uint64_t) + sizeof(std::uint32_t);
+constexpr std::size_t kMaxParentSize = 1 + 2 * kMaxVarintSize + sizeof(std::uint32_t);
 // Fixed-width fields are accessed as whole words.
-constexpr std::size_t kMaxPageSize = kMaxHeaderSize + kMaxPageExtents * kMaxEntrySize + sizeof(std::uint64_t);
+constexpr std::size_t kMaxPageSize =
+    kMaxHeaderSize + 1 + kMaxPageExtents * (kMaxEntrySize + kMaxParentSize) + sizeof(std::uint64_t);
 
 // The two streams' positions are far apart, so each has its own base. The choice affects only the size of a page.
 std::size_t get_stream_index(Position position) { return position >= kFirstBulkSegment * (kMinSegmentSize / 2); }
@@ -109,6 +114,45 @@ std::unexpected<Error> make_malformed_error(std::string_view key) {
                     get_page_end(key).offset, get_page_end(key).object);
 }
 
+// The parents follow all extents, where release 0.5 ignores them.
+void encode_parents(std::span<const Extent> extents, PageWriter& writer) {
+  const std::size_t count = std::ranges::count_if(extents, &Extent::has_parent);
+  if (count == 0) return;
+  writer.write_fixed(count, 1);
+  for (const Extent* previous = nullptr; const Extent& extent : extents) {
+    if (!extent.has_parent()) continue;
+    const bool is_same = previous != nullptr && previous->shares_parent(extent);
+    previous = &extent;
+    writer.write_fixed((&extent - extents.data()) | is_same * kHasSameParent, 1);
+    if (is_same) continue;
+    writer.write_varint(pack_size(extent.parent.offset));
+    writer.write_varint(pack_size(extent.parent.length));
+    writer.write_fixed(extent.parent.checksum, sizeof extent.parent.checksum);
+  }
+}
+
+// Returns false if they are malformed.
+bool decode_parents(PageReader& reader, std::span<Extent> extents) {
+  const std::size_t count = reader.read_fixed(1);
+  if (count > extents.size()) return false;
+  const Extent* previous = nullptr;
+  for (std::size_t index = 0; index < count; ++index) {
+    const std::uint64_t byte = reader.read_fixed(1), slot = byte % kHasSameParent;
+    const bool is_same = (byte & kHasSameParent) != 0;
+    if (slot >= extents.size() || (is_same && previous == nullptr)) return false;
+    Extent& extent = extents[slot];
+    const std::uint64_t offset =
+        is_same ? extent.position - previous->get_parent_data().position : unpack_size(reader.read_varint());
+    const std::uint64_t length = is_same ? previous->parent.length : unpack_size(reader.read_varint());
+    const std::uint32_t checksum = is_same ? previous->parent.checksum : reader.read_fixed(sizeof(std::uint32_t));
+    if (!extent.has_data() || length > kMaxChecksummedSize || offset > length || extent.range.length > length - offset)
+      return false;
+    extent.parent = {checksum, static_cast<std::uint32_t>(offset), static_cast<std::uint32_t>(length)};
+    previous = &extent;
+  }
+  return true;
+}
+
 }  // namespace
 
 void encode_page(std::span<const Extent> extents, std::string& output) {
@@ -144,6 +188,7 @@ void encode_page(std::span<const Extent> extents, std::string& output) {
     if (extent.checksum != 0) writer.write_fixed(extent.checksum, sizeof extent.checksum);
     previous = extent;
   }
+  encode_parents(extents, writer);
   output.assign(buffer.data(), writer.next);
   if (output.size() == sizeof(SingleExtent)) output.push_back('\0');
 }
@@ -192,6 +237,9 @@ Status decode_page(std::string_view key, std::string_view value, std::vector<Ext
         filter_checksum(flags & kHasChecksum ? reader.read_fixed(sizeof extent.checksum) : 0, extent.range.length);
     extents.push_back(extent);
   }
+  if (std::cmp_less(reader.next - buffer.data(), value.size()) &&
+      !decode_parents(reader, std::span(extents).last(count)))
+    return make_malformed_error(key);
   if (std::cmp_greater(reader.next - buffer.data(), value.size()) || extent.get_end_address() > end)
     return make_malformed_error(key);
   return {};

@@ -23,7 +23,7 @@ void append_extent(std::vector<Extent>& extents, const Extent& extent) {
     Extent& last = extents.back();
     if (last.get_end_address() == extent.get_start_address() && last.stamp == extent.stamp &&
         last.offload_stamp == extent.offload_stamp && last.checksum == 0 && extent.checksum == 0 &&
-        last.position + (last.has_data() ? last.range.length : 0) == extent.position) {
+        last.shares_parent(extent) && last.position + (last.has_data() ? last.range.length : 0) == extent.position) {
       last.range.length += extent.range.length;
       return;
     }

@@ -43,7 +43,9 @@ class LiveExtentSet {
     for (const LiveExtent& live : extents_) {
       const Extent& extent = live.extent;
       const std::uint64_t overlap = covered_end - std::min(covered_end, extent.position);
-      split_extent(extent.clip(extent.range.offset + overlap, kMaxObjectSize), max_length,
+      const Extent uncovered = extent.clip(extent.range.offset + overlap, kMaxObjectSize);
+      // An extent that fits stays whole, and so keeps its checksum.
+      split_extent(uncovered, uncovered.range.length <= max_length ? UINT64_MAX : max_length,
                    [&](const Extent& part) { result.push_back({live.copy, part}); });
       covered_end = std::max(covered_end, extent.position + extent.range.length);
     }

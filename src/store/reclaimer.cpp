@@ -5,6 +5,7 @@
 #include "base/log.h"
 #include "base/metrics.h"
 #include "base/try.h"
+#include "store/part_checksums.h"
 #include "store/time_slice.h"
 
 namespace fhv::store {
@@ -119,8 +120,9 @@ Task<> Reclaimer::run_collector() {
 }
 
 Task<Status> Reclaimer::collect_segment(SegmentId segment) {
-  const auto extents = co_await find_live_extents(components_, segment, kRelocationBatchSize);
+  auto extents = co_await find_live_extents(components_, segment, kRelocationBatchSize);
   if (!extents) co_return std::unexpected(extents.error());
+  co_await add_part_checksums(*extents);
   for (std::span<const LiveExtent> remaining = *extents; !remaining.empty();) {
     std::size_t count = 0;
     for (std::uint64_t size = 0; count < remaining.size() && size < kRelocationBatchSize; ++count) {
@@ -131,6 +133,63 @@ Task<Status> Reclaimer::collect_segment(SegmentId segment) {
     remaining = remaining.subspan(count);
   }
   co_return Status();
+}
+
+// Tenants' writes are paced by the collection once space is tight.
+IoClass Reclaimer::get_io_class() const {
+  if (components_.files.get_space().is_tight()) return IoClass::tenant;
+  return get_space_shortage() > 0 ? IoClass::repair : IoClass::collection;
+}
+
+Task<std::vector<LiveExtent>> Reclaimer::find_outer_siblings(std::span<const LiveExtent> extents) {
+  const Layout& layout = components_.files.get_layout();
+  std::vector<LiveExtent> siblings;
+  std::set<std::pair<CopyId, Position>> visited_parents;
+  for (const LiveExtent& live : extents) {
+    const Extent& part = live.extent;
+    if (!part.has_parent()) continue;
+    const auto [start, length] = part.get_parent_data();
+    if (layout.get_segment(start) == layout.get_segment(start + length - 1)) continue;
+    if (!visited_parents.emplace(live.copy, start).second) continue;
+    const LiveExtent parent{live.copy, {{part.range.object, part.range.offset - part.parent.offset, length}}};
+    co_await load_pages({&parent, 1});
+    if (!components_.catalog.is_live(live.copy)) continue;
+    for (const Extent& other : components_.index.get_extent_index().find_extents(live.copy, parent.extent.range)) {
+      if (!other.has_data()) continue;
+      split_extent(other, layout.get_segment_payload_size(), [&](const Extent& sibling) {
+        if (sibling.shares_parent(part) && layout.get_segment(sibling.position) != layout.get_segment(part.position))
+          siblings.push_back({live.copy, sibling});
+      });
+    }
+    require_success(components_.index.take_status());
+  }
+  co_return siblings;
+}
+
+Task<> Reclaimer::add_part_checksums(std::span<LiveExtent> extents) {
+  std::vector<LiveExtent> siblings = co_await find_outer_siblings(extents);
+  std::vector<Extent*> targets;
+  std::vector<Extent> parts;
+  for (const std::span<LiveExtent> group : {extents, std::span(siblings)}) {
+    for (auto& [copy, extent] : group) {
+      if (!extent.has_parent()) continue;
+      targets.push_back(&extent);
+      parts.push_back(extent);
+    }
+  }
+  // The parents exceed the segment by at most two extents.
+  const std::vector<std::uint32_t> checksums =
+      co_await compute_part_checksums(components_, std::move(parts), UINT64_MAX, get_io_class());
+  for (std::size_t index = 0; index < targets.size(); ++index) {
+    targets[index]->checksum = checksums[index];
+    targets[index]->parent = {};
+  }
+  co_await load_pages(siblings);
+  for (const auto& [copy, extent] : siblings) {
+    if (extent.checksum == 0 || !components_.catalog.is_live(copy)) continue;
+    components_.index.get_extent_index().relocate_extent(copy, extent, extent.position);
+    require_success(components_.index.take_status());
+  }
 }
 
 Task<Status> Reclaimer::relocate_extents(std::span<const LiveExtent> batch) {
@@ -145,10 +204,7 @@ Task<Status> Reclaimer::relocate_extents(std::span<const LiveExtent> batch) {
     pieces.push_back({{live.extent.position, live.extent.range.length}, size});
     size += live.extent.range.length;
   }
-  // Tenants' writes are paced by the collection once space is tight.
-  const IoClass io_class = components_.files.get_space().is_tight() ? IoClass::tenant
-                           : get_space_shortage() > 0               ? IoClass::repair
-                                                                    : IoClass::collection;
+  const IoClass io_class = get_io_class();
   Result<Payload> data = co_await components_.streams.read_payload(pieces, size, io_class);
   if (is_corrupt(data)) co_return co_await relocate_damaged_extents(extents, data.error());
   if (!data) co_return std::unexpected(data.error());

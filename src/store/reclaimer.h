@@ -23,6 +23,11 @@ class Reclaimer {
   Task<> run_collector();
   Task<Status> collect_segment(SegmentId segment);
   Task<Status> relocate_extents(std::span<const LiveExtent> batch);
+  // Replaces the parent of each of `extents`, which are in one segment, with a checksum. The index gets the same for
+  // their siblings in other segments, since a parent is unverifiable once any of its segments is freed.
+  Task<> add_part_checksums(std::span<LiveExtent> extents);
+  Task<std::vector<LiveExtent>> find_outer_siblings(std::span<const LiveExtent> extents);
+  IoClass get_io_class() const;
   // Loads the index pages of `extents`.
   Task<> load_pages(std::span<const LiveExtent> extents);
   Task<Status> relocate_damaged_extents(std::span<const LiveExtent> extents, Error error);

@@ -193,6 +193,13 @@ Result<std::vector<SummaryEntry>> SegmentUsage::read_summary(Table& table, Segme
   return summary;
 }
 
+bool SegmentUsage::has_segments(StreamRange range) const {
+  bool has_all = true;
+  split_range(range, layout_.get_segment_payload_size(),
+              [&](StreamRange part) { has_all &= entries_.contains(layout_.get_segment(part.position)); });
+  return has_all;
+}
+
 SegmentUsage::Entry& SegmentUsage::get_entry(SegmentId segment) {
   const auto [entry, is_new] = entries_.try_emplace(segment);
   if (is_new) ranking_.emplace(0, segment);

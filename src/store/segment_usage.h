@@ -79,6 +79,8 @@ class SegmentUsage {
 
   void add_segment(SegmentId segment) { get_entry(segment); }
   void remove_segment(SegmentId segment);
+  // Whether no segment of `range` has been removed.
+  bool has_segments(StreamRange range) const;
   std::uint64_t get_segment_count() const { return entries_.size(); }
   std::uint64_t get_live_bytes() const { return live_bytes_; }
   std::uint64_t get_deferred_bytes() const { return deferred_bytes_; }

@@ -23,6 +23,8 @@ class Streams {
   BulkWriter& get_bulk() { return bulk_; }
   // Whether nothing more will be written to `segment`, unless it is pinned.
   bool is_sealed(SegmentId segment) const;
+  // Pins each segment of `sorted_pieces` once.
+  std::vector<SegmentUsage::Pin> pin_segments(std::span<const ReadPiece> sorted_pieces);
   const MediaErrors& get_media_errors() const { return media_errors_; }
 
   // Fills the ranges of `output` that `pieces` name, on the event loop, and yields `output`. Fails with `corrupt` if a
@@ -54,8 +56,6 @@ class Streams {
   // Runs `job` in the background, with the files of the segments of `pins` and the limits of a permit.
   template <typename Job, typename T = std::invoke_result_t<Job, SegmentFileMap&, const DiskScheduler::Limits&>>
   Task<T> run_read_job(std::span<const SegmentUsage::Pin> pins, IoClass io_class, Job job);
-  // Pins each segment of `sorted_pieces` once.
-  std::vector<SegmentUsage::Pin> pin_segments(std::span<const ReadPiece> sorted_pieces);
   bool has_unwritten_piece(std::span<const ReadPiece> pieces) const;
   bool has_slow_failure(std::span<const ReadPiece> sorted_pieces) const;
   // Neighboring pieces share requests of up to `merged_size`.

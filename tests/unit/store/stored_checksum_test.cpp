@@ -11,6 +11,8 @@ namespace {
 
 constexpr VolumeId kSeed{2}, kOtherCopy{3};
 constexpr std::uint64_t kWriteSize = 64 * kKiB, kWriteCount = 12;
+// All but the 10 bytes of the small write.
+constexpr std::uint64_t kChecksummedBytes = kWriteCount * kWriteSize - 10;
 
 // Answers the comparisons and pulls of kSeed from another copy, in the same store.
 class SourceTransport final : public Transport {
@@ -52,9 +54,8 @@ class SourceTransport final : public Transport {
 
 class StoredChecksum : public DiskStoreTest {
  protected:
-  // `garbage_size` dead bytes follow each write. By default no extent crosses the end of a segment.
-  explicit StoredChecksum(std::uint64_t segment_bytes = 4 * kMiB, std::uint64_t garbage_size = 0) {
-    options_.segment_bytes = segment_bytes;
+  // `garbage_size` dead bytes follow each write. Segments have 256 KiB, so many extents cross the end of one.
+  explicit StoredChecksum(std::uint64_t garbage_size = 0) {
     open_store();
     for (std::uint64_t index = 0; index < kWriteCount; ++index) {
       commit({make_write(index * kWriteSize, content_.slice(index * kWriteSize, kWriteSize))});
@@ -67,7 +68,8 @@ class StoredChecksum : public DiskStoreTest {
   }
 
   ChangeBatch read_changes(VolumeId volume) {
-    return wait_for_result(store_->read_changes(volume, {}, kMaxMutationSize)).value();
+    return unpack_changes(
+        loop_.run(store_->read_packed_changes(volume, {}, kMaxMutationSize, IoClass::repair)).value());
   }
   // Returns the bytes that have a checksum, and expects each to be right.
   std::uint64_t count_checksummed_bytes(VolumeId volume) {
@@ -99,14 +101,35 @@ class StoredChecksum : public DiskStoreTest {
     return true;
   }
 
+  // Changes one byte, as a memory error before the frame's checksum does.
+  void alter_byte(VolumeId volume, std::uint64_t offset) {
+    for (Change& change : read_changes(volume).changes) {
+      Operation& operation = change.operation;
+      if (offset < operation.offset || offset - operation.offset >= operation.data.size()) continue;
+      operation.data.mutable_data()[offset - operation.offset] ^= 1;
+      wait_for_result(store_->merge(volume, {change}));
+    }
+  }
+  void create_other_copy(const std::function<void(std::vector<Change>&)>& alter = {}) {
+    copy_volume(alter);
+    store_->rename_copy(kSeed, kOtherCopy);
+  }
+  // Compares and repairs kSeed as a move from kVolume does.
+  void complete_move() {
+    SourceTransport other(*store_, kOtherCopy);
+    std::vector<RepairSource> sources{{store_.get(), &*source_, {kSeed}, "n1"}, {store_.get(), &other, {kSeed}, "n2"}};
+    for (Address start; start.space != Address::Space::end;)
+      start = loop_.run(compare_index_chunk(sources, start)).value();
+  }
+
   const Bytes content_ = make_random_bytes(kWriteCount * kWriteSize);
   std::optional<SourceTransport> source_;
 };
 
-TEST_F(StoredChecksum, FollowsAWholeExtentThroughACopyAndARestart) {
+TEST_F(StoredChecksum, FollowsEveryPartOfAnExtentThroughACopyAndARestart) {
   commit({make_write(kGiB, make_random_bytes(kMiB))});
   commit({make_write(kGiB, make_random_bytes(1))});
-  const std::uint64_t expected_bytes = (kWriteCount - 1) * kWriteSize + 768 * kKiB;
+  const std::uint64_t expected_bytes = kChecksummedBytes + kMiB - 1;
   copy_volume();
   wait_for_result(store_->take_checkpoint());
   source_.reset();
@@ -139,16 +162,12 @@ TEST_F(StoredChecksum, ChangedByteInAnyExtentIsADifference) {
 }
 
 TEST_F(StoredChecksum, BytesThatChangedOnTheSourceAreTakenFromTheOtherCopy) {
-  copy_volume();
-  store_->rename_copy(kSeed, kOtherCopy);
+  create_other_copy();
   Change altered = read_changes(kVolume).changes.back();
   altered.operation.data.mutable_data()[9] ^= 1;
   wait_for_result(store_->merge(kVolume, {altered}));
   copy_volume();
-  SourceTransport other(*store_, kOtherCopy);
-  std::vector<RepairSource> sources{{store_.get(), &*source_, {kSeed}, "n1"}, {store_.get(), &other, {kSeed}, "n2"}};
-  for (Address start; start.space != Address::Space::end;)
-    start = loop_.run(compare_index_chunk(sources, start)).value();
+  complete_move();
   const std::uint64_t offset = altered.operation.offset;
   EXPECT_TRUE(read_extent({0, offset, kWriteSize}, kSeed).value() == content_.slice(offset));
 }
@@ -162,16 +181,12 @@ TEST_F(StoredChecksum, RepairKeepsTheExtentsThatMatchTheirChecksumsFromEachCopy)
     change.operation.data.mutable_data()[9] ^= 1;
     wait_for_result(store_->merge(volume, {change}));
   };
-  copy_volume();
-  store_->rename_copy(kSeed, kOtherCopy);
+  create_other_copy();
   alter_extent(kVolume, 5);
   copy_volume();
   for (const std::size_t index : {6UZ, 9UZ, written.size() - 3, written.size() - 1}) alter_extent(kVolume, index);
   alter_extent(kOtherCopy, 7);
-  SourceTransport other(*store_, kOtherCopy);
-  std::vector<RepairSource> sources{{store_.get(), &*source_, {kSeed}, "n1"}, {store_.get(), &other, {kSeed}, "n2"}};
-  for (Address start; start.space != Address::Space::end;)
-    start = loop_.run(compare_index_chunk(sources, start)).value();
+  complete_move();
   for (const auto& [stamp, operation] : written) {
     EXPECT_TRUE(read_extent({0, operation.offset, operation.data.size()}, kSeed).value() == operation.data)
         << operation.offset;
@@ -201,7 +216,7 @@ TEST_F(StoredChecksum, ChecksumOfAJoinedExtentOfRelease05IsIgnored) {
     changes.pop_back();
     changes.back().operation.data = Bytes::concatenate(std::array{changes.back().operation.data, second_part});
   });
-  EXPECT_EQ(count_checksummed_bytes(kSeed), (kWriteCount - 1) * kWriteSize);
+  EXPECT_EQ(count_checksummed_bytes(kSeed), kChecksummedBytes);
 }
 
 TEST_F(StoredChecksum, SwappedExtentsAreADifference) {
@@ -234,15 +249,101 @@ TEST_F(StoredChecksum, LaterWritesOfTheSourceHideNoDifferenceBesideThem) {
   }
 }
 
-// Garbage collection splits an extent that crosses the end of a segment, and the parts have no checksum.
-class CollectedChecksum : public StoredChecksum {
+class PartChecksum : public StoredChecksum {
  protected:
-  CollectedChecksum() : StoredChecksum(256 * kKiB, 230 * kKiB) {}
+  static constexpr std::uint64_t kAlteredOffset = 2 * kWriteSize + 20 * kKiB;
+
+  // Overwrites 4 KiB of each write after the second on both copies, with the bytes that they have.
+  void overwrite_parts() {
+    std::vector<Operation> writes;
+    for (std::uint64_t offset = 2 * kWriteSize + 24 * kKiB; offset < content_.size(); offset += kWriteSize)
+      writes.push_back(make_write(offset, content_.slice(offset, 4 * kKiB)));
+    for (const VolumeId volume : {kVolume, kOtherCopy}) commit(writes, volume);
+  }
+  void expect_move_with_right_content() {
+    copy_volume();
+    complete_move();
+    const Bytes expected = content_.slice(2 * kWriteSize);
+    EXPECT_TRUE(read_extent({0, 2 * kWriteSize, expected.size()}, kSeed).value() == expected);
+  }
 };
 
-TEST_F(CollectedChecksum, SplitExtentsAreEqualAndShowEveryChangedByte) {
-  ASSERT_TRUE(wait_until([&] { return count_checksummed_bytes(kVolume) < (kWriteCount - 1) * kWriteSize; }));
-  EXPECT_GT(count_checksummed_bytes(kVolume), 0);
+TEST_F(PartChecksum, AlteredRemainderIsTakenFromTheOtherCopyAfterARestart) {
+  create_other_copy();
+  alter_byte(kVolume, kAlteredOffset);
+  overwrite_parts();
+  wait_for_result(store_->take_checkpoint());
+  source_.reset();
+  open_store();
+  expect_move_with_right_content();
+}
+
+TEST_F(PartChecksum, EachCopySuppliesTheRemaindersThatTheOtherHasAltered) {
+  create_other_copy();
+  alter_byte(kVolume, kAlteredOffset);
+  alter_byte(kOtherCopy, kAlteredOffset + 4 * kWriteSize);
+  overwrite_parts();
+  expect_move_with_right_content();
+}
+
+TEST_F(PartChecksum, CopyWithoutChecksumsIsPreferredToBytesThatContradictTheirs) {
+  create_other_copy([](std::vector<Change>& changes) {
+    for (Change& change : changes) change.operation.checksum = 0;
+  });
+  alter_byte(kVolume, kAlteredOffset);
+  overwrite_parts();
+  expect_move_with_right_content();
+}
+
+TEST_F(PartChecksum, CollectionKeepsTheEvidenceOfAnAlteredRemainder) {
+  create_other_copy();
+  alter_byte(kVolume, kAlteredOffset);
+  overwrite_parts();
+  // Each copy keeps only the first 22 KiB of the altered write.
+  std::vector<Operation> punches{make_punch({0, 0, 2 * kWriteSize})};
+  for (std::uint64_t offset = 2 * kWriteSize; offset < content_.size(); offset += kWriteSize) {
+    const bool is_altered = offset == 2 * kWriteSize;
+    punches.push_back(
+        make_punch({0, offset + (is_altered ? 22 * kKiB : 0), kWriteSize - (is_altered ? 22 * kKiB : 0)}));
+  }
+  for (const VolumeId volume : {kVolume, kOtherCopy}) commit(punches, volume);
+  const std::int64_t relocated_bytes = get_counter("fhv_store_relocated_bytes_total");
+  wait_for_result(store_->merge(kSeed, {{1, make_write(0, make_random_bytes(512 * kKiB))}}));  // Seals the segment.
+  store_->drop(kSeed);
+  ASSERT_TRUE(
+      wait_until([&] { return get_counter("fhv_store_relocated_bytes_total") >= relocated_bytes + 44 * 1024; }));
+  copy_volume();
+  complete_move();
+  EXPECT_TRUE(read_extent({0, 2 * kWriteSize, 22 * kKiB}, kSeed).value() == content_.slice(2 * kWriteSize, 22 * kKiB));
+}
+
+TEST_F(PartChecksum, ReadOfSparseRemaindersVerifiesABoundedAmountOfParents) {
+  options_.maintenance_interval = 1h;
+  options_.checkpoint_log_bytes = kGiB;
+  open_store();
+  constexpr std::uint64_t kParentSize = 256 * kKiB, kParentCount = 32;
+  commit({make_write(0, make_random_bytes(kParentCount * kParentSize))}, kSeed);
+  for (std::uint64_t index = 0; index < kParentCount; ++index)
+    commit({make_punch({0, index * kParentSize + 1, kParentSize - 1})}, kSeed);
+  EXPECT_EQ(count_checksummed_bytes(kSeed), 2 * kMiB / kParentSize);
+}
+
+// Garbage collection splits an extent that crosses the end of a segment.
+class CollectedChecksum : public StoredChecksum {
+ protected:
+  CollectedChecksum() : StoredChecksum(230 * kKiB) {}
+};
+
+TEST_F(CollectedChecksum, SplitExtentsKeepChecksumsAndShowEveryChangedByte) {
+  const auto is_split = [](const Change& change) {
+    const Operation& extent = change.operation;
+    return extent.offset >= 2 * kWriteSize && !extent.data.empty() && extent.data.size() < kWriteSize;
+  };
+  ASSERT_TRUE(wait_until([&] {
+    return std::ranges::any_of(read_changes(kVolume).changes, is_split) &&
+           get_disk_bytes(get_segment_directory()) < 2 * kMiB;
+  }));
+  EXPECT_EQ(count_checksummed_bytes(kVolume), kChecksummedBytes);
   copy_volume();
   EXPECT_TRUE(compare_copies());
   for (std::uint64_t offset = 9; offset < content_.size(); offset += kWriteSize / 4) {
