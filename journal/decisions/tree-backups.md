@@ -11,7 +11,7 @@ Only disks could be exported. An operator with thousands of trees had rsync, whi
 | The content records, and byte ranges by inode number | Chosen. The store's stamps give the change without a walk of the directories, a rename is a few records, and the bytes are read like a tenant's, wherever they are |
 
 The price is that the records' encoding is now part of the stream's format. It already had to stay readable, and each value has a version.
-The importer checks key types, order and sizes, but not that the records form a tree: the checksums protect against accidents only.
+The importer checks key types, order and sizes, but not that the records form a tree: the checksums protect against accidents only. ([It does now](../bugs/backup/import_trusts_tree.md).)
 
 Inode numbers come from the mutation sequence, and an imported tree starts at sequence 1. Without `id_bound` (R43), its new files would
 replace imported ones. The offset that already protected clones after an accepted loss carries the bound.

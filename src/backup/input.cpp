@@ -72,6 +72,8 @@ StreamInput::StreamInput(int descriptor, StreamObserver observer)
 Task<Result<StreamHeader>> StreamInput::read_header() {
   Result<StreamHeader> header = co_await run_on_worker([this] { return decoder_.read_header(); });
   is_bucket_ = header && header->kind == VolumeKind::bucket;
+  if (header && header->kind == VolumeKind::file)
+    tree_validator_.emplace(header->id_bound, header->base.has_value(), draw_random());
   co_return header;
 }
 
@@ -82,6 +84,7 @@ Task<Status> StreamInput::verify_ahead(std::uint64_t byte_count) {
   temporary_file_ = UniqueDescriptor(::open(directory.c_str(), O_TMPFILE | O_RDWR | O_CLOEXEC, 0600));
   if (!temporary_file_) co_return make_system_error(errno, fmt::format("create a temporary file in {}", directory));
   const StreamDecoder initial_decoder = decoder_;
+  const std::optional<file::TreeValidator> initial_validator = tree_validator_;
   is_recording_ = true;
   while (!has_ended_ && recorded_bytes_ < byte_count) {
     if (is_bucket_) {
@@ -92,6 +95,7 @@ Task<Status> StreamInput::verify_ahead(std::uint64_t byte_count) {
   }
   is_recording_ = has_ended_ = false;
   decoder_ = initial_decoder;
+  tree_validator_ = initial_validator;
   temporary_reader_ = BufferedReader(temporary_file_.get());
   if (::lseek(temporary_file_.get(), 0, SEEK_SET) != 0) co_return make_system_error(errno, "rewind the temporary file");
   co_return Status();
@@ -151,10 +155,18 @@ Result<std::vector<StreamExtent>> StreamInput::read_extents() {
   std::vector<StreamExtent> extents;
   for (std::uint64_t size = 0; !has_ended_ && size < kBatchBytes && extents.size() < kMaxBatchExtentCount;) {
     FHV_TRY_VALUE(return, extent, decoder_.read_extent());
+    if (tree_validator_) FHV_TRY(return, check_tree_extent(extent));
     has_ended_ = !extent;
     if (extent) size += extents.emplace_back(std::move(*extent)).data.size();
   }
   return extents;
+}
+
+Status StreamInput::check_tree_extent(const std::optional<StreamExtent>& extent) {
+  if (!extent) return tree_validator_->check_references();
+  if (!extent->key.empty()) return tree_validator_->check_record(extent->key, extent->data);
+  if (extent->data.empty()) return {};
+  return tree_validator_->check_written_range({extent->inode, extent->offset, extent->length});
 }
 
 Result<std::vector<BucketItem>> StreamInput::read_items() {

@@ -5,6 +5,7 @@
 #include "backup/stream.h"
 #include "io/descriptor.h"
 #include "store/store.h"
+#include "volume/file/consistency.h"
 
 namespace fhv::backup {
 
@@ -40,11 +41,13 @@ class StreamInput {
  private:
   Result<Bytes> read_bytes(std::size_t length);
   Result<std::vector<StreamExtent>> read_extents();
+  Status check_tree_extent(const std::optional<StreamExtent>& extent);
   Result<std::vector<BucketItem>> read_items();
 
   BufferedReader reader_;
   const StreamObserver observer_;
   StreamDecoder decoder_{[this](std::size_t length) { return read_bytes(length); }};
+  std::optional<file::TreeValidator> tree_validator_;
   bool is_bucket_ = false;
   bool has_ended_ = false;
   std::uint64_t copied_bytes_ = 0;

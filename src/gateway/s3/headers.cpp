@@ -105,11 +105,15 @@ void set_header(HttpResponse& response, std::string_view name, std::string_view 
   response.headers.push_back({std::string(name), std::string(value)});
 }
 
+bool is_stored_header(std::string_view name) {
+  return name.starts_with(kMetadataPrefix) || name == kRedirectHeader || std::ranges::count(kContentHeaders, name) != 0;
+}
+
 S3Result<std::vector<bucket::Header>> parse_object_headers(const S3Request& request) {
   std::vector<bucket::Header> headers;
   request.visit_headers([&](const HttpHeader& header) {
     const bool is_metadata = header.name.starts_with(kMetadataPrefix);
-    if (!is_metadata && header.name != kRedirectHeader && std::ranges::count(kContentHeaders, header.name) == 0) return;
+    if (!is_stored_header(header.name)) return;
     std::string value = header.name == "content-encoding" ? remove_chunked_coding(header.value) : header.value;
     if (!is_metadata && value.empty()) return;
     const auto previous = std::ranges::find(headers, header.name, &bucket::Header::name);
@@ -267,7 +271,10 @@ void add_checksum_header(HttpResponse& response, const Checksum& checksum, std::
 void add_object_headers(HttpResponse& response, const S3Request& request, const bucket::ObjectInfo& info) {
   response.headers.push_back({"ETag", format_etag(info.attributes.etag)});
   response.headers.push_back({"Last-Modified", format_http_date(info.modified_unix_ms)});
-  for (const auto& [name, value] : info.attributes.headers) response.headers.push_back({name, value});
+  // An import can have stored any name, also one that changes the framing of the response.
+  for (const auto& [name, value] : info.attributes.headers) {
+    if (is_stored_header(name) && is_token(name)) response.headers.push_back({name, value});
+  }
   if (std::ranges::count(info.attributes.headers, "content-type", &bucket::Header::name) == 0) {
     response.headers.push_back({"content-type", "binary/octet-stream"});
   }

@@ -1,14 +1,9 @@
 #include <algorithm>
 
-#include "volume/file/tree.h"
+#include "volume/file/consistency.h"
 
 namespace fhv::file {
 namespace {
-
-struct Xattr {
-  std::string name;
-  std::string value;
-};
 
 std::vector<Xattr> load_xattrs(Tree& tree, const Inode& inode) {
   if (!inode.has_xattrs) return {};

@@ -1,13 +1,11 @@
 #include <algorithm>
 
 #include "store/remote_extent.h"
-#include "volume/file/tree.h"
+#include "volume/file/consistency.h"
 
 namespace fhv::file {
 namespace {
 
-// Files up to this size are stored in a key, so that reading or moving one needs no disk read of its own.
-constexpr std::uint64_t kMaxInlineSize = 4 * kKiB;
 // These bound the index work of one command. Beyond them, a punch starts an ExtentRecount.
 constexpr std::size_t kRangesPerListing = 65536;
 constexpr int kMaxListingCount = 16;

@@ -1,6 +1,6 @@
 #include <algorithm>
 
-#include "volume/file/tree.h"
+#include "volume/file/consistency.h"
 
 namespace fhv::file {
 namespace {
@@ -8,13 +8,6 @@ namespace {
 constexpr std::size_t kMaxAncestorCount = 4096;
 // What the records of one new file add to the volume, besides its name.
 constexpr std::uint64_t kEntryOverhead = 128;
-
-struct PositionRecord {
-  std::string name;
-  InodeNumber inode = 0;
-  std::uint32_t type = 0;
-  std::uint64_t cookie = 0;
-};
 
 // A name in a directory, and the file that it refers to, if any.
 struct Slot {
@@ -40,7 +33,7 @@ FileResult<Slot> resolve_slot(Tree& tree, const EntryName& entry) {
                                                                 : tree.load_record<NameRecord>(make_name_key(entry));
   if (!record) return Slot{entry, *directory};
   const FileResult<Inode> file = tree.load_inode(record->inode);
-  if (!file) return std::unexpected(EIO);
+  if (!file || (!is_dot_name(entry.name) && !is_valid_child(*file, entry.directory))) return std::unexpected(EIO);
   return Slot{entry, *directory, *file, record->cookie};
 }
 
@@ -362,7 +355,9 @@ FileResult<ListDirectory::Reply> run_command(Tree& tree, const ListDirectory& co
 
   if (command.includes_attributes && has_access(tree.caller, directory->attributes, X_OK)) {
     for (ListDirectory::Entry& entry : page.entries) {
-      if (const FileResult<Inode> file = tree.load_inode(entry.inode)) entry.attributes = file->attributes;
+      const FileResult<Inode> file = tree.load_inode(entry.inode);
+      if (file && (is_dot_name(entry.name) || is_valid_child(*file, command.inode)))
+        entry.attributes = file->attributes;
     }
   }
   return page;

@@ -4,6 +4,7 @@
 #include <bit>
 
 #include "ownership/shards.h"
+#include "volume/file/consistency.h"
 #include "volume/file/loss_offset.h"
 
 namespace fhv::file {
@@ -68,6 +69,7 @@ FileResult<Inode> Tree::load_inode(InodeNumber number) {
   std::optional<Inode> inode = load_record<Inode>(make_key(KeyType::inode, number));
   if (!inode && number == kRootInode) inode = make_initial_root(transaction.get_properties());
   if (!inode) return std::unexpected(ESTALE);
+  if (!is_valid_inode(*inode, number)) return std::unexpected(EIO);
   if (!caller.export_address.empty() && !transaction.is_read_only()) {
     const Attributes& attributes = inode->attributes;
     loaded_attributes_.push_back({number, attributes.size, attributes.modify_time, attributes.change_time});
