@@ -24,6 +24,7 @@ BackupScheduler::BackupScheduler(BackupSite source, BackupSite standby, BackupPo
 }
 
 Task<Status> BackupScheduler::start_pass() {
+  if (!std::exchange(is_copying_revocations_, true)) scope_.spawn(run_revocation_copy());
   std::vector<Configuration> configurations;
   if (names_.empty()) {
     FHV_TRY_VALUE(co_return, listed, co_await list_volumes(source_.transport));
@@ -56,7 +57,14 @@ Task<Status> BackupScheduler::start_pass() {
 }
 
 Task<> BackupScheduler::wait_until_idle() {
-  while (check_worker_count_ > 0 || transfer_worker_count_ > 0) co_await changed_.wait();
+  while (check_worker_count_ > 0 || transfer_worker_count_ > 0 || is_copying_revocations_) co_await changed_.wait();
+}
+
+Task<> BackupScheduler::run_revocation_copy() {
+  if (const Status status = co_await policy_.copy_revocations(); !status)
+    record_failure(std::string(kRevocationsName), status.error());
+  is_copying_revocations_ = false;
+  changed_.notify_all();
 }
 
 Task<> BackupScheduler::run_checks() {

@@ -8,10 +8,13 @@
 
 namespace fhv::backup {
 
+// No volume can have this name.
+inline constexpr std::string_view kRevocationsName = "the revocations";
+
 struct BackupSummary {
   std::size_t copied_count = 0;
   std::size_t unchanged_count = 0;
-  std::map<std::string, Error> failures;  // By volume name.
+  std::map<std::string, Error> failures;  // By volume name, or kRevocationsName.
 };
 
 // Backs up many volumes, and publishes their lags. No transfer delays a pass, so lags and revocations stay current.
@@ -36,6 +39,7 @@ class BackupScheduler {
     bool is_listed = false;
   };
 
+  Task<> run_revocation_copy();
   Task<> run_checks();
   Task<Status> check_volume(VolumeState& state);
   Task<> wait_for_displaced_bucket(std::string name);
@@ -52,6 +56,7 @@ class BackupScheduler {
   std::deque<VolumeState*> transfer_queue_;
   std::size_t check_worker_count_ = 0;
   std::size_t transfer_worker_count_ = 0;
+  bool is_copying_revocations_ = false;
   Instant listing_time_ = get_time();
   BackupSummary summary_;
   Signal changed_;

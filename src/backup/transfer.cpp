@@ -52,8 +52,10 @@ Task<Status> transfer_snapshot(std::filesystem::path source_directory, std::file
   const Status imported = importer.get(), exported = exporter.get();
   if (imported) co_return imported;
   // A failed export truncates the stream, and a failed import breaks the pipe.
-  if (!exported && imported.error().code == ErrorCode::corrupt)
-    co_return make_error(exported.error().code, "export from the source: {}", exported.error().message);
+  if (!exported && imported.error().code == ErrorCode::corrupt) {
+    const ErrorCode code = is_outcome_unknown(exported.error().code) ? ErrorCode::unreachable : exported.error().code;
+    co_return make_error(code, "export from the source: {}", exported.error().message);
+  }
   co_return make_error(imported.error().code, "import into the standby: {}", imported.error().message);
 }
 

@@ -4,10 +4,13 @@
 
 #include <ranges>
 
+#include "backup/lifecycle_pause.h"
 #include "base/log.h"
 #include "client/bucket_changes.h"
 #include "client/snapshot_client.h"
+#include "fleet/names.h"
 #include "fleet/snapshots.h"
+#include "fleet/usage.h"
 #include "fleet/volumes.h"
 #include "ownership/bucket_names.h"
 #include "ownership/shards.h"
@@ -20,6 +23,8 @@ using namespace snapshot;
 // Outlasts the rollback of an import whose importer was killed.
 constexpr Duration kUnlockTimeout = 30s;
 constexpr Duration kUnlockPollInterval = 100ms;
+// The creator of a snapshot has opened it by this age, unless it is frozen or dead.
+constexpr std::uint64_t kMaxOpenDelayMs = 30'000;
 constexpr std::string_view kInitiator = "backup run";
 
 std::string format_snapshot_name(const std::string& prefix, std::uint64_t unix_ms) {
@@ -65,6 +70,12 @@ Task<Result<bool>> find_volume_change(VolumeClient& root, SnapshotInfo snapshot)
   co_return false;
 }
 
+// A snapshot that is open stays until a later pass.
+Task<> delete_unused_snapshot(Transport& transport, SnapshotPath path) {
+  if (const Status status = co_await delete_snapshot(transport, path); !status)
+    log_message(LogLevel::warning, "cannot delete '{}': {}", format_snapshot_path(path), status.error().message);
+}
+
 }  // namespace
 
 bool VolumeBackup::is_own_snapshot(const SnapshotInfo& snapshot) const {
@@ -78,36 +89,70 @@ Task<Result<bool>> VolumeBackup::check_standby() {
   FHV_TRY(co_return, co_await copy_properties());
   FHV_TRY_VALUE(co_return, has_change, co_await find_change());
   if (has_change) co_return false;
+  is_content_equal_ = true;
   recovery_unix_ms_ = std::max(recovery_unix_ms_, start_unix_ms);
+  FHV_TRY_VALUE(co_return, is_outdated, co_await is_base_outdated());
+  if (is_outdated) co_return false;
   co_await delete_old_snapshots();
+  FHV_TRY(co_return, co_await delete_unsent_snapshots());
   co_return true;
 }
 
+// A base from a backup in the other direction is the operator's to delete, and that backup has left the standby's
+// lifecycle rules running. A base from release 0.5 prevents the deletion of its volume.
+Task<Result<bool>> VolumeBackup::is_base_outdated() {
+  if (!is_own_snapshot(*base_)) co_return true;
+  if (base_->is_backup_base) co_return false;
+  const std::string owner_name = source_root_->get_configuration().owner.name;
+  FHV_TRY_VALUE(co_return, owner, co_await source_.transport.call(owner_name, GetNodeRequest{}));
+  co_return owner.feature_level >= FeatureLevel::release_0_6;
+}
+
 Task<Status> VolumeBackup::send_changes() {
-  // Sending the snapshot of a failed attempt first keeps further failures from adding snapshots.
-  for (const SnapshotInfo& snapshot : source_catalog_.snapshots | std::views::reverse) {
-    if (!is_own_snapshot(snapshot) || (base_ && snapshot.cut <= base_->cut)) continue;
-    const SnapshotPath path{get_name(), snapshot.name, volume_.volume};
-    Status status = co_await send_snapshot(snapshot);
-    // No backup can send a snapshot that has lost data, and a later one may have replaced that data.
-    if (!status && status.error().code == ErrorCode::corrupt)
-      status = co_await delete_snapshot(source_.transport, path);
-    FHV_TRY(co_return, status);
-    break;
+  FHV_TRY(co_return, co_await delete_unsent_snapshots());
+  if (base_ && volume_.properties.kind == VolumeKind::bucket) {
+    if (!is_own_snapshot(*base_)) FHV_TRY(co_return, co_await resume_interrupted_rules(*source_root_));
+    FHV_TRY(co_return, co_await prepare_lifecycle_pause(*standby_root_, is_content_equal_));
   }
   const SnapshotPath path{get_name(), format_snapshot_name(policy_.snapshot_prefix, get_unix_milliseconds()),
                           volume_.volume};
   FHV_TRY_VALUE(co_return, snapshot, co_await create_snapshot(source_.transport, path, {}, /*is_backup_base=*/true));
-  co_return co_await send_snapshot(std::move(snapshot));
+  const Status status = co_await send_snapshot(snapshot);
+  // After an unknown outcome, the import may be about to commit.
+  if (!status && is_outcome_unknown(status.error().code)) co_return status;
+  const Status loaded = co_await load_catalogs();
+  if (loaded && base_) co_await delete_old_snapshots();
+  if (loaded && !status && is_unsent_snapshot(snapshot)) co_await delete_unused_snapshot(source_.transport, path);
+  co_return status ? loaded : status;
+}
+
+bool VolumeBackup::is_unsent_snapshot(const SnapshotInfo& snapshot) const {
+  return is_own_snapshot(snapshot) && (!base_ || snapshot.cut > base_->cut);
+}
+
+// Only its creator sends a snapshot, and keeps it open until the import has ended. So one that is not open, and that
+// the standby lacks afterwards, never arrives there.
+Task<Status> VolumeBackup::delete_unsent_snapshots() {
+  std::vector<SnapshotInfo> snapshots = source_catalog_.snapshots;
+  std::erase_if(snapshots, [&](const SnapshotInfo& snapshot) {
+    return !is_unsent_snapshot(snapshot) || get_unix_milliseconds() < snapshot.created_unix_ms + kMaxOpenDelayMs;
+  });
+  for (const SnapshotInfo& snapshot : snapshots) {
+    const SnapshotPath path{get_name(), snapshot.name, volume_.volume};
+    FHV_TRY_VALUE(co_return, located, co_await find_unique_volume(source_.transport, get_name(), volume_.volume));
+    if (!co_await check_snapshot_unused(source_.transport, std::move(located), snapshot.cut, snapshot.name)) continue;
+    FHV_TRY(co_return, co_await load_catalogs());
+    if (is_unsent_snapshot(snapshot)) co_await delete_unused_snapshot(source_.transport, path);
+  }
+  co_return Status();
 }
 
 // A tenant's bucket can share its name with a volume of another kind, whose creation displaces it (R25).
 Task<Result<std::shared_ptr<VolumeClient>>> VolumeBackup::open_standby_volume() {
   const std::string name(get_original_name(get_name()));
   Result<std::shared_ptr<VolumeClient>> volume = co_await standby_.client.open_volume(name);
-  // The handle can be cached from before a displacement.
-  if (volume && can_displace((*volume)->get_configuration().properties) &&
-      volume_.properties.kind != VolumeKind::bucket) {
+  // The handle can be cached from before a displacement or a deletion, which only a request reveals.
+  if (volume && (*volume)->get_configuration().properties.kind != volume_.properties.kind) {
     std::ignore = co_await fetch_catalog(**volume);
     volume = co_await standby_.client.open_volume(name);
   }
@@ -168,10 +213,14 @@ Task<Status> VolumeBackup::send_snapshot(SnapshotInfo snapshot) {
   const SnapshotPath path{get_name(), snapshot.name, volume_.volume};
   const SnapshotTransfer transfer{path, base_ ? base_->name : std::string(),
                                   standby_root_ ? get_standby_name() : std::string(get_original_name(get_name()))};
-  FHV_TRY(co_return, co_await policy_.transfer_snapshot(transfer));
-  FHV_TRY(co_return, co_await load_catalogs());
-  if (base_) co_await delete_old_snapshots();
-  co_return Status();
+  // The hold of a background client ends with its process.
+  const std::unique_ptr<Client> client =
+      create_client(source_.transport, {source_.client.get_retry_timeout(), nullptr, /*is_background=*/true});
+  FHV_TRY_VALUE(co_return, root, co_await client->open_volume_by_id(volume_.volume));
+  OpenHold hold(std::move(root), snapshot.cut);
+  const Status status = co_await policy_.transfer_snapshot(transfer);
+  co_await hold.release();
+  co_return status;
 }
 
 // An increment changes none of these.
@@ -183,13 +232,26 @@ Task<Status> VolumeBackup::copy_properties() {
     change.size_bytes = expected.size_bytes;
   if (expected.iops_limit != actual.iops_limit) change.iops_limit = expected.iops_limit;
   if (expected.bandwidth_limit != actual.bandwidth_limit) change.bandwidth_limit = expected.bandwidth_limit;
-  if (expected.tenant != actual.tenant) change.tenant = expected.tenant;
+  // A bucket has learned the keys of its tenant, whose revocations must keep reaching it.
+  const bool is_bucket = expected.kind == VolumeKind::bucket;
+  const bool is_tenant_fixed = is_bucket && !actual.tenant.empty();
+  if (is_tenant_fixed && !expected.tenant.empty() && expected.tenant != actual.tenant) {
+    co_return make_error(ErrorCode::wrong_state,
+                         "the standby's bucket '{}' belongs to tenant '{}', not '{}'; delete it on the standby to "
+                         "start a new backup",
+                         get_standby_name(), actual.tenant, expected.tenant);
+  }
+  if (expected.tenant != actual.tenant && !is_tenant_fixed) change.tenant = expected.tenant;
+  if (change.tenant && is_bucket) {
+    Configuration adopted = standby;
+    adopted.properties.tenant = expected.tenant;
+    FHV_TRY(co_return, co_await activate_name_entry(standby_.transport, std::move(adopted)));
+  }
   if (!change.size_bytes && !change.iops_limit && !change.bandwidth_limit && !change.tenant) co_return Status();
   FHV_TRY(co_return, co_await update_volume(standby_.transport, get_standby_name(), change, std::string(kInitiator)));
   co_return Status();
 }
 
-// A snapshot that is open stays until a later pass.
 Task<> VolumeBackup::delete_old_snapshots() {
   std::vector<std::pair<Transport*, SnapshotPath>> deletions;
   for (const SnapshotInfo& snapshot : source_catalog_.snapshots) {
@@ -202,11 +264,7 @@ Task<> VolumeBackup::delete_old_snapshots() {
     deletions.emplace_back(&standby_.transport,
                            SnapshotPath{get_standby_name(), snapshot.name, standby_root_->get_configuration().volume});
   }
-  for (const auto& [transport, path] : deletions) {
-    const Status status = co_await delete_snapshot(*transport, path);
-    if (!status)
-      log_message(LogLevel::warning, "cannot delete '{}': {}", format_snapshot_path(path), status.error().message);
-  }
+  for (const auto& [transport, path] : deletions) co_await delete_unused_snapshot(*transport, path);
 }
 
 }  // namespace fhv::backup

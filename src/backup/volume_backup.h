@@ -1,7 +1,8 @@
 #pragma once
 
 // Brings the standby cluster's copy of one volume up to date. All state is in the two catalogs, and a source snapshot
-// is deleted only once the standby has a later one, so a backup can end at any step, or run twice at once (R42).
+// is deleted only if the standby has a later one or cannot get it any more, so a backup can end at any step, or run
+// twice at once (R42).
 
 #include <functional>
 
@@ -29,6 +30,8 @@ struct BackupPolicy {
   std::function<Task<Status>(SnapshotTransfer transfer)> transfer_snapshot;
   // Copies the keys of a key volume, or the revocations of a bucket's keys.
   std::function<Task<Status>(Configuration volume)> copy_access_keys;
+  // Copies the revocations that the source stores fleet-wide.
+  std::function<Task<Status>()> copy_revocations;
 };
 
 // The references must outlive it.
@@ -43,7 +46,7 @@ class VolumeBackup {
         volume_(std::move(volume)),
         recovery_unix_ms_(recovery_unix_ms) {}
 
-  // Yields true if the standby has the source's content. It then has also finished the work of an earlier backup.
+  // Yields true if there is nothing to send. It then has also finished the work of an earlier backup.
   Task<Result<bool>> check_standby();
   // Call it after check_standby has yielded false. Success means that the standby has a snapshot from after the call.
   Task<Status> send_changes();
@@ -55,7 +58,10 @@ class VolumeBackup {
   Task<Result<std::shared_ptr<VolumeClient>>> open_standby_volume();
   Task<Status> load_catalogs();
   Task<Result<bool>> find_change();
+  Task<Result<bool>> is_base_outdated();
   Task<Status> send_snapshot(snapshot::SnapshotInfo snapshot);
+  bool is_unsent_snapshot(const snapshot::SnapshotInfo& snapshot) const;
+  Task<Status> delete_unsent_snapshots();
   Task<Status> copy_properties();
   Task<> delete_old_snapshots();
 
@@ -69,6 +75,7 @@ class VolumeBackup {
   snapshot::Catalog source_catalog_;
   snapshot::Catalog standby_catalog_;
   std::optional<snapshot::SnapshotInfo> base_;  // The source's record of the standby's latest snapshot that both have.
+  bool is_content_equal_ = false;               // As of check_standby.
 };
 
 }  // namespace fhv::backup

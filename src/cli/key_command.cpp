@@ -3,6 +3,7 @@
 #include "cli/command.h"
 #include "cli/output.h"
 #include "gateway/s3/key_management.h"
+#include "gateway/s3/key_replication.h"
 #include "gateway/s3/key_secrets.h"
 #include "gateway/s3/s3_error.h"
 #include "orchestrator/key_json.h"
@@ -82,7 +83,7 @@ Task<Status> revoke_key(const Arguments& arguments, Transport& transport) {
   FHV_TRY_VALUE(co_return, key, parse_key_argument(arguments, access_key));
   const std::unique_ptr<Client> client = create_client(transport, kClientOptions);
   const bool is_imported = !s3::parse_access_key(access_key);
-  const Status revoked = co_await s3::revoke_access_key(transport, *client, key);
+  const Status revoked = co_await s3::revoke_key_at_all_sites(transport, *client, key);
   // An imported key outlasts the deletion of its bucket or its key volume.
   if (!revoked && !(is_imported && revoked.error().code == ErrorCode::not_found)) co_return revoked;
   if (is_imported) {

@@ -10,6 +10,7 @@
 #include "cli/service_manager.h"
 #include "gateway/s3/key_replication.h"
 #include "orchestrator/import_requests.h"
+#include "rpc/cluster_secret.h"
 #include "store/packed_changes.h"
 #include "volume/snapshot/commands.h"
 
@@ -25,6 +26,11 @@ constexpr std::uint64_t kMaxKeepCount = snapshot::kMaxCatalogSize - 12;
 std::string make_snapshot_prefix(const std::filesystem::path& standby_directory) {
   const Bytes text = Bytes::copy_from(standby_directory.string());
   return fmt::format("backup-{:08x}-", static_cast<std::uint32_t>(compute_payload_checksum({&text, 1})));
+}
+
+// Only this file has the revocations from before the nodes stored them. The command also runs without it.
+std::vector<std::string> read_revoked_token_names(const Arguments& arguments) {
+  return load_cluster_secret(arguments.cluster_directory).value_or(ClusterSecret{}).revoked_token_names;
 }
 
 std::string format_summary(const backup::BackupSummary& summary) {
@@ -73,6 +79,9 @@ Task<Status> run_backups(const Arguments& arguments, Transport& source) {
                                               import_backup_stream, arguments.has_value("--bypass-governance"))};
   policy.copy_access_keys =
       std::bind_front(s3::copy_access_keys, std::ref(*source_client), std::ref(**standby), std::ref(*standby_client));
+  policy.copy_revocations = [&] {
+    return s3::copy_revocations(source, **standby, *standby_client, read_revoked_token_names(arguments));
+  };
   backup::BackupScheduler scheduler({source, *source_client}, {**standby, *standby_client}, std::move(policy),
                                     arguments.get_list("NAME"));
   if (arguments.has_value("--once")) co_return co_await run_single_pass(arguments, scheduler);

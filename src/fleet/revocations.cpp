@@ -33,6 +33,12 @@ Task<Result<RevocationReport>> spread_revocations(Transport& transport, Revocati
   co_return make_error(ErrorCode::unknown, "no node has confirmed the revocation, so repeat the request; {}", cause);
 }
 
+Task<Result<Revocations>> fetch_revocations(Transport& transport) {
+  RevocationCache cache(transport);
+  if (const Status status = co_await cache.refresh_revocations(); !status) co_return std::unexpected(status.error());
+  co_return cache.get_revocations();
+}
+
 Task<Status> RevocationCache::refresh_revocations(Duration timeout) {
   const Instant min_start_time = get_time() - kMaxAge;
   if (confirmed_time_ >= min_start_time) co_return Status();

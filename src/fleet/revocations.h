@@ -13,6 +13,13 @@ struct RevocationReport {
 // confirmed them.
 Task<Result<RevocationReport>> spread_revocations(Transport& transport, Revocations revocations);
 
+// Yields what two nodes have. Fails like RevocationCache::refresh_revocations.
+Task<Result<Revocations>> fetch_revocations(Transport& transport);
+
+// Precedes an S3 access key in Revocations::token_names, which nodes of release 0.5 store and pass on too. No token
+// has such a name. Only backups read these entries; the buckets enforce the revocation.
+inline constexpr std::string_view kAccessKeyPrefix = "s3:";
+
 // The revocations that the nodes have, for a process that enforces them too. `transport` must outlive it.
 class RevocationCache {
  public:

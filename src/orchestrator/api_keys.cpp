@@ -3,6 +3,7 @@
 #include "base/try.h"
 #include "fleet/tenant_scope.h"
 #include "gateway/s3/key_management.h"
+#include "gateway/s3/key_replication.h"
 #include "orchestrator/api.h"
 #include "orchestrator/key_json.h"
 #include "ownership/bucket_names.h"
@@ -95,7 +96,7 @@ ApiHandler::Response ApiHandler::delete_key(ApiRequest& request) {
   const std::optional<AccessKey> key = s3::parse_access_key(access_key);
   if (!key || key->scope != scope.key.scope || key->name != scope.key.name)
     co_return make_error(ErrorCode::not_found, "{:?} is no access key of {:?}", access_key, request.parameters[0]);
-  FHV_TRY(co_return, co_await s3::revoke_access_key(transport_, *client, *key));
+  FHV_TRY(co_return, co_await s3::revoke_key_at_all_sites(transport_, *client, *key));
   co_return ApiReply{dump_json({{"access_key", access_key}, {"state", "revoked"}})};
 }
 

@@ -15,16 +15,13 @@ import pytest
 from botocore.exceptions import ClientError
 
 from harness import BINARY, REPOSITORY, wait_until
+from harness.backup import run_backup
 from harness.block_writer import connect_nbd
 from harness.bucket_content import describe_bucket, modify_bucket
 from harness.environment import reserve_port
 from harness.files import RETRY_OPTIONS, describe_tree
 from harness.model_disk import MIB, ModelDisk, assert_content, list_snapshot_names, read_export
 from harness.s3 import S3Endpoint
-
-
-def run_backup(source, standby, *arguments, **options):
-    return source.run("backup", "run", "--to-cluster", standby.directory, "--once", *arguments, **options)
 
 
 def test_passes_copy_only_changes_and_keep_the_last_backups(create_cluster):
@@ -82,8 +79,8 @@ def test_lag_grows_while_the_standby_has_been_written_to(create_cluster):
     wait_until(lambda: read_metric("fhv_backup_failures_total") >= 3, "three attempts")
     runner.kill()
     runner.wait()
-    assert len(list_snapshot_names(source, "disk")) == 2
     wait_until(lambda: "differs from" in run_backup(source, standby, expected_status=1).stderr, "the import's end")
+    assert len(list_snapshot_names(source, "disk")) <= 2  # The base, and that of an attempt that the kill has ended.
     assert_content(disk.gateway, "disk", bytes(disk.content))
     standby.run("snapshot", "restore", f"disk@{list_snapshot_names(standby, 'disk')[0]}")
     run_backup(source, standby)
@@ -102,11 +99,7 @@ def test_write_to_the_standby_is_reported_although_the_source_is_unchanged(creat
     assert "1 unchanged" in run_backup(source, standby).stdout
 
 
-def test_backup_continues_once_lost_data_is_overwritten(create_cluster):
-    source, standby = create_cluster(3), create_cluster(3)
-    disk = ModelDisk(source, source.start_gateway("nbd", *RETRY_OPTIONS), MIB, "disk")
-    disk.modify([(0, MIB)])
-    sample = bytes(disk.content[MIB // 2:MIB // 2 + 16])
+def lose_sector(source, volume_name, sample):
     directories = [Path(source.get_process(name)["data_directory"], "segments") for name in ("n0", "n1", "n2")]
     source.run("cluster", "down")
     for path in (path for directory in directories for path in directory.iterdir()):
@@ -114,12 +107,37 @@ def test_backup_continues_once_lost_data_is_overwritten(create_cluster):
             with path.open("r+b") as file:
                 os.pwrite(file.fileno(), bytes(16), position)
     source.start_all()
-    source.wait_until_healthy("disk")
+    source.wait_until_healthy(volume_name)
+
+
+def test_backup_continues_once_lost_data_is_overwritten(create_cluster):
+    source, standby = create_cluster(3), create_cluster(3)
+    disk = ModelDisk(source, source.start_gateway("nbd", *RETRY_OPTIONS), MIB, "disk")
+    disk.modify([(0, MIB)])
+    sample = bytes(disk.content[MIB // 2:MIB // 2 + 16])
+    lose_sector(source, "disk", sample)
     assert "export from the source" in run_backup(source, standby, expected_status=1).stderr
     disk.modify([(0, MIB)])
     run_backup(source, standby)
     assert_content(standby.start_gateway("nbd"), "disk", bytes(disk.content))
     assert list_snapshot_names(source, "disk") == list_snapshot_names(standby, "disk")
+
+
+@pytest.mark.root
+def test_backup_continues_once_lost_data_is_deleted_from_a_tree(create_cluster):
+    source, standby = create_cluster(3), create_cluster(3)
+    source.create_volume("tree", kind="file")
+    content, mount = os.urandom(MIB), source.start_mount("tree", *RETRY_OPTIONS)
+    (mount.path / "damaged").write_bytes(content)
+    mount.stop()
+    lose_sector(source, "tree", content[MIB // 2:MIB // 2 + 16])
+    assert "export from the source" in run_backup(source, standby, expected_status=1).stderr
+    root = source.mount("tree", *RETRY_OPTIONS)
+    (root / "damaged").unlink()
+    (root / "later").write_bytes(b"content")
+    run_backup(source, standby)
+    assert os.listdir(standby.mount("tree", *RETRY_OPTIONS)) == ["later"]
+    assert list_snapshot_names(source, "tree") == list_snapshot_names(standby, "tree")
 
 
 def test_access_keys_and_revocations_reach_the_standby(create_cluster):

@@ -144,8 +144,11 @@ Handled<BlobId> handle_import(Bucket& bucket, ImportVersions& command) {
 
 Handled<NoReply> handle_import(Bucket& bucket, ImportSettings& command) {
   FHV_TRY(return, bucket.require(validate_settings(command)));
-  if (std::ranges::count(command.settings, kLifecycleSetting, &Setting::name) != 0)
-    command.settings.push_back({std::string(kLifecyclePauseSetting), Bytes::copy_from("1")});
+  if (std::ranges::count(command.settings, kLifecycleSetting, &Setting::name) != 0) {
+    // An existing value has recorded why the rules are paused.
+    const auto pause = bucket.get_transaction().get_value(make_key(Table::settings, kLifecyclePauseSetting));
+    command.settings.push_back({std::string(kLifecyclePauseSetting), pause.value_or(Bytes::copy_from(kImportPause))});
+  }
   replace_named_settings(bucket, std::move(command.settings), command.are_grants_suspended);
   const std::string_view name = get_original_name(bucket.get_transaction().get_properties().name);
   for (ImportSettings::Key& key : command.keys) {

@@ -55,6 +55,11 @@ Status validate_change(const VersionChange& change);
 // Returns where an imported blob has each part, or the whole of an object without parts. Precondition: has_chunks.
 std::vector<Segment> compute_blob_layout(const VersionChange& change);
 
+// The values of kLifecyclePauseSetting: the bucket has got its content from an import, or a backup pass has only
+// interrupted its running rules.
+inline constexpr std::string_view kImportPause = "1";
+inline constexpr std::string_view kInterruptionPause = "interrupted";
+
 // Replaces the named settings of a root, and adds or revokes its own access keys. It never undoes a revocation.
 struct ImportSettings {
   struct Key {

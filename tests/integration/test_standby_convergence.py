@@ -1,0 +1,158 @@
+"""Each pass of `fhv backup run` follows from the current state of both sites, whatever earlier passes have left."""
+
+import os
+import subprocess
+
+import pytest
+from botocore.exceptions import ClientError
+
+from harness import wait_until
+from harness.api import DescribedApi
+from harness.backup import create_sites, run_backup
+from harness.files import RETRY_OPTIONS
+from harness.gateway import freeze_gateway
+from harness.model_disk import MIB, ModelDisk, assert_content, list_snapshot_names
+from harness.s3 import S3Endpoint
+
+
+def list_keys(client, bucket_name):
+    return [entry["Key"] for entry in client.list_objects_v2(Bucket=bucket_name).get("Contents", [])]
+
+
+def test_revoked_token_does_not_open_the_standby(create_cluster):
+    primary, standby = create_sites(create_cluster, orchestrator=True)
+    revoked_api, kept_api = (DescribedApi(standby).copy_with_token("--name", name) for name in ("portal", "billing"))
+    revoked_api.call("get", "/volumes")
+    primary.run("orchestrator", "revoke-token", "portal")
+    run_backup(primary, standby)
+    wait_until(lambda: "error" in revoked_api.call("get", "/volumes", expected_status=None), "the revocation")
+    revoked_api.call("get", "/volumes", expected_status=401)
+    kept_api.call("get", "/volumes")
+
+
+def test_revocation_outlives_its_bucket_and_absence_revokes_nothing(create_cluster):
+    primary, standby = create_sites(create_cluster)
+    primary.create_volume("payroll", kind="bucket")
+    revoked_key, kept_key = (primary.run_json("key", "create", "--volume", "payroll") for _ in range(2))
+    run_backup(primary, standby)
+    primary.run("key", "revoke", revoked_key["access_key"])
+    primary.run("volume", "delete", "payroll", "--force")
+    for _ in range(2):
+        run_backup(primary, standby)
+        assert [key["access_key"] for key in standby.run_json("key", "list")["keys"]] == [kept_key["access_key"]]
+
+
+def test_bucket_that_gets_its_tenant_later_is_listed_and_gets_revocations(create_cluster):
+    primary, standby = create_sites(create_cluster)
+    primary.create_volume("photos", kind="bucket")
+    primary.run("key", "create", "--volume", "photos")
+    key = primary.run_json("key", "create", "--tenant", "acme")
+    run_backup(primary, standby)
+    primary.run("volume", "set-tenant", "photos", "acme")
+    run_backup(primary, standby)
+    client = S3Endpoint(standby, *RETRY_OPTIONS).create_client(key)
+    assert [bucket["Name"] for bucket in client.list_buckets()["Buckets"]] == ["photos"]
+    assert list_keys(client, "photos") == []
+    primary.run("key", "revoke", key["access_key"])
+    run_backup(primary, standby)
+    with pytest.raises(ClientError, match="InvalidAccessKeyId"):
+        list_keys(client, "photos")
+
+
+def test_pass_neither_clears_nor_replaces_the_tenant_of_a_bucket(create_cluster):
+    primary, standby = create_sites(create_cluster)
+    primary.create_volume("photos", kind="bucket")
+    run_backup(primary, standby)
+    standby.run("volume", "set-tenant", "photos", "acme")
+    run_backup(primary, standby)
+    primary.run("volume", "set-tenant", "photos", "other")
+    assert "belongs to tenant 'acme'" in run_backup(primary, standby, expected_status=1).stderr
+    assert standby.run_json("volume", "show", "photos")["tenant"] == "acme"
+
+
+def test_rules_run_only_at_the_primary_after_a_return(create_cluster):
+    primary, standby = create_sites(create_cluster)
+    key = primary.run_json("key", "create", "--tenant", "acme")
+    rules = {"Rules": [{"Status": "Enabled", "Filter": {"Prefix": "logs/"}, "Expiration": {"Days": 6}}]}
+    for cluster in primary, standby:
+        cluster.environment["FHV_TEST_LIFECYCLE_DAY_MS"] = "1000"
+    endpoints = [S3Endpoint(cluster, *RETRY_OPTIONS) for cluster in (primary, standby)]
+    client, standby_client = (endpoint.create_client(key) for endpoint in endpoints)
+
+    def put_expiring_object(site_client, bucket_name):
+        site_client.put_bucket_lifecycle_configuration(Bucket=bucket_name, LifecycleConfiguration=rules)
+        site_client.put_object(Bucket=bucket_name, Key="logs/1", Body=b"content")
+
+    for name in "idle", "written":
+        client.create_bucket(Bucket=name)
+    put_expiring_object(client, "idle")
+    # Nothing expires while the gateway is frozen.
+    with freeze_gateway(endpoints[0].gateway):
+        run_backup(primary, standby)
+        put_expiring_object(standby_client, "written")
+        with freeze_gateway(endpoints[1].gateway):
+            run_backup(standby, primary)
+            run_backup(primary, standby)
+    standby_client.create_bucket(Bucket="control")
+    put_expiring_object(standby_client, "control")
+    wait_until(lambda: not list_keys(standby_client, "control"), "the newest object to expire", timeout=60)
+    assert [list_keys(standby_client, name) for name in ("idle", "written")] == [["logs/1"]] * 2
+    wait_until(lambda: not list_keys(client, "idle"), "the primary's rules to run", timeout=60)
+    run_backup(primary, standby)
+    assert list_keys(standby_client, "idle") == []
+
+
+def test_idle_volume_keeps_a_base_without_the_snapshots_of_the_return(create_cluster):
+    primary, standby = create_sites(create_cluster)
+    disk = ModelDisk(standby, standby.start_gateway("nbd"), MIB, "disk")
+    disk.modify([(0, 4096)])
+    run_backup(standby, primary)
+    [return_name] = list_snapshot_names(primary, "disk")
+    run_backup(primary, standby)
+    for cluster in primary, standby:
+        cluster.run("snapshot", "delete", f"disk@{return_name}")
+    assert "1 unchanged" in run_backup(primary, standby).stdout
+
+
+def test_snapshot_that_does_not_fit_is_replaced(create_cluster):
+    primary, standby = create_sites(create_cluster, arguments=["--capacity", "256M"])
+    disk = ModelDisk(primary, primary.start_gateway("nbd"), 320 * MIB, "disk")
+    run_backup(primary, standby)
+    disk.modify([(offset * MIB, 16 * MIB) for offset in range(0, 320, 16)])
+    assert "import into the standby" in run_backup(primary, standby, expected_status=1).stderr
+    disk.modify([(0, 4096)], [(offset * MIB, 16 * MIB) for offset in range(0, 320, 16)])
+    wait_until(lambda: run_backup(primary, standby, expected_status=None).returncode == 0, "a pass", 60, 1)
+    assert list_snapshot_names(primary, "disk") == list_snapshot_names(standby, "disk")[-1:]
+    assert_content(standby.start_gateway("nbd"), "disk", bytes(disk.content))
+
+
+def test_concurrent_passes_keep_a_shared_snapshot(create_cluster):
+    primary, standby = create_sites(create_cluster)
+    disk = ModelDisk(primary, primary.start_gateway("nbd"), MIB, "disk")
+    for _ in range(4):
+        disk.modify([(0, 4096)])
+        runners = [primary.spawn("backup", "run", "--to-cluster", standby.directory, "--once") for _ in range(3)]
+        for runner in runners:
+            runner.communicate(timeout=120)
+        run_backup(primary, standby)
+        assert list_snapshot_names(primary, "disk")[0] == list_snapshot_names(standby, "disk")[-1]
+    assert_content(standby.start_gateway("nbd"), "disk", bytes(disk.content))
+
+
+def test_running_command_follows_a_name_from_a_disk_to_a_bucket(create_cluster):
+    primary, standby = create_sites(create_cluster)
+    key = primary.run_json("key", "create", "--tenant", "acme")
+    primary.create_volume("data")
+    log_path = primary.root / "backup.log"
+    with log_path.open("w") as log:
+        primary.spawn("backup", "run", "--to-cluster", standby.directory, "--interval", "1s",
+                      stdout=subprocess.DEVNULL, stderr=log)
+    wait_until(lambda: "1 unchanged" in log_path.read_text(), "the first backup")
+    primary.run("volume", "delete", "data", "--force")
+    client, standby_client = (S3Endpoint(cluster, *RETRY_OPTIONS).create_client(key) for cluster in (primary, standby))
+    client.create_bucket(Bucket="data")
+    standby.run("volume", "delete", "data", "--force")
+    wait_until(lambda: (standby.get_volume("data") or {}).get("state") == "attached", "the bucket's backup", 60)
+    client.put_object(Bucket="data", Key="later", Body=os.urandom(100))
+    wait_until(lambda: len(list_snapshot_names(standby, "data")) > 1, "the increment", 60)
+    wait_until(lambda: list_keys(standby_client, "data") == ["later"], "the later object", 60)
