@@ -33,6 +33,17 @@ Task<Status> send_suspension(Transport& transport, const FleetView& view, Volume
   co_return Status();
 }
 
+// It changes only the generation that a scan has found, so that a delayed follower cannot undo a later command.
+Task<Status> send_fenced_suspension(Transport& transport, Configuration configuration, bool is_suspended,
+                                    std::string initiator) {
+  VerbRequest request{.target = get_owner_target(configuration), .verb = Verb::update};
+  request.initiator = std::move(initiator);
+  request.properties = configuration.properties;
+  request.properties.is_suspended = is_suspended;
+  FHV_TRY(co_return, co_await transport.call(configuration.owner.name, request));
+  co_return Status();
+}
+
 // By tenant, whether its key volume is suspended. It omits those whose latest generation may be unknown.
 std::map<std::string, bool> list_recorded_states(const FleetView& view) {
   std::map<std::string, bool> states;
@@ -80,7 +91,8 @@ Task<Status> set_suspension(Transport& transport, std::string tenant, std::optio
       if (!belongs_to_tenant(properties, tenant)) continue;
       if (properties.is_suspended != is_suspended) {
         updates_by_rank[get_update_rank(properties)].push_back(
-            send_suspension(transport, *view, volume->configuration.volume, is_suspended, initiator));
+            requested_state ? send_suspension(transport, *view, volume->configuration.volume, is_suspended, initiator)
+                            : send_fenced_suspension(transport, volume->configuration, is_suspended, initiator));
       } else if (volume->state == VolumeState::unknown) {
         status = make_error(ErrorCode::unreachable, "volume '{}' is unavailable", get_display_name(properties));
       }

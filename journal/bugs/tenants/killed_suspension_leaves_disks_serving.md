@@ -10,7 +10,9 @@
 had not found would also have resumed every volume.
 
 **Fix:** A tenant is reported as suspended only if each volume is. An orchestrator makes the volumes follow a key volume whose state it knows.
+Its updates name the generation that it scanned. The first version retried them, so a delayed one undid a later suspension.
 
-**Cost:** One pass over the volumes per scan.
+**Cost:** One pass over the volumes per scan. If a killed resumption is followed directly by a suspension, which then has nothing to change on a
+volume, an orchestrator that has stalled since its scan can resume that volume until its next round.
 
-**Test:** `test_orchestrator_completes_a_partial_suspension`.
+**Test:** `test_orchestrator_completes_a_partial_suspension`, `TenantAccountTest.DelayedRepairUndoesNoLaterSuspension`.

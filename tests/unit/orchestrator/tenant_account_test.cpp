@@ -11,6 +11,34 @@
 namespace fhv {
 namespace {
 
+// Sends each verb 5 s late.
+class DelayedVerbTransport final : public Transport {
+ public:
+  explicit DelayedVerbTransport(Transport& transport) : transport_(transport) {}
+  Future<Result<Bytes>> start_call(const std::string& node_name, std::uint16_t method, ByteChain body,
+                                   CallOptions options) override {
+    if (method != std::to_underlying(VerbRequest::kMethod))
+      return transport_.start_call(node_name, method, std::move(body), options);
+    return start_task(scope_, send_late(node_name, method, std::move(body), options));
+  }
+  void disconnect(const std::string& node_name) override { transport_.disconnect(node_name); }
+  std::vector<NodeEntry> list_nodes() override { return transport_.list_nodes(); }
+
+ private:
+  Task<Result<Bytes>> send_late(std::string node_name, std::uint16_t method, ByteChain body, CallOptions options) {
+    co_await sleep_for(5s);
+    co_return co_await transport_.start_call(node_name, method, std::move(body), options);
+  }
+
+  Transport& transport_;
+  TaskScope scope_;
+};
+
+Task<> follow_key_volume_late(Transport& transport) {
+  DelayedVerbTransport delayed(transport);
+  std::ignore = co_await set_suspension(delayed, "acme", std::nullopt, "orchestrator");
+}
+
 class TenantAccountTest : public SimulatedFleet {
  protected:
   void SetUp() override { start_cluster(4, 4, 0); }
@@ -42,6 +70,21 @@ TEST_F(TenantAccountTest, BucketsGetAnAbandonedHoldBackOnceItHasExpired) {
   EXPECT_FALSE(caller->run_task(correct_sizes()));
   cluster->simulator.run_for(bucket::kHoldLifetimeMs * 1ms + 5s);
   EXPECT_TRUE(caller->run_task(correct_sizes()));
+}
+
+TEST_F(TenantAccountTest, DelayedRepairUndoesNoLaterSuspension) {
+  create_bucket("acme");
+  ASSERT_TRUE(caller->run_task(suspend_tenant(get_transport(), "acme", true, "test")));
+  // As if a resumption had been killed after its first step.
+  ASSERT_TRUE(caller->run_task(update_volume(get_transport(), "tenant_keys.acme", {.is_suspended = false}, "test")));
+  caller->spawn(follow_key_volume_late(get_transport()));
+  cluster->simulator.run_for(1s);
+  for (const bool state : {false, true})
+    ASSERT_TRUE(caller->run_task(suspend_tenant(get_transport(), "acme", state, "test")));
+  for (int second = 0; second < 30; ++second) {
+    cluster->simulator.run_for(1s);
+    ASSERT_TRUE(is_suspended("acme")) << second;
+  }
 }
 
 TEST_F(TenantAccountTest, NameOfAnEarlierReleaseCanBeSuspended) {
