@@ -3,9 +3,11 @@
 import contextlib
 import os
 import random
+import signal
 import threading
 from pathlib import Path
 
+import nbd
 import pytest
 
 from harness import wait_until
@@ -210,3 +212,23 @@ def test_a_write_that_meets_damage_beyond_the_parity_costs_at_most_one_restart(n
     assert "copying its readable entries" in log and log.count("terminating after a storage failure") <= 1
     nodes.assert_bucket()
     nodes.assert_disks()
+
+
+def test_damage_to_the_last_write_before_a_crash_never_returns_older_data(cluster):
+    """The store takes it for a torn tail, but the node's position file shows that the log is too short."""
+    damaged = DamagedCluster(cluster)
+    cluster.create_volume("disk", owner="n0", mirror="n1")
+    gateway = cluster.start_gateway("nbd", "--retry-timeout", "5s")
+    handle = connect_nbd(gateway, "disk")
+    old_data, new_data = os.urandom(SECTOR_SIZE), os.urandom(SECTOR_SIZE)
+    handle.pwrite(old_data, 0)
+    handle.pwrite(new_data, 0)
+    for name in ("n0", "n1"):
+        cluster.send_signal(name, signal.SIGKILL)
+    wait_until(lambda: not any(cluster.get_process(name)["pid"] for name in ("n0", "n1")), "the exit of both copies")
+    damaged.overwrite_sectors("n0", "segments", new_data)
+    cluster.start("n0")
+    with pytest.raises(nbd.Error):
+        handle.pread(SECTOR_SIZE, 0)
+    cluster.start("n1")
+    assert connect_nbd(cluster.start_gateway("nbd", "--retry-timeout", "30s"), "disk").pread(SECTOR_SIZE, 0) == new_data
