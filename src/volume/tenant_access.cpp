@@ -27,7 +27,8 @@ bool is_permitted(const file::FileRequest& request) {
   return holds_any<Lookup, GetAttributes, SetAttributes, Create, Link, Remove, Rename, ReadLink, ListDirectory, Read,
                    Write, Allocate, Seek, GetXattr, ListXattrs, SetXattr, GetUsage, OpenSession, RenewSession,
                    CloseSession, TestLock, SetLock, GetExportRules, ExpireSessions, RecordExport, RecountExtents,
-                   AcquireCapability, ReleaseCapabilities, PollNotices, AcknowledgeUpdate, AwaitUpdates>(request.command);
+                   AcquireCapability, ReleaseCapabilities, PollNotices, AcknowledgeUpdate, AwaitUpdates>(
+      request.command);
 }
 
 // What the export of a snapshot reads besides that snapshot. An owner trusts the sender of any other command to have
