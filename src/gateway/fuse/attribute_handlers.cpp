@@ -32,6 +32,12 @@ Task<> get_attributes(FuseRequest request, InodeNumber inode, fuse_file_info han
       get_metric(MetricType::counter, "fhv_mount_reused_lookups_total",
                  "Stats and opens that were answered with the attributes of their own lookup.");
   MountState& mount = request.mount;
+  // The kernel can discard the attributes of a lookup, as when it evicts another inode meanwhile.
+  if (inode == KernelChannel::kReservedDirectory) {
+    const struct stat status = convert_attributes(KernelChannel::get_reserved_attributes());
+    fuse_reply_attr(request.release(), &status, KernelChannel::kReservedDirectoryCacheSeconds);
+    co_return;
+  }
   if (const Probe* probe = mount.channel.find_probe(request.get_thread()))
     co_return answer_probe(request, *probe, inode);
   if (const auto removed = mount.removed_special_files.find(inode); removed != mount.removed_special_files.end()) {

@@ -15,10 +15,9 @@ void reply_entry(FuseRequest& request, const InodePointer& file, EntryName name,
   fuse_reply_entry(request.release(), &entry);
 }
 
-// It stays in the kernel's cache, so that a probe seldom needs the lock of the root.
 void reply_reserved_directory(FuseRequest& request) {
-  constexpr double kCacheSeconds = 1e9;
-  const Attributes attributes{KernelChannel::kReservedDirectory, S_IFDIR | S_IXUSR, 1, ::geteuid(), ::getegid()};
+  constexpr double kCacheSeconds = KernelChannel::kReservedDirectoryCacheSeconds;
+  const Attributes attributes = KernelChannel::get_reserved_attributes();
   const fuse_entry_param entry{attributes.inode, 0, convert_attributes(attributes), kCacheSeconds, kCacheSeconds};
   fuse_reply_entry(request.release(), &entry);
 }

@@ -75,6 +75,10 @@ Future<int> KernelChannel::start_probe(InodePointer file, std::shared_ptr<Probe>
   });
 }
 
+Attributes KernelChannel::get_reserved_attributes() {
+  return {kReservedDirectory, S_IFDIR | S_IXUSR, 1, ::geteuid(), ::getegid()};
+}
+
 void KernelChannel::cache_reserved_directory(InodePointer root) {
   if (std::exchange(is_reserved_directory_cached_, true)) return;
   const std::shared_ptr<UniqueDescriptor> clone = hold_mount_clone();

@@ -16,6 +16,9 @@ namespace fhv::file {
 class KernelChannel {
  public:
   static constexpr InodeNumber kReservedDirectory = std::numeric_limits<InodeNumber>::max() - 1;
+  // It stays in the kernel's cache, so that a probe seldom needs the lock of the root.
+  static constexpr double kReservedDirectoryCacheSeconds = 1e9;
+  static Attributes get_reserved_attributes();
 
   // `device` is the /dev/fuse of the new mount on `mountpoint`.
   Status connect(int device, const std::string& mountpoint);
