@@ -6,6 +6,7 @@
 #include "io/timeouts.h"
 #include "rpc/handshake_refusal.h"
 #include "volume/file/commands.h"
+#include "volume/file/growth_refusal.h"
 
 namespace fhv {
 namespace {
@@ -118,10 +119,12 @@ Task<Result<IoReply>> RoutedVolume::execute(IoCall call) {
     const Instant serving_time = tracker_.get_serving_time();
     const bool was_owner_slow = error.code == ErrorCode::unknown && serving_time > send_time + kLateRequestTimeout;
     if (was_owner_slow) retry_start_time += serving_time - send_time;
-    if (failure_count == 1) retry_start_time = get_time();
+    const bool is_growing = file::is_growth_refusal(error);
+    if (failure_count == 1 || is_growing) retry_start_time = get_time();
+    const Duration retry_timeout = is_growing ? get_failover_timeout() : options_.retry_timeout;
     const Reaction reaction = classify_failure(request, error);
     if (!co_await wait_before_resend(reaction, report_count, retry_start_time, failure_count,
-                                     awaits_outcome ? kMutationOutcomeTimeout : options_.retry_timeout)) {
+                                     awaits_outcome ? kMutationOutcomeTimeout : retry_timeout)) {
       if (reaction == Reaction::wait_for_failover && !is_outcome_unknown(error.code)) {
         error.code = ErrorCode::unreachable;
       }

@@ -6,6 +6,7 @@
 #include "node/generations/proposer.h"
 #include "node/handlers/client_access.h"
 #include "node/health/io_monitor.h"
+#include "node/offload/growth_pause.h"
 #include "node/registry/usage_meter.h"
 #include "node/roles/background_pacer.h"
 #include "node/roles/mirror_role.h"
@@ -15,6 +16,7 @@
 #include "protocol/poll_messages.h"
 #include "store/cached_reads.h"
 #include "volume/file/capabilities.h"
+#include "volume/file/growth_refusal.h"
 #include "volume/tenant_access.h"
 #include "volume/tenant_request.h"
 
@@ -110,6 +112,8 @@ Task<Result<IoReply>> handle_io(HandlerContext& context, IoMonitor& monitor, IoR
       reply->next_owner_name = volume.get_owner()->get_moves().get_next_owner_name();
   }
   if (!reply && reply.error().code == ErrorCode::conflict) co_return reply;
+  if (!reply && reply.error().code == ErrorCode::wrong_state && is_paused_for_growth(volume))
+    reply.error().message = file::kGrowthMessage;
   if (!reply) ++failure_count;
   if (!reply && volume.get_owner() != nullptr) volume.get_owner()->record_waiting_client();
   co_return reply;

@@ -127,7 +127,10 @@ Task<Status> DataShards::add_shards() {
   }
   const PropertyChange change{.min_shard_count = std::min(shard_count + growth_count, kMaxShardCount),
                               .expected_id = root_.get_configuration().volume};
-  FHV_TRY(co_return, co_await update_volume(node.transport, root_.get_root_name(), change, node.self.name));
+  is_adding_shards_ = true;
+  const auto updated = co_await update_volume(node.transport, root_.get_root_name(), change, node.self.name);
+  is_adding_shards_ = false;
+  FHV_TRY(co_return, updated);
   co_return Status();
 }
 

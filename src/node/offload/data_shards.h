@@ -23,6 +23,9 @@ class DataShards {
   // For a shard of which `byte_count` bytes have been freed.
   void record_freed_bytes(std::uint32_t index, std::uint64_t byte_count);
 
+  // True from the request for further shards until it fails or the generation ends.
+  bool is_adding_shards() const { return is_adding_shards_; }
+
   VolumeClient& get_root() { return sender_.get_root(); }
 
  private:
@@ -54,6 +57,7 @@ class DataShards {
   std::uint64_t turn_ = 0;
   Instant mirror_retry_time_ = Instant::min();
   std::uint64_t unreported_blob_count_ = 0;
+  bool is_adding_shards_ = false;
   Signal changed_;
 };
 

@@ -66,6 +66,8 @@ void TreeOffload::observe_commit() {
   workers_->sweeper.observe_commit();
 }
 
+bool TreeOffload::is_adding_shards() const { return workers_ && workers_->shards.is_adding_shards(); }
+
 Future<Result<IoReply>> TreeOffload::read_for_client(IoRequest request) {
   const std::shared_ptr<VolumeClient> tree(std::shared_ptr<void>(), &get_workers().shards.get_root());
   return start_in_generation(volume_, read_file(tree, std::move(request)), ErrorCode::wrong_state);

@@ -16,6 +16,8 @@ class TreeOffload {
 
   // Call it at the activation, and after each commit.
   void observe_commit();
+  // As DataShards::is_adding_shards.
+  bool is_adding_shards() const;
   // Serves a Read of a client of release 0.4, which cannot read from the data shards itself.
   Future<Result<IoReply>> read_for_client(IoRequest request);
 

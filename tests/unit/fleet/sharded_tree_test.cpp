@@ -93,6 +93,29 @@ TEST_F(ShardedTree, WritersWaitForSlowOffloads) {
   EXPECT_TRUE(has_expected_content());
 }
 
+Task<> write_and_read(FileClient tree, InodeNumber inode, std::uint64_t first_index, std::size_t& failure_count) {
+  const Bytes block = Bytes::allocate_zeroed(kBlockSize);
+  for (std::uint64_t index = first_index; index < first_index + 32; ++index) {
+    if (!co_await tree.execute({}, Write{inode, index * kBlockSize}, block)) ++failure_count;
+    if (!co_await tree.execute({}, Read{inode, first_index * kBlockSize, kBlockSize})) ++failure_count;
+  }
+}
+
+TEST_F(ShardedTree, GrowthRefusesNoRequestOfAClientWithoutARetryTimeout) {
+  create_tree();
+  const ProcessContext context(caller->get_process());
+  const std::unique_ptr<Client> plain_client = create_client(get_transport(), {});
+  const FileClient tree(caller->run_task(plain_client->open_volume("tree")).value());
+  std::size_t failure_count = 0;
+  for (const std::uint64_t first_index : {0, 32, 64, 96})
+    caller->spawn(write_and_read(tree, inode, first_index, failure_count));
+  cluster->simulator.run_for(1min);
+  EXPECT_GT(tree.get_volume().get_configuration().generation, 2);
+  EXPECT_EQ(execute(GetAttributes{inode}).value().attributes.size, 128 * kBlockSize);
+  EXPECT_EQ(failure_count, 0);
+  caller->cancel_tasks();
+}
+
 TEST_F(ShardedTree, WritersContinueWhileNoShardTakesBlobs) {
   create_tree();
   filter.is_rejected = has_command<AppendBlob>;
