@@ -61,3 +61,16 @@ stored under an earlier inventory.
 
 A drain publishes a version only if that lowers the quorum. Of four voters, three are needed with or without the drained one, and
 removing it would leave no tolerance once it serves again.
+
+## Cost
+
+Eight nodes with 16 empty disks, on a machine with a load average of about 80. The versions ran alternately, three times each.
+
+| command | before, ms | after, ms |
+|---|---|---|
+| Drain of a running node | 54, 55, 84 | 97, 80, 126 |
+| Drain of a dead node | 107, 83, 99 | 125, 120, 115 |
+| `status`, afterwards | 22, 14, 26 | 16, 17, 14 |
+| `volume create`, afterwards | 29, 27, 34 | 32, 25, 30 |
+
+The broadcast was not measured in a large fleet.
