@@ -54,9 +54,11 @@ class OwnerTracker {
     return observed_.position.generation == start.generation ? std::max(start, observed_.position) : start;
   }
   void observe_position(SignedPosition observed) {
-    if (observed.position <= observed_.position) return;
+    // An owner signs a position again after the retirement of a root key.
+    const bool is_new_mac = observed.position == observed_.position && observed.mac && observed.mac != observed_.mac;
+    if (observed.position <= observed_.position && !is_new_mac) return;
     observed_ = observed;
-    share_position();
+    share_position(is_new_mac);
   }
   // Makes the next polls involve the other members, until the owner answers.
   void suspect_owner() { is_owner_suspected_ = true; }
@@ -85,8 +87,8 @@ class OwnerTracker {
     auto operator<=>(const PollKey&) const = default;
   };
 
-  void share_position() {
-    if (shared_position_ != nullptr) observed_ = shared_position_->merge_position(observed_);
+  void share_position(bool is_new_mac = false) {
+    if (shared_position_ != nullptr) observed_ = shared_position_->merge_position(observed_, is_new_mac);
   }
   Duration get_stall_duration() const;
   Duration get_congestion_allowance() const;

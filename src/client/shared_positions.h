@@ -19,10 +19,12 @@ class SharedPositions {
  public:
   class Entry {
    public:
-    // Stores and returns the later of `observed` and the stored one.
-    SignedPosition merge_position(SignedPosition observed) {
+    // Stores and returns the later of `observed` and the stored one. Of equal ones, that is `observed` only if an
+    // owner has just signed it.
+    SignedPosition merge_position(SignedPosition observed, bool is_new_mac) {
       const std::scoped_lock lock(mutex_);
-      if (observed.position > latest_.position) latest_ = observed;
+      if (observed.position > latest_.position || (is_new_mac && observed.position == latest_.position))
+        latest_ = observed;
       return latest_;
     }
 

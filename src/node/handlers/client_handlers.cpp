@@ -73,7 +73,8 @@ Task<Result<IoReply>> handle_io(HandlerContext& context, IoMonitor& monitor, IoR
   } else if (request.observed.generation < request.target.generation &&
              volume.get_owner()->stop_at_lost_position(request.observed, request.observed_mac)) {
     reply = volume.refuse(ErrorCode::wrong_state,
-                          "volume '{}' has lost writes that this client has seen; run `fhv volume accept-loss`",
+                          "volume '{}' has lost writes that this client has seen; run `fhv volume accept-loss`, "
+                          "or restart this client if that finds no loss",
                           volume.get_name());
   } else if (is_suspended && tenant_request.is_refused_if_suspended) {
     // An owner that was replaced before the end of the suspension must not refuse for good (R8).
@@ -104,7 +105,7 @@ Task<Result<IoReply>> handle_io(HandlerContext& context, IoMonitor& monitor, IoR
     if (is_mutation && volume.get_owner() != nullptr) volume.get_owner()->schedule_commit_report();
     if (is_mutation && pipeline->is_active()) volume.get_owner()->get_range_work().notify_change();
     if (reply) reply->committed = pipeline->get_committed_sequence();
-    if (reply && HistoryPosition{target.generation, reply->committed} > observed)
+    if (reply && context.node.signer.needs_mac({target.generation, reply->committed}, observed))
       reply->committed_mac = context.node.signer.sign_position(target.volume, {target.generation, reply->committed});
     if (reply) reply->checks_bases = true;
     if (!reply) reply = volume.attach_status(std::move(reply.error()));

@@ -149,7 +149,8 @@ Task<> OwnerRole::run_successor_check() {
 bool OwnerRole::stop_at_lost_position(HistoryPosition position, PositionMac mac) {
   const std::uint64_t lost_count = count_lost_mutations(volume_.get_configuration(), position);
   if (lost_count == 0) return false;
-  if (!node_.signer.is_authentic(volume_.get_configuration().volume, position, mac)) return false;
+  // A MAC of a retired key cannot be told from a false one, so only that client is refused.
+  if (!node_.signer.is_authentic(volume_.get_configuration().volume, position, mac)) return true;
   // Otherwise the client repeats its request.
   if (!changer_.is_operation_running()) {
     log_message(LogLevel::error,

@@ -31,7 +31,8 @@ class OwnerRole {
   void schedule_commit_report() { commit_reporter_.schedule_report(); }
   // Called when a client is refused or waits for the attachment.
   void record_waiting_client();
-  // Returns true if the history lacks what a client has seen, and then starts a generation that refuses I/O (R20).
+  // Returns true if the history lacks what a client has seen. If `mac` is authentic, it then starts a generation that
+  // refuses I/O (R20).
   bool stop_at_lost_position(HistoryPosition position, PositionMac mac);
 
   void mark_mirror_complete() { pipeline_->mark_mirror_complete(); }

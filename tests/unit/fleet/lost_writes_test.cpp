@@ -2,6 +2,7 @@
 
 #include "client/shared_positions.h"
 #include "lost_disk_fixture.h"
+#include "node/roles/position_signer.h"
 #include "orchestrator/summary.h"
 #include "protocol/peer_messages.h"
 
@@ -287,6 +288,36 @@ TEST_F(SurvivingClient, AnotherThreadOfItsGatewayRevealsTheLoss) {
   expect_refusal(3);
 }
 
+TEST_F(SurvivingClient, RevealsTheLossWithAMacThatWasSignedAgain) {
+  persistent_client = create_client(get_transport(), {10s, &shared_positions});
+  // The write's reply has the MAC of a key that is then retired, and the read's reply the valid one.
+  PositionMac valid_mac;
+  report_filter.rewrite_reply = [&](const ReceivedCall& call, const Bytes& body) {
+    if (call.method != std::to_underlying(Method::io)) return body;
+    IoReply reply = decode<IoReply>(body).value();
+    if (reply.committed_mac) valid_mac = reply.committed_mac;
+    reply.committed_mac = decode<IoRequest>(call.body).value().request_id ? PositionMac{1} : valid_mac;
+    return encode(reply);
+  };
+  write_block(3, 'd');
+  ASSERT_TRUE(read_block(3));
+  report_filter.rewrite_reply = nullptr;
+  roll_back_copies();
+  cluster->simulator.run_for(10s);
+  persistent_client = create_client(get_transport(), {10s, &shared_positions});
+  expect_refusal(3);
+}
+
+TEST(PositionSigner, SignsAnUnchangedPositionOnlyAfterARetirement) {
+  const HistoryPosition position{2, 7};
+  PositionSigner signer;
+  signer.set_root_keys({Block256{1}});
+  signer.set_root_keys({Block256{1}, Block256{2}});
+  EXPECT_FALSE(signer.needs_mac(position, position));
+  signer.set_root_keys({Block256{2}});
+  EXPECT_TRUE(signer.needs_mac(position, position));
+}
+
 TEST_F(SurvivingClient, StoppedVolumeCanBeDeleted) {
   roll_back_copies();
   expect_refusal(2);
@@ -308,7 +339,9 @@ TEST_F(LostWrites, WitnessAndOwnerIgnoreAPositionWithTheMacOfAnother) {
                        .command = encode(block::Command(block::Read{.length = kBlockSize})),
                        .observed = position,
                        .observed_mac = reply.committed_mac};
-  EXPECT_TRUE(caller->call_node(next.owner.name, read));
+  EXPECT_FALSE(caller->call_node(next.owner.name, read));  // It could be a true position with the MAC of a retired key.
+  cluster->simulator.run_for(10s);
+  EXPECT_EQ(scan().volumes.at(configuration.volume).configuration.generation, next.generation);
   EXPECT_EQ(read_block(0).value_or('-'), 'a');
 }
 
