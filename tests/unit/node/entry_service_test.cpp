@@ -18,7 +18,7 @@ class AuditLog : public VolumeFixture {
     co_return Status();
   }
   std::size_t count_events(const std::string& action) {
-    return caller->run_task(read_audit_log(get_transport(), {.subject = action, .max_count = 1000}))
+    return caller->run_task(read_audit_log(get_transport(), {.subject = action, .max_count = 100'000}))
         .value()
         .events.size();
   }
@@ -33,7 +33,7 @@ class AuditLog : public VolumeFixture {
 };
 
 TEST_F(AuditLog, TenantsDisplaceOnlyTheOldestEventsOfTenants) {
-  constexpr std::size_t kEventSize = 128 * kKiB;
+  constexpr std::size_t kEventSize = kKiB;  // The most that the log keeps of a tenant's text.
   ASSERT_TRUE(caller->run_task(record_event("operator", "", 1)));
   ASSERT_TRUE(caller->run_task(record_event("first", "acme", 1)));
   const std::size_t capacity = cluster->hosts.size() * (EntryTable::kMaxTenantAuditBytes / kEventSize);
