@@ -59,6 +59,7 @@ void RangeRouter::connect_new_ranges() {
   const VolumeProperties& properties = root_->get_configuration().properties;
   const std::uint32_t first_index = std::exchange(connected_shard_count_, count_shards(properties));
   if (first_index == connected_shard_count_) return;
+  if (!has_read_directory_) start_refresh();
   const std::vector<std::uint32_t> indexes = list_shard_indexes(properties, ShardType::range);
   for (const std::uint32_t index : indexes | std::views::reverse | std::views::take(kMaxNewRangeCount)) {
     if (index >= first_index) std::ignore = join_or_start(descriptions_, index, scope_, query_range(index));

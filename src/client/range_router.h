@@ -22,7 +22,7 @@ class RangeRouter {
   // Starts to read the directory. Call it after a range has failed, since such a range corrects no wrong guess.
   void start_refresh();
   // Starts to locate the newest range shards and to connect to their owners, so that no request waits for that when
-  // they receive their first keys.
+  // they receive their first keys. The first call also starts to read the directory.
   void connect_new_ranges();
 
  private:
