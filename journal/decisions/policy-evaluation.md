@@ -27,4 +27,6 @@ only grants less than its author may think. Only a Deny is checked against its r
 | A budget for each evaluation | A batch multiplies it by 2,000 |
 | **A budget for each request** | Chosen: 32 million steps. Only the steps after a `*` and the bytes of the values count, since the policy's size bounds the rest |
 
+A first version evaluated a batch with a denied key three times, and so denied one within the documented limit. It now takes two evaluations, and newer settings renew the budget.
+
 Counting all steps would have denied a batch under a full policy of plain prefixes. The two tests of the budget, one of which uses it up, take 0.14 s together on a loaded machine.

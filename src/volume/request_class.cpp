@@ -36,6 +36,8 @@ RequestClass classify_command(const bucket::Command& command) {
   const auto* get = std::get_if<bucket::GetObject>(&command.operation);
   const bool is_poll = (read != nullptr && read->segment.length == 0) || (get != nullptr && get->defers_data);
   if (is_poll || holds_any<bucket::RenewBlob>(command.operation)) return RequestClass::renewal;
+  // The read that follows a permitted one counts.
+  if (get != nullptr && get->is_access_check && !get->includes_data) return RequestClass::control;
   return bucket::manages_ranges(command) || holds_any<bucket::PutKey, bucket::GetSettings>(command.operation)
              ? RequestClass::control
              : RequestClass::data;

@@ -69,10 +69,26 @@ def test_header_with_two_values_is_refused(endpoint, tenant):
 def test_payload_condition_tests_the_hash_that_was_signed(endpoint, tenant):
     tenant.allow_except("s3:PutObject", {"StringEquals": {"s3:x-amz-content-sha256": "UNSIGNED-PAYLOAD"}})
     tenant.client.put_object(Bucket=tenant.name, Key="signed", Body=b"text")
+    assert endpoint.send_raw("PUT", f"/{tenant.name}/a", body=b"text").status == 403
     url = tenant.client.generate_presigned_url("put_object", {"Bucket": tenant.name, "Key": "a"})
     assert endpoint.send_raw("PUT", url.removeprefix(endpoint.url), body=b"text").status == 403
     assert endpoint.send_signed(tenant.key, "PUT", f"/{tenant.name}/a?x-amz-content-sha256=x", body=b"").status == 403
     assert post_form(endpoint, tenant.name, {"key": "a", "x-amz-content-sha256": "x"}, b"text").status == 403
+
+
+def test_anonymous_get_has_no_payload_hash(endpoint, tenant):
+    tenant.allow_except("s3:GetObject", {"StringEquals": {"s3:x-amz-content-sha256": "UNSIGNED-PAYLOAD"}})
+    assert get_status(endpoint, f"/{tenant.name}/a") == 200
+
+
+def test_denied_key_leaves_a_batch_the_documented_budget(tenant):
+    statement = make_statement(tenant.name, "s3:DeleteObject", Effect="Deny")
+    statement["Resource"] = [f"arn:aws:s3:::{tenant.name}/*.x{index}" for index in range(60)]
+    put_policy(tenant.client, tenant.name, statement)
+    keys = [f"{index:04}".ljust(200, "a") for index in range(999)] + ["z.x0"]
+    for _ in range(2):  # The gateway's thread has the policy only the second time.
+        reply = tenant.client.delete_objects(Bucket=tenant.name, Delete={"Objects": [{"Key": key} for key in keys]})
+        assert (len(reply["Deleted"]), [error["Key"] for error in reply["Errors"]]) == (999, ["z.x0"])
 
 
 @pytest.mark.parametrize("address, status", [

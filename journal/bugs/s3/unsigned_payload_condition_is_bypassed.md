@@ -10,6 +10,6 @@
 
 **Fix:** The condition tests the payload hash of the authentication. A presigned request and a form have `UNSIGNED-PAYLOAD`.
 
-**Cost:** Such a Deny on `s3:*` now refuses presigned and anonymous gets too.
+**Cost:** Such a Deny on `s3:*` now refuses presigned gets too. The first version also refused anonymous gets, which an attempt to break it found; those have no value for the key.
 
 **Test:** `test_payload_condition_tests_the_hash_that_was_signed` in tests/integration/test_s3_policy_guards.py.

@@ -29,7 +29,8 @@ bool grants_read(CannedAcl acl, const AccessKey& key) {
 
 void BucketAccess::set_settings(std::shared_ptr<const BucketSettings> settings) {
   settings_ = std::move(settings);
-  epoch_ = settings_ ? settings_->epoch : bucket::SettingsEpoch();
+  const bucket::SettingsEpoch epoch = settings_ ? settings_->epoch : bucket::SettingsEpoch();
+  if (std::exchange(epoch_, epoch) != epoch) step_budget_ = kPolicyStepBudget;
   decision_ = Decision::refused;
 }
 

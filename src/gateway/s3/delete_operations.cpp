@@ -83,12 +83,21 @@ void refuse_unpermitted(const Context& context, std::span<Deletion> deletions) {
 
 // Cached settings may permit a deletion, since its command confirms them. A refusal needs the current ones.
 Task<S3Status> authorize_deletions(Context& context, std::span<Deletion> deletions) {
+  std::vector<Deletion*> refused;
+  for (Deletion& deletion : deletions) {
+    if (is_refused(context, deletion)) refused.push_back(&deletion);
+  }
   const auto is_valid = [](const Deletion& deletion) { return deletion.status.has_value(); };
-  const auto is_unpermitted = [&](const Deletion& deletion) { return is_refused(context, deletion); };
-  if (std::ranges::any_of(deletions, is_valid) && std::ranges::none_of(deletions, is_unpermitted)) co_return S3Status();
+  if (refused.empty() && std::ranges::any_of(deletions, is_valid)) co_return S3Status();
+  const bucket::SettingsEpoch epoch = context.bucket.get_access().get_epoch();
   // This read also checks the access key of a request that deletes nothing.
   FHV_TRY(co_return, co_await context.bucket.execute(bucket::GetBucket{}));
-  refuse_unpermitted(context, deletions);
+  if (context.bucket.get_access().get_epoch() != epoch) {
+    refuse_unpermitted(context, deletions);
+  } else {
+    // A further evaluation would use up the policy's budget.
+    for (Deletion* deletion : refused) deletion->status = make_s3_error(kAccessDenied, "Access denied.");
+  }
   co_return S3Status();
 }
 

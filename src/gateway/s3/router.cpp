@@ -104,7 +104,9 @@ Task<S3Status> run_operation(Gateway& gateway, HttpExchange& exchange, S3Request
     co_return make_s3_error(kAccessDenied, "The access key is read-only, so it does not permit {}.", route->name);
   }
   FHV_TRY(co_return, check_supported_headers(request));
-  request.payload_hash = authentication.payload_hash;
+  // An anonymous read has neither a signature nor a payload.
+  if (!authentication.key.is_anonymous() || route->method == "PUT" || route->method == "POST")
+    request.payload_hash = authentication.payload_hash;
   request.is_copy = route->resource == Resource::copy;
   count_request(*route);
   if (route->handler == nullptr)
