@@ -36,7 +36,9 @@ All runs were on one VM with 32 cores and a load average of 40 to 60 from other 
 
 | run | drain | sent per moved byte | failovers; errors; violations | the busy disks' median and longest write |
 |---|---|---|---|---|
+| Before the fix | Not ended after 300 s. It stayed at 14 moves for over 2 minutes | | | |
 | Before the last three changes above | 146 s, with 30 killed commands and orchestrators | 1.09 | 0; 0; 0 | 4.0 s; 18.7 s |
+| With them and the [transfer classes](transfer-classes.md), seed 2 | 83 s, with 15; 758 moves were listed at once | 1.10 | 0; 0; 0 | 4.3 s; 26.4 s |
 
 With 8 nodes on 5 Mbit/s and two such disks each, the drain took 18 s. The code before the fix still had 4 of 12 moves in progress at the timeout of 240 s.
 

@@ -16,10 +16,11 @@ struct ProbeReply {
   bool can_host_copy = false;  // It has free space, and is not cordoned, in maintenance or slow.
   bool is_cordoned = false;
   bool is_drain_paused = false;
-  std::uint64_t move_rate_limit = 0;  // Bytes per second for `active_move`; 0 is unlimited.
-  std::uint64_t backlog_ms = 0;       // Neither set nor read.
-  std::vector<Member> reached_nodes;  // Those of ProbeRequest::relayed_names that answered.
-  std::string padding;                // That of the request, which thus tests both directions.
+  std::uint64_t move_rate_limit = 0;    // Bytes per second for `active_move`; 0 is unlimited.
+  std::uint64_t backlog_ms = 0;         // Neither set nor read.
+  std::vector<Member> reached_nodes;    // Those of ProbeRequest::relayed_names that answered.
+  std::string padding;                  // That of the request, which thus tests both directions.
+  std::uint64_t relay_duration_us = 0;  // How long the relayed probes took. Version 0.5 does not tell.
 };
 
 // Answered without disk I/O.
@@ -178,6 +179,7 @@ struct SubscribeReply {
   std::optional<ProbeReply> source;  // Present if the owner is the source of the move, which saves probing it.
   bool has_new_stream = false;
   std::uint64_t commit_latency_us = 0;  // OwnerPipeline::get_commit_latency.
+  bool is_mirror_complete = false;      // Version 0.5 does not tell.
 };
 
 // What a destination needs from its stream of live mutations. The values are part of the wire format: append only.

@@ -61,12 +61,14 @@ ProbeReply make_probe_reply(HandlerContext& context, const ProbeRequest& request
 Task<Result<ProbeReply>> handle_probe(HandlerContext& context, ProbeRequest request) {
   std::vector<Task<Result<ProbeReply>>> probes;
   probes.reserve(request.relayed_names.size());
+  const Instant start_time = get_time();
   for (const std::string& name : request.relayed_names)
     probes.push_back(context.node.transport.call(name, ProbeRequest{}, {.timeout = kRelayedProbeTimeout}));
   ProbeReply reply = make_probe_reply(context, request);
   reply.padding = std::move(request.padding);
   for (Task<Result<ProbeReply>>& probe : probes) {
     if (const Result<ProbeReply> relayed = co_await probe) reply.reached_nodes.push_back(relayed->node);
+    reply.relay_duration_us = (get_time() - start_time) / 1us;
   }
   co_return reply;
 }

@@ -71,6 +71,7 @@ Task<> Destination::run_tasks(bool is_subscribed) {
 
 void Destination::begin_move(const MovePlan& plan, std::uint64_t total_bytes) {
   job_ = {.total_bytes = total_bytes, .start_time = get_time(), .last_progress = get_time()};
+  limits_.begin_move(plan);
   errors_ = {};
   timeline_.start_move();
   machine_.begin_move(role_return_.find_retained_sequence());
@@ -139,7 +140,10 @@ Task<> Destination::run_move(bool is_subscribed) {
   // A new generation starts a new connection. An obsolete move stays hidden from scans until the owner refuses it.
   if (!is_move_obsolete(*get_move_status(), volume_.get_configuration()))
     errors_.record_connection_state(/*is_connected=*/true, get_time());
-  if (job_.last_progress == Instant()) job_.start_time = job_.last_progress = get_time();
+  if (job_.last_progress == Instant()) {
+    job_.start_time = job_.last_progress = get_time();
+    limits_.begin_move(get_plan());
+  }
   // Each rollback logs a record, so a hung disk causes at most one.
   sync_latency_ = co_await node_.health.run_timed_sync();
   machine_.observe_disk_stall(sync_latency_);
@@ -159,7 +163,7 @@ Task<> Destination::run_move(bool is_subscribed) {
       co_await sleep_for(backoff.draw_delay());
       continue;
     }
-    const bool can_serve = role_return_.check_round_trip(get_time() - send_time);
+    const bool can_serve = co_await role_return_.check_round_trip(get_time() - send_time);
     using Step = DestinationMachine::Step;
     const Step step = machine_.choose_step(request, {node_.intent, can_hand_off(), role_return_.has_failed()});
     if (step == Step::abort) {

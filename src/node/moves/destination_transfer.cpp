@@ -23,7 +23,6 @@ Task<> Destination::run_transfer() {
   const MovePlan plan = get_plan();
   job_.volume = configuration.volume;
   job_.generation = configuration.generation;
-  job_.transfer_class = plan.is_repair ? TransferClass::repair : TransferClass::drain;
   if (job_.rate_limit == 0) job_.rate_limit = plan.rate_limit;
   // The copy that stays comes first, because the one that leaves may be on a failing host.
   const bool replaces_owner = plan.source == configuration.owner.id;

@@ -9,7 +9,13 @@ constexpr Duration kProbeTimeout = 300ms;
 
 }  // namespace
 
+void MoveLimits::begin_move(const MovePlan& plan) {
+  job_.transfer_class = plan.is_repair ? TransferClass::repair : TransferClass::drain;
+}
+
 void MoveLimits::handle_subscription_reply(const SubscribeReply& reply) {
+  if (const std::optional<MovePlan>& plan = volume_.get_record().incoming_move; plan && plan->is_repair)
+    job_.transfer_class = reply.is_mirror_complete ? TransferClass::balance : TransferClass::repair;
   has_limits_from_owner_ = reply.source.has_value();
   if (reply.source) apply_limits(*reply.source);
 }
@@ -29,6 +35,9 @@ void MoveLimits::apply_limits(const ProbeReply& source) {
   is_source_in_service_ = source.node.id && !source.is_cordoned;
   job_.is_paused = source.is_drain_paused;
   const std::optional<MovePlan>& plan = volume_.get_record().incoming_move;
+  // The clients of an offline move wait.
+  if (plan && !plan->is_repair && !plan->is_offline)
+    job_.transfer_class = is_source_in_service_ ? TransferClass::balance : TransferClass::drain;
   const auto [lower, higher] = std::minmax({source.move_rate_limit, plan ? plan->rate_limit : 0});
   job_.rate_limit = lower != 0 ? lower : higher;
 }

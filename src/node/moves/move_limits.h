@@ -12,6 +12,8 @@ class MoveLimits {
   MoveLimits(Volume& volume, TransferJob& job) : volume_(volume), job_(job) {}
 
   // Precondition of these three: the volume has an incoming move.
+  // Gives the job the class that applies until the owner or the source has answered.
+  void begin_move(const MovePlan& plan);
   void handle_subscription_reply(const SubscribeReply& reply);
   // With `claims_share`, the source counts the move among those that divide its rate.
   Task<> fetch_limits(bool claims_share);

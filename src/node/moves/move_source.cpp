@@ -115,7 +115,8 @@ Result<SubscribeReply> MoveSource::handle_subscribe(const SubscribeRequest& requ
       machine_.handle_subscription(request, make_subscription_context(separated.has_value()));
   SubscribeReply reply{.allocated_bytes = volume_.get_copy().allocated_bytes,
                        .has_new_stream = effects.stream_action == StreamAction::restart,
-                       .commit_latency_us = static_cast<std::uint64_t>(pipeline_.get_commit_latency() / 1us)};
+                       .commit_latency_us = static_cast<std::uint64_t>(pipeline_.get_commit_latency() / 1us),
+                       .is_mirror_complete = pipeline_.is_mirror_complete()};
   apply_effects(effects, request);
   using Verdict = SubscriptionEffects::Verdict;
   if (effects.verdict == Verdict::shared_host)

@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "io/timeouts.h"
 #include "placement/topology.h"
 #include "replication/copy.h"
 
@@ -16,9 +17,19 @@ constexpr Duration kStalledReturnHoldDown = 15s;
 // A node with longer round trips is overloaded, or its host is. The volume's clients would then wait for several of
 // them to connect, and a return's own calls would add to the overload (journal/decisions/role-returns.md).
 constexpr Duration kMaxRoundTrip = 250ms;
+constexpr int kMirrorRoundTripFactor = 2;  // That limit grows by this multiple of the mirror's round trip.
+// Once the replacement is complete, a return gains no redundancy, and a relapse after it costs the whole copy again. So
+// the node first stays in contact for as long as that copy would take at this rate, up to the backfill's grace period.
+constexpr std::uint64_t kProbationBytesPerSecond = 2 * kMiB;
+constexpr Duration kProbationPollInterval = 2s;
 constexpr std::uint64_t kFailoverMemoryMs = 3600 * 1000;
 // How long a displaced node waits for garbage collection to make room for the changes that it missed.
 constexpr Duration kReturnSpaceTimeout = 30s;
+
+Task<bool> is_replacement_complete(Volume& volume) {
+  const Result<ExchangeReply> mirror = co_await volume.get_peers().notify_peer(volume.get_configuration().mirror);
+  co_return mirror && mirror->is_complete;
+}
 
 }  // namespace
 
@@ -67,10 +78,7 @@ Task<> RoleReturn::run_displacement_watch() {
     bool must_end = node_.intent.is_draining || !can_reclaim_role() || (is_only_cordoned && is_planned);
     must_end |= (is_slow(node_.intent) || is_overloaded_) && get_time() >= slowness_deadline;
     // Until the backfill has ended, the end of a cordon would save it.
-    if (!must_end && is_only_cordoned) {
-      const Result<ExchangeReply> mirror = co_await volume_.get_peers().notify_peer(configuration.mirror);
-      must_end = mirror && mirror->is_complete;
-    }
+    if (!must_end && is_only_cordoned) must_end = co_await is_replacement_complete(volume_);
     if (!must_end) continue;
     co_await node_.transport.call(configuration.owner.name, request);
     co_await volume_.get_peers().find_later_generation();
@@ -90,9 +98,17 @@ Duration RoleReturn::compute_hold_down() const {
   return hold_down;
 }
 
-bool RoleReturn::check_round_trip(Duration round_trip) {
-  is_overloaded_ = round_trip > kMaxRoundTrip && is_displaced(volume_.get_configuration(), node_.self.id);
-  return !is_overloaded_;
+// A queue on the owner's side delays the current mirror just as much, and is no reason to keep that one.
+Task<bool> RoleReturn::check_round_trip(Duration round_trip) {
+  const Configuration& configuration = volume_.get_configuration();
+  bool is_late = round_trip > kMaxRoundTrip && is_displaced(configuration, node_.self.id);
+  if (is_late) {
+    const ProbeRequest request{.relayed_names = {configuration.owner.name}};
+    const Result<ProbeReply> mirror = co_await node_.transport.call(configuration.mirror.name, request);
+    is_late = !mirror || round_trip > kMaxRoundTrip + kMirrorRoundTripFactor * mirror->relay_duration_us * 1us;
+  }
+  is_overloaded_ = is_late;
+  co_return !is_late;
 }
 
 // Fails with `busy` if the owner's reply is late. After a success, `admitted_check` keeps a slot of the node's window.
@@ -101,7 +117,7 @@ Task<Result<ExchangeReply>> RoleReturn::check_contact(TaskScope& admitted_check)
   co_await node_.return_admission.admit_operation(WorkClass::role_return, admitted_check);
   const Instant start_time = get_time();
   Result<ExchangeReply> reply = co_await volume_.get_peers().notify_peer(owner);
-  if (reply && check_round_trip(get_time() - start_time)) co_return reply;
+  if (reply && co_await check_round_trip(get_time() - start_time)) co_return reply;
   admitted_check.cancel();
   if (reply)
     co_return make_error(ErrorCode::busy, "the round trip to {} exceeds {} ms", owner.name, kMaxRoundTrip / 1ms);
@@ -111,7 +127,7 @@ Task<Result<ExchangeReply>> RoleReturn::check_contact(TaskScope& admitted_check)
 }
 
 // Yields false if the node refuses copies. The end of a maintenance or of a slowness restarts the caller.
-Task<bool> RoleReturn::wait_for_stable_contact(Duration hold_down) {
+Task<bool> RoleReturn::wait_for_stable_contact(Duration hold_down, Duration probation) {
   Backoff backoff(100ms, 5s);
   for (Instant contact_start = get_time(); !node_.refuses_copies();) {
     // A disk that has stalled for less than the limit must not get a copy either.
@@ -124,6 +140,10 @@ Task<bool> RoleReturn::wait_for_stable_contact(Duration hold_down) {
       contact_start = get_time();
     } else if (get_time() < contact_start + hold_down) {
       co_await sleep_for(kInitialHoldDown);
+    } else if (get_time() < contact_start + probation && co_await is_replacement_complete(volume_)) {
+      const Instant wake_time = get_time() + kProbationPollInterval;
+      co_await sleep_until(wake_time);
+      if (get_time() > wake_time + kSilentPeerTimeout) contact_start = get_time();  // This process has been paused.
     } else {
       if (owner->copy.last_sequence > volume_.get_copy().get_last_sequence()) node_.admission.expect_tenants();
       co_return true;
@@ -137,9 +157,11 @@ Task<std::optional<MovePlan>> RoleReturn::wait_for_turn(TaskScope& admitted_retu
   if (!is_displaced(configuration, node_.self.id)) co_return std::nullopt;
   if (std::exchange(has_started_, false) && has_disk_stalled) ++stalled_count_;
   const Duration grace = node_.options.backfill_grace;
+  const Duration copy_duration = 1s * (volume_.get_copy().allocated_bytes / kProbationBytesPerSecond);
+  Duration probation = configuration.displacement->is_planned ? 0s : std::min(copy_duration, grace);
   std::optional<Instant> saturation_deadline;
   for (Duration hold_down = compute_hold_down();; hold_down = std::min(hold_down, kInitialHoldDown)) {
-    if (!co_await wait_for_stable_contact(hold_down)) co_return std::nullopt;
+    if (!co_await wait_for_stable_contact(hold_down, std::exchange(probation, {}))) co_return std::nullopt;
     co_await node_.admission.admit_operation(WorkClass::role_return, admitted_return);
     // The volume's tenant would wait for a saturated host. The pauses end before the copies stop waiting for this node.
     if (!saturation_deadline) saturation_deadline = get_time() + grace / 2;

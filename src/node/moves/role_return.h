@@ -20,8 +20,8 @@ class RoleReturn {
   // Precondition: the node is displaced.
   Task<> run_displacement_watch();
 
-  // For a call to the owner. Returns false if the node is displaced, and `round_trip` shows that it cannot serve yet.
-  bool check_round_trip(Duration round_trip);
+  // For a call to the owner. Yields false if the node is displaced, and `round_trip` shows that it cannot serve yet.
+  Task<bool> check_round_trip(Duration round_trip);
   void record_transfer_failure(const Error& error, Duration idle_time);
   // True if a return has failed for lack of space during the current displacement.
   bool has_failed() const { return has_failed_; }
@@ -32,7 +32,7 @@ class RoleReturn {
   bool can_reclaim_role() const;
   Duration compute_hold_down() const;
   Task<Result<ExchangeReply>> check_contact(TaskScope& admitted_check);
-  Task<bool> wait_for_stable_contact(Duration hold_down);
+  Task<bool> wait_for_stable_contact(Duration hold_down, Duration probation);
 
   Volume& volume_;
   NodeContext& node_;

@@ -25,13 +25,23 @@ TransferJob make_job(const Volume& volume) {
   const Configuration& configuration = volume.get_configuration();
   TransferJob job{.volume = configuration.volume,
                   .generation = configuration.generation,
-                  .transfer_class = TransferClass::backfill};
+                  .transfer_class = volume.get_role() == Role::owner ? TransferClass::merge : TransferClass::backfill};
   job.sources.push_back({.member = volume.get_other_copy()});
   for (const Member& source : configuration.backfill_sources) {
     if (!volume.get_node().is_banned(source.id))
       job.sources.push_back({.member = source, .kind = JobSource::Kind::fallback});
   }
   return job;
+}
+
+// A planned failover has reserved the space of the copy that it hands to this node.
+Task<> renew_reservation(const Volume& volume) {
+  SpaceLedger& ledger = volume.get_node().store.get_ledger();
+  const VolumeId id = volume.get_configuration().volume;
+  while (const std::uint64_t target_bytes = ledger.get_reservation(id)) {
+    ledger.set_reservation(id, target_bytes);
+    co_await sleep_for(SpaceLedger::kLifetime / 4);
+  }
 }
 
 }  // namespace
@@ -42,10 +52,12 @@ Task<> Backfill::fill_gaps() {
 }
 
 Task<> Backfill::fill_new_mirror() {
+  TaskScope renewal;
+  renewal.spawn(renew_reservation(volume_));
   co_await schedule_.wait_for_start();
   TransferJob job = make_job(volume_);
   TaskScope pauses;
-  pauses.spawn(schedule_.follow_displaced_node(job.is_paused));
+  pauses.spawn(schedule_.follow_displaced_node(job));
   co_await run_job(job);
 }
 

@@ -2,6 +2,7 @@
 
 #include "node/health/rack_neighbours.h"
 #include "node/volume.h"
+#include "placement/placement.h"
 #include "protocol/client_messages.h"
 
 namespace fhv {
@@ -53,14 +54,14 @@ Instant BackfillSchedule::get_grace_end() const {
   return absence_.start_time + volume_.get_node().options.backfill_grace * factor;
 }
 
-// A node that answers can still fail to take its role back, so it gets one grace period for that.
+// A node that would accept a copy can still fail to take its role back, so it gets one grace period for that.
 Task<bool> BackfillSchedule::is_node_returning(const Member& displaced) {
   NodeContext& node = volume_.get_node();
   if (absence_.return_time && get_time() >= *absence_.return_time + node.options.backfill_grace) co_return false;
   const Future<Result<ProbeReply>> probe = node.monitor.share_probe(displaced.name);
   co_await probe.wait_until(Instant::max());
   const Result<ProbeReply>& reply = probe.get_value();
-  if (!reply || reply->node.id != displaced.id || reply->sync_stall_ms >= kHungDiskStallMs) co_return false;
+  if (!reply || reply->node.id != displaced.id || !reply->can_host_copy) co_return false;
   if (!absence_.return_time) absence_.return_time = get_time();
   co_return true;
 }
@@ -100,12 +101,20 @@ Task<> BackfillSchedule::wait_for_start() {
   }
 }
 
-Task<> BackfillSchedule::follow_displaced_node(bool& is_paused) {
+// The headroom is for a copy that has no other node to go to. One that does not fit at all would only take the space of
+// the node's tenants.
+Task<> BackfillSchedule::follow_displaced_node(TransferJob& job) {
+  const auto capacity_bytes = static_cast<double>(volume_.get_node().store.get_usage().capacity_bytes);
+  const auto headroom_bytes = static_cast<std::uint64_t>((1 - kMaxPlacedFill) * capacity_bytes);
+  job.min_free_bytes = headroom_bytes;
   while (const Member* displaced = find_awaited_node()) {
-    is_paused = co_await is_node_returning(*displaced);
+    job.is_paused = co_await is_node_returning(*displaced);
+    const bool may_move = get_time() < get_grace_end() || (job.is_deferred && co_await is_mirror_being_replaced());
+    job.min_free_bytes = may_move ? headroom_bytes : 0;
     co_await volume_.get_change_signal().wait_for(kProbeInterval);
   }
-  is_paused = false;
+  job.is_paused = false;
+  job.min_free_bytes.reset();
 }
 
 }  // namespace fhv

@@ -9,6 +9,7 @@
 namespace fhv {
 
 class Volume;
+struct TransferJob;
 
 // Decides when a new mirror copies the old data, and when it waits for the displaced node, which needs only what has
 // changed (journal/decisions/repair-start.md). No safety rule depends on it, so its state is in memory.
@@ -22,8 +23,8 @@ class BackfillSchedule {
   void end_grace();
 
   Task<> wait_for_start();
-  // Keeps `is_paused` true while the displaced node is expected to take its role back.
-  Task<> follow_displaced_node(bool& is_paused);
+  // Pauses `job` while the displaced node is expected to take its role back, and keeps it from filling this node.
+  Task<> follow_displaced_node(TransferJob& job);
 
  private:
   struct Absence {

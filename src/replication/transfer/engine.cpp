@@ -12,10 +12,13 @@ namespace {
 
 // Of the weight of all jobs. It lets a small transfer finish early beside a huge one.
 constexpr double kMinimumWeightShare = 1.0 / 64;
+// The weight of a merge relative to a repair, and of a drain relative to the balancing.
+constexpr std::uint64_t kClassWeight = 16;
 constexpr Duration kRestartIdleTime = 1s;
 constexpr Duration kMaxBackfillPause = 2s;
 constexpr Duration kMinWriteInterval = 50ms;  // Of a write rate, which one request would otherwise make arbitrary.
 constexpr Duration kPausePollInterval = 200ms;
+constexpr Duration kSizeLifetime = 10s;  // Of a volume that does not fit, and may have shrunk since.
 
 }  // namespace
 
@@ -40,7 +43,11 @@ Task<Status> TransferEngine::fill_gaps(TransferJob& job) {
         transport_, node_name_, [this] { return get_window_state(); },
         std::bind_front(&Receiver::set_share, &receiver_)));
   }
-  while (!store_.get_copy(job.volume).gaps.empty()) {
+  for (Instant size_expiry = get_time() + kSizeLifetime; !store_.get_copy(job.volume).gaps.empty();) {
+    if (get_time() >= size_expiry && lacks_space(job)) {
+      job.total_bytes = 0;
+      size_expiry = get_time() + kSizeLifetime;
+    }
     update_remaining_bytes(job);
     job.is_deferred = should_defer(job);
     job.is_running = may_run_job(job, jobs_);
@@ -66,8 +73,21 @@ void TransferEngine::record_writes(TransferJob& job, std::uint64_t byte_count) {
   if (job.is_running && job.remaining_bytes > job.total_bytes / 2) job.is_deferred = should_defer(job);
 }
 
+bool TransferEngine::lacks_space(const TransferJob& job) const {
+  if (!job.min_free_bytes || job.total_bytes == 0) return false;
+  std::uint64_t byte_count = 0;
+  for (const TransferJob* other : jobs_) {
+    const bool is_reserved = store_.get_ledger().get_reservation(other->volume) > 0;  // The free bytes exclude it.
+    if (other == &job || (other->is_running && !other->is_deferred && !is_reserved))
+      byte_count += other->total_bytes - std::min(other->total_bytes, store_.get_copy(other->volume).allocated_bytes);
+  }
+  // Whoever made a reservation has checked the headroom.
+  if (store_.get_ledger().get_reservation(job.volume) == 0) byte_count += *job.min_free_bytes;
+  return byte_count > store_.get_usage(job.volume).free_bytes;
+}
+
 bool TransferEngine::should_defer(const TransferJob& job) const {
-  return should_defer_job(job, jobs_, receiver_.get_rate(), get_time());
+  return lacks_space(job) || should_defer_job(job, jobs_, receiver_.get_rate(), get_time());
 }
 
 // A gap is pulled in address order, so the deletions that would make room can follow the data that does not fit.
@@ -115,9 +135,10 @@ Task<Result<WindowState>> TransferEngine::serve_window_state() const { co_return
 WindowState TransferEngine::get_window_state() const {
   WindowState state{.foreground_bytes = transport_.get_foreground_traffic().received_bytes};
   for (const TransferJob* job : jobs_) {
-    if (job->is_paused) continue;
+    if (job->is_paused || (job->is_deferred && job->is_repair())) continue;
     state.rate = receiver_.get_rate();
-    state.remaining_bytes += job->remaining_bytes;
+    // The nodes of a host share its rate by these bytes.
+    state.remaining_bytes += job->remaining_bytes / (job->transfer_class == TransferClass::balance ? kClassWeight : 1);
     state.has_repair |= job->is_repair();
   }
   return state;
@@ -129,11 +150,18 @@ void TransferEngine::update_remaining_bytes(TransferJob& job) const {
 
 // In proportion to their remaining bytes, all transfers of a link would end together. Each running job also stands for
 // its part of the queued ones, so that small jobs make way for those early, and the handoffs are spread over the drain.
+// A lower class keeps a small share, so that its transfers do not count as stalled.
 double TransferEngine::compute_weight(const TransferJob& job) const {
+  const bool is_balance = job.transfer_class == TransferClass::balance;
   double total_bytes = 1;
   double queued_bytes = 0;
   double running_count = 0;
+  bool must_yield = false;
   for (const TransferJob* other : jobs_) {
+    if (is_balance != (other->transfer_class == TransferClass::balance)) {
+      must_yield |= is_balance && other->is_running;
+      continue;
+    }
     const auto byte_count = static_cast<double>(other->is_paused || other->is_deferred ? 0 : other->remaining_bytes);
     total_bytes += byte_count;
     queued_bytes += other->is_running ? 0 : byte_count;
@@ -141,7 +169,10 @@ double TransferEngine::compute_weight(const TransferJob& job) const {
   }
   const double own_bytes = static_cast<double>(job.remaining_bytes) + queued_bytes / std::max(running_count, 1.0);
   // Every write is forwarded until a job has caught up.
-  return own_bytes / total_bytes + kMinimumWeightShare + job.is_catching_up + kRepairWeight * job.is_repair();
+  const double weight =
+      own_bytes / total_bytes + kMinimumWeightShare + job.is_catching_up + kRepairWeight * job.is_repair();
+  if (job.transfer_class == TransferClass::merge) return weight * kClassWeight;
+  return must_yield ? weight / kClassWeight : weight;
 }
 
 }  // namespace fhv

@@ -51,9 +51,11 @@ struct TransferJob {
   std::uint64_t total_bytes = 0;  // If 0, the first source supplies it.
   bool is_paused = false;
   std::uint64_t rate_limit = 0;  // Bytes per second; 0 is unlimited.
+  // If set, the job starts only once its data and that of the running ones fit, and leave this much free.
+  std::optional<std::uint64_t> min_free_bytes;
 
   bool is_running = false;
-  bool is_deferred = false;  // See should_defer_job.
+  bool is_deferred = false;  // See should_defer_job and min_free_bytes.
   double write_rate = 0;     // The tenants' bytes per second, or 0 if they have written too little to tell.
   Instant start_time;
   Duration queued_time{};  // For how long it has been paused, deferred or behind other jobs.
@@ -94,6 +96,7 @@ class TransferEngine {
   WindowState get_window_state() const;
   // Yields true if it has merged the tombstones of a further gap.
   Task<bool> merge_gap_tombstones(TransferJob& job);
+  bool lacks_space(const TransferJob& job) const;
   bool should_defer(const TransferJob& job) const;
   void update_remaining_bytes(TransferJob& job) const;
   double compute_weight(const TransferJob& job) const;

@@ -161,7 +161,11 @@ Task<Status> GapFill::plan_chunks() {
       handle_failure(source, reply ? last_error_ : reply.error());
       continue;
     }
-    if (job_.total_bytes == 0) job_.total_bytes = reply->allocated_bytes;
+    if (job_.total_bytes == 0) {
+      job_.total_bytes = reply->allocated_bytes;
+      job_.is_deferred = engine_.lacks_space(job_);
+      if (job_.is_deferred) co_return Status{};
+    }
     for (ChangeChunk& chunk : reply->chunks) {
       chunks_.push_back(
           std::make_shared<Chunk>(Chunk{{gap_.after, gap_.through, planned_end_, chunk.end}, chunk.byte_count}));

@@ -17,7 +17,7 @@ bool is_deferrable(const TransferJob& job) { return job.write_rate > 0 && !job.i
 // Enough sources to fill the incoming link while each of them also serves others.
 constexpr std::size_t kMaxRunningJobs = 16;
 
-std::pair<bool, bool> get_priority(const TransferJob& job) { return {job.is_repair(), job.is_catching_up}; }
+std::pair<TransferClass, bool> get_priority(const TransferJob& job) { return {job.transfer_class, job.is_catching_up}; }
 
 }  // namespace
 
@@ -29,7 +29,6 @@ bool may_run_job(const TransferJob& job, const std::list<TransferJob*>& jobs) {
     is_earlier &= other != &job;
     if (other == &job || other->is_paused || other->is_deferred) continue;
     total_bytes += other->total_bytes;
-    if (job.transfer_class >= TransferClass::backfill && other->transfer_class < TransferClass::backfill) continue;
     if (get_priority(*other) == get_priority(job)) {
       preceding_count += other->is_running || (is_earlier && !job.is_running);
     } else {
@@ -46,7 +45,8 @@ bool should_defer_job(const TransferJob& job, const std::list<TransferJob*>& job
   double write_rate = 0;
   std::uint64_t preceding_bytes = 0, following_bytes = 0;
   for (const TransferJob* other : jobs) {
-    if (other->is_paused) continue;
+    if (other->is_paused || other->transfer_class < job.transfer_class || (other->is_deferred && other->is_repair()))
+      continue;
     write_rate += other->write_rate;
     if (is_deferrable(*other) && get_write_density(*other) >= get_write_density(job)) {
       following_bytes += other->remaining_bytes;

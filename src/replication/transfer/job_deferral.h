@@ -8,10 +8,9 @@ namespace fhv {
 
 struct TransferJob;
 
-// Jobs start by priority and then in order of arrival. None waits for running jobs of a lower priority, and one
-// that is a large part of the node's work does not wait at all, since it would end last.
-// A backfill waits only for other backfills, since a node can have hundreds of returns of redundant volumes ahead of
-// it. `jobs` includes `job`.
+// Jobs start by class, with those that catch up first, and then in order of arrival. None waits for jobs of a lower
+// priority, and one that is a large part of the node's work does not wait at all, since it would end last. `jobs`
+// includes `job`.
 bool may_run_job(const TransferJob& job, const std::list<TransferJob*>& jobs);
 
 // A finished move adds its volume's writes to the destination's link, and so slows every later one. If the writes of a

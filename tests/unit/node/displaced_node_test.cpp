@@ -78,7 +78,8 @@ TEST_F(DisplacedNode, DrainOfANodeThatASpareReplacedStartsTheBackfill) {
 TEST_F(DisplacedNode, DisplacementOfACordonedNodeEndsWithTheBackfill) {
   set_node_intent("n0", {.is_cordoned = true});
   stop_node("n0");
-  ASSERT_TRUE(write_data());
+  ASSERT_TRUE(has_expected_data());
+  cluster->network.set_link_rate("n2", kDataSize / 40);
   start_node("n0");
   run_for(30s);
   EXPECT_TRUE(get_configuration().displacement);

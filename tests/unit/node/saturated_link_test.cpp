@@ -1,6 +1,7 @@
 // Tenants' writes keep a link full. Everything on it is then slow, but nothing fails and every move ends.
 
 #include "../orchestrator/simulated_fleet.h"
+#include "fleet/maintenance.h"
 #include "fleet/move.h"
 #include "io/timeouts.h"
 
@@ -171,6 +172,19 @@ TEST_F(SaturatedLink, BusyMirrorEndsNoGeneration) {
   EXPECT_GT(write_count * kMiB, 0.95 * 200 * kLinkRate);
   expect_no_errors();
   for (const auto& [id, volume] : scan().volumes) EXPECT_EQ(volume.configuration.generation, 1);
+}
+
+TEST_F(SaturatedLink, QueueAtTheOwnerDoesNotKeepAHealthyNodeFromItsRole) {
+  add_volume("returned", "n2", "n1");
+  const std::vector<NodeEntry> nodes = select_nodes(get_transport(), "", {"n1"}).value();
+  ASSERT_TRUE(caller->run_task(set_maintenance(get_transport(), nodes, true)));
+  for (const char* owner_name : {"n3", "n4", "n5"}) add_volume(owner_name, owner_name, "n2");
+  cluster->network.set_link_rate("n2", kLinkRate);
+  for (const char* name : {"n3", "n4", "n5"}) start_writer(name, 256 * kKiB);
+  run_for(3s);
+  caller->run_task(set_intent(get_transport(), nodes, {.is_in_maintenance = false}));
+  run_for(1min);
+  EXPECT_EQ(caller->call_node("n2", LocateRequest{.name = "returned"}).value().configuration.mirror.name, "n1");
 }
 
 // The writes that wait for the disk exceed the window.

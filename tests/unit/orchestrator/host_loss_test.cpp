@@ -3,6 +3,7 @@
 #include "fleet/resumption.h"
 #include "orchestrator/summary.h"
 #include "simulated_fleet.h"
+#include "support/function_filter.h"
 
 namespace fhv {
 namespace {
@@ -66,6 +67,7 @@ class HostLoss : public SimulatedFleet {
 
   std::unique_ptr<SimulatedCaller> orchestrator;
   std::set<std::string> stopped_names;
+  FunctionFilter filter;
   std::uint64_t link_rate = 0;
 };
 
@@ -136,8 +138,9 @@ TEST_F(HostLoss, BackfillPausesForOneGracePeriodWhileTheDisplacedNodeAnswers) {
   run_for(1s);
   const Configuration initial = scan().volumes.begin()->second.configuration;
   const auto count_missing_bytes = [&] { return get_backfill_bytes(scan_running_nodes().volumes.at(initial.volume)); };
-  caller->run_task(
-      set_intent(get_transport(), {scan().nodes.find_node(initial.owner.name)->entry}, {.is_cordoned = true}));
+  // That node would accept its copy, but its return never starts.
+  filter.is_rejected = [](const ReceivedCall& call) { return call.method == std::to_underlying(Method::subscribe); };
+  cluster->network.set_call_filter(&filter);
   orchestrator = start_orchestrator("orchestrator");
   set_link_rates(128 * kKiB);
   cut_power(initial.owner.name);

@@ -64,5 +64,20 @@ TEST(JobOrder, BackfillWaitsForBackfillsButNotForEarlierReturns) {
   EXPECT_FALSE(may_run_job(backfill, jobs));
 }
 
+TEST(JobOrder, ClassesStartInTheOrderOfTheirUrgency) {
+  using enum TransferClass;
+  for (const TransferClass earlier_class : {balance, drain, repair, backfill, merge}) {
+    std::vector<TransferJob> earlier_jobs(100, {.transfer_class = earlier_class, .total_bytes = kMiB});
+    std::list<TransferJob*> jobs;
+    for (TransferJob& job : earlier_jobs) jobs.push_back(&job);
+    TransferJob job{.total_bytes = kMiB};
+    jobs.push_back(&job);
+    for (const TransferClass later_class : {balance, drain, repair, backfill, merge}) {
+      job.transfer_class = later_class;
+      EXPECT_EQ(may_run_job(job, jobs), later_class > earlier_class);
+    }
+  }
+}
+
 }  // namespace
 }  // namespace fhv

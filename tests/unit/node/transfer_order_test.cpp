@@ -1,0 +1,165 @@
+// The order of the transfers into one node, and when a lost copy is rebuilt.
+
+#include <ranges>
+
+#include "volume_fixture.h"
+
+namespace fhv {
+namespace {
+
+class TransferOrder : public VolumeFixture {
+ protected:
+  static constexpr std::uint64_t kLinkRate = 500'000;
+
+  void add_volumes(int count, const std::string& owner_name, const std::string& mirror_name) {
+    for (int index = 0; index < count; ++index) {
+      specs.push_back({make_spec(fmt::format("other{}", index)).properties, owner_name, mirror_name});
+      ASSERT_TRUE(caller->run_task(create_volume(get_transport(), specs.back(), "test")));
+    }
+  }
+
+  void write_volumes() { ASSERT_EQ(caller->run_task(access_volumes(true)), specs.size()); }
+
+  // Moves the mirror of v0 off a cordoned node.
+  void expect_prompt_drain_to(const std::string& destination_name) {
+    set_node_intent("n1", {.is_cordoned = true});
+    const Instant start_time = cluster->simulator.get_time();
+    move_copy("n1", destination_name);
+    EXPECT_LT(cluster->simulator.get_time() - start_time, 5s);
+  }
+
+  // Returns the time until a write of one byte to v0 has succeeded.
+  Duration time_write() {
+    const Instant start_time = cluster->simulator.get_time();
+    EXPECT_TRUE(caller->run_task([](Transport& transport) -> Task<bool> {
+      const std::unique_ptr<Client> client = create_client(transport, {5min});
+      const auto volume = co_await client->open_volume("v0");
+      const block::Command write = block::Write{.offset = 100 * kMiB};
+      co_return volume&& co_await (*volume)->execute({encode(write), Bytes::copy_from("x"), true});
+    }(get_transport())));
+    return cluster->simulator.get_time() - start_time;
+  }
+};
+
+TEST_F(TransferOrder, MergeThatBlocksWritesPrecedesReturns) {
+  set_node_intent("n0", {.is_cordoned = true});
+  add_volumes(64, "n3", "n1");
+  set_node_intent("n0", {.is_cordoned = false});
+  write_volumes();
+  set_node_intent("n1", {.is_in_maintenance = true});
+  run_for(5s);
+  const std::vector<VolumeSpec> all_specs = std::exchange(specs, {specs.begin() + 1, specs.end()});
+  write_volumes();
+  specs = all_specs;
+  time_write();
+  cluster->network.block_link("n1", "n0");  // So v0 does not return.
+  cluster->network.set_link_rate("n1", kLinkRate);
+  set_node_intent("n1", {.is_in_maintenance = false});
+  run_for(10s);
+  stop_node("n0");
+  EXPECT_LT(time_write(), 3s);
+  EXPECT_EQ(get_configuration().owner.name, "n1");
+}
+
+TEST_F(TransferOrder, DrainPrecedesMovesOffNodesInService) {
+  add_volumes(64, "n4", "n5");
+  write_volumes();
+  cluster->network.set_link_rate("n3", kLinkRate);
+  for (const VolumeSpec& spec : specs | std::views::drop(1)) {
+    const RawVerb seed{.verb = "seed", .volume_name = spec.properties.name, .node_name = "n3", .generation = 1};
+    ASSERT_TRUE(caller->run_task(send_raw_verb(get_transport(), seed)));
+  }
+  expect_prompt_drain_to("n3");
+}
+
+TEST_F(TransferOrder, DrainPrecedesReturnsOfRedundantVolumes) {
+  add_volumes(64, "n4", "n3");
+  write_volumes();
+  stop_node("n3");
+  write_volumes();
+  run_for(30s);
+  cluster->network.set_link_rate("n3", kLinkRate);
+  start_node("n3");
+  run_for(10s);
+  expect_prompt_drain_to("n3");
+}
+
+class Rebuild : public VolumeFixture {
+ protected:
+  void mark_mirror() { set_node_intent("n1", {.slow_cause = SlowCause::link}); }
+
+  // The witness is then the only node that could take a copy.
+  void limit_witness(std::uint64_t capacity_bytes) {
+    for (const char* name : {"n3", "n4", "n5"}) set_node_intent(name, {.is_cordoned = true});
+    stop_node("n2");
+    cluster->get_host("n2").store_options.capacity_bytes = capacity_bytes;
+    start_node("n2");
+    run_for(10s);
+  }
+
+  std::uint64_t get_stored_bytes(const std::string& name) {
+    return cluster->get_host(name).get_store().get_copy(volume_id).allocated_bytes;
+  }
+};
+
+TEST_F(Rebuild, StartsAtOnceAfterASlowMark) {
+  mark_mirror();
+  run_for(3s);
+  EXPECT_EQ(format_members(), "n0 n2 n1");
+  EXPECT_EQ(get_view().complete_copies.size(), 2);
+}
+
+TEST_F(Rebuild, SlowNodeKeepsACopyThatFitsNowhereElse) {
+  limit_witness(kDataSize * 21 / 20);
+  mark_mirror();
+  run_for(2min);
+  EXPECT_EQ(format_members(), "n0 n1 n2");
+}
+
+TEST_F(Rebuild, DoesNotFillAWitnessThatLacksRoom) {
+  data_size = 8 * kMiB;
+  ASSERT_TRUE(write_data());
+  limit_witness(6 * kMiB);
+  stop_node("n1");
+  ASSERT_TRUE(has_expected_data());
+  run_for(5min);
+  EXPECT_EQ(format_members(), "n0 n2 n1");
+  EXPECT_LT(get_stored_bytes("n2"), kMiB);
+}
+
+TEST_F(Rebuild, UsesTheHeadroomOnlyAfterTheGracePeriod) {
+  data_size = 8 * kMiB;
+  ASSERT_TRUE(write_data());
+  limit_witness(data_size * 27 / 25);
+  stop_node("n1");
+  ASSERT_TRUE(has_expected_data());
+  run_for(30s);
+  EXPECT_LT(get_stored_bytes("n2"), kMiB);
+  run_for(1min);
+  EXPECT_EQ(get_view().complete_copies.size(), 2);
+}
+
+TEST_F(Rebuild, IsNotRepeatedForEachPauseOfAMirror) {
+  for (std::uint64_t offset = 8 * kMiB; offset < 48 * kMiB; offset += 8 * kMiB) {
+    ASSERT_TRUE(caller->run_task([](Transport& transport, block::Command write) -> Task<bool> {
+      const std::unique_ptr<Client> client = create_client(transport, {10s});
+      const auto volume = co_await client->open_volume("v0");
+      co_return volume&& co_await (*volume)->execute(
+          {encode(write), Bytes::copy_from(std::string(8 * kMiB, 'x')), true});
+    }(get_transport(), block::Write{.offset = offset})));
+  }
+  const std::uint64_t initial_bytes = cluster->network.get_byte_count();
+  for (int count = 0; count < 3; ++count) {
+    cluster->get_host("n1").get_process().freeze(/*stops_clock=*/false);
+    ASSERT_TRUE(write_data());
+    run_for(10s);
+    cluster->get_host("n1").get_process().resume();
+    run_for(15s);
+  }
+  run_for(1min);
+  EXPECT_EQ(format_members(), "n0 n1 n2");
+  EXPECT_LT(cluster->network.get_byte_count() - initial_bytes, 60 * kMiB);
+}
+
+}  // namespace
+}  // namespace fhv
