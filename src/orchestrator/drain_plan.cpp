@@ -59,7 +59,7 @@ void plan_relocation(Planner& planner, ClearanceSearch& clearances, const Volume
   const std::optional<Clearance> clearance =
       obstacle == Obstacle::no_space ? clearances.find_clearance(volume, members, role, limits) : std::nullopt;
   if (clearance) return plan_clearance(planner, volume, *clearance);
-  planner.add_pending(volume, describe_obstacle(planner, volume, role, obstacle), true);
+  planner.add_pending(volume, describe_obstacle(planner, volume, role, obstacle), true, obstacle == Obstacle::no_space);
 }
 
 void plan_witness(Planner& planner, ClearanceSearch& clearances, const VolumeView& volume) {

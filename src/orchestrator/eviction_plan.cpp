@@ -23,12 +23,19 @@ struct NodeLoad {
   std::vector<Copy> movable_copies;
 };
 
+bool is_drain_running(const NodeStatus& status) {
+  return status.intent.is_draining && !status.intent.is_drain_paused && status.owner_count + status.mirror_count > 0;
+}
+
 class EvictionPlanner {
  public:
   explicit EvictionPlanner(Planner& planner) : planner_(planner) {
     for (const NodeView& node : planner.get_input().view.nodes) {
+      if (node.status && is_drain_running(*node.status)) threshold_ = kMaxPlacedFill;
+    }
+    for (const NodeView& node : planner.get_input().view.nodes) {
       if (!node.status || planner.is_draining(node.entry.name)) continue;
-      if (get_fill(*node.status, node.status->allocated_bytes + node.status->reserved_bytes) > kEvictionFill)
+      if (get_fill(*node.status, node.status->allocated_bytes + node.status->reserved_bytes) > threshold_)
         loads_[node.entry.name];
     }
   }
@@ -73,10 +80,10 @@ class EvictionPlanner {
     std::ranges::sort(copies, {}, [](const Copy& copy) {
       return std::pair(get_planned_bytes(*copy.volume), copy.volume->configuration.volume);
     });
-    while (!copies.empty() && get_fill(status, load.byte_count) > kEvictionFill) {
+    while (!copies.empty() && get_fill(status, load.byte_count) > threshold_) {
       // The smallest copy that suffices, or else the largest.
       const auto next = std::find_if(copies.begin(), copies.end() - 1, [&](const Copy& copy) {
-        return get_fill(status, load.byte_count - copy.volume->allocated_bytes) <= kEvictionFill;
+        return get_fill(status, load.byte_count - copy.volume->allocated_bytes) <= threshold_;
       });
       if (add_eviction(*next, get_fill(status, load.byte_count))) load.byte_count -= next->volume->allocated_bytes;
       copies.erase(next);
@@ -97,7 +104,9 @@ class EvictionPlanner {
   }
 
   Planner& planner_;
-  std::map<std::string, NodeLoad> loads_;  // Of the nodes that may be above kEvictionFill.
+  // A drain fills nodes up to kMaxPlacedFill to clear another, which would be the first destination of their evictions.
+  double threshold_ = kEvictionFill;
+  std::map<std::string, NodeLoad> loads_;  // Of the nodes that may be above threshold_.
   std::set<VolumeId> planned_;
   std::vector<Candidate*> destinations_;  // Those that are emptier than the current source.
 };

@@ -18,6 +18,8 @@ namespace fhv {
 namespace {
 
 constexpr Duration kBlockedTimeout = 5s;
+// A store that is being written reports the space of a deleted copy only after its next checkpoint, up to 8 s later.
+constexpr Duration kSpaceTimeout = 20s;
 constexpr Duration kBlockedRebalanceTimeout = 60s;
 // How long nodes without a role may take to become erasable. A former copy asks for its release at least every 10 s.
 constexpr Duration kErasureTimeout = 30s;
@@ -289,9 +291,10 @@ Task<Status> drain_nodes(Transport& transport, std::vector<NodeEntry> nodes, std
       co_await sleep_for(std::clamp<Duration>(get_time() - pending_time, 50ms, 2s));
     }
     if (plan.pending.empty()) reconciler.request_scan();
+    const bool lacks_space = std::ranges::any_of(plan.pending, &PendingVolume::lacks_space);
     if (plan.pending.empty() || !std::ranges::all_of(plan.pending, &PendingVolume::is_permanent)) {
       progress_time = get_time();
-    } else if (get_time() > progress_time + kBlockedTimeout) {
+    } else if (get_time() > progress_time + (lacks_space ? kSpaceTimeout : kBlockedTimeout)) {
       if (is_full_scan) {
         co_return make_error(ErrorCode::io_error,
                              "the drain is blocked for {} volumes, and stays in effect; volume '{}': {}",

@@ -478,8 +478,8 @@ std::string Planner::supervise_move(const VolumeView& volume) {
   return move_name + " is stalled: " + move.last_error;
 }
 
-void Planner::add_pending(const VolumeView& volume, std::string cause, bool is_permanent) {
-  plan_.pending.push_back({volume.configuration.volume, std::move(cause), is_permanent});
+void Planner::add_pending(const VolumeView& volume, std::string cause, bool is_permanent, bool lacks_space) {
+  plan_.pending.push_back({volume.configuration.volume, std::move(cause), is_permanent, {}, lacks_space});
 }
 
 bool Planner::defer_relocation(const VolumeView& volume, Role role) {

@@ -42,6 +42,7 @@ struct PendingVolume {
   bool is_permanent = false;  // Only a change of the inventory, of a cordon or of free space removes the cause.
   // Set if its relocation exceeds PlanInput::relocation_limits: the bytes that it will copy.
   std::optional<std::uint64_t> deferred_bytes;
+  bool lacks_space = false;  // The cause is that no node has room.
 };
 
 struct Plan {
@@ -169,7 +170,8 @@ class Planner {
 
   // Divides `bytes_per_second` among the new moves off each node, so that they end together.
   void limit_move_rates(std::uint64_t bytes_per_second);
-  void add_pending(const VolumeView& volume, std::string cause = {}, bool is_permanent = false);
+  void add_pending(const VolumeView& volume, std::string cause = {}, bool is_permanent = false,
+                   bool lacks_space = false);
   // Returns true, and leaves the volume pending, if the member with `role` has reached its relocation limit.
   bool defer_relocation(const VolumeView& volume, Role role);
 

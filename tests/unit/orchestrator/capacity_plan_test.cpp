@@ -89,6 +89,19 @@ TEST_F(PlannerTest, EvictionMovesTheSmallestCopyThatSufficesAndOnlyOnce) {
   EXPECT_TRUE(make_repair_plan(fleet).actions.empty());
 }
 
+TEST_F(PlannerTest, EvictionYieldsToADrainUnlessTheNodeUsesItsHeadroom) {
+  FakeFleet fleet = make_fleet(7, 7, 100 * kGiB);
+  for (int index = 0; index < 8; ++index) fleet.add_volume(0, 1 + index % 2, 3, 10 * kGiB);
+  fleet.add_volume(5, 6, 3, kGiB);
+  fleet.nodes[5].status.intent.is_draining = true;
+  EXPECT_TRUE(make_repair_plan(fleet).actions.empty());
+  fleet.nodes[5].status.intent.is_drain_paused = true;
+  EXPECT_EQ(make_repair_plan(fleet).actions.size(), 1);
+  fleet.nodes[5].status.intent.is_drain_paused = false;
+  fleet.add_volume(0, 1, 3, 12 * kGiB);
+  EXPECT_EQ(make_repair_plan(fleet).actions.size(), 1);
+}
+
 TEST_F(PlannerTest, EvictionLeavesACopyThatWouldFillItsDestinationAlike) {
   FakeFleet fleet = make_fleet(4, 4, 100 * kGiB);
   fleet.add_volume(0, 1, 2, 95 * kGiB);

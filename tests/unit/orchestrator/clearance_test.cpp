@@ -50,6 +50,24 @@ TEST_F(DrainClearance, MovesOnlyEnoughSmallCopiesForTheLargeOne) {
   }
 }
 
+// As on stores that free their deleted copies at the next checkpoint.
+TEST_F(DrainClearance, OutlastsTheDelayOfFreedSpace) {
+  fill_fleet(1);
+  const auto set_full = [&](bool is_full) {
+    for (SimulatedHost& host : cluster->hosts) host.get_store().set_full(is_full);
+  };
+  bool has_started = false;
+  cluster->network.set_call_observer([&](const ReceivedCall& call) -> ReplyObserver {
+    if (call.method != std::to_underlying(Method::set_intent) || std::exchange(has_started, true)) return {};
+    set_full(true);
+    cluster->simulator.schedule(12s, [&] { set_full(false); });
+    return {};
+  });
+  const Status drained = drain_first_node();
+  cluster->network.set_call_observer({});
+  EXPECT_TRUE(drained) << drained.error().message;
+}
+
 TEST_F(DrainClearance, FleetWithoutTheSpaceRefusesTheDrainAndMovesNothing) {
   fill_fleet(18);
   caller->run_task(set_intent(get_transport(), get_rack("r1"), {.is_cordoned = true}));  // Only n1 has free space.
