@@ -14,9 +14,12 @@ Some entries name commits that followed b8a1312f (0.5.0) and are not in the hist
 - [Shortening the interruption of a move](decisions/handoff-interruption.md)
 - [A node checks its own disk](decisions/old-disks.md)
 - [What a lost disk may not change](decisions/lost-disks.md)
+- [What reverted machines can still hide](decisions/reverted-machines.md)
+- [How a loss of unknown extent is stored](decisions/unknown-loss.md)
 - [A host that stays down after a power loss](decisions/missing-host.md)
 - [Retirement of nodes that are only frozen](decisions/retirement.md)
 - [One decision that nodes can be erased](decisions/erasure-decision.md)
+- [Every node stores every drain](decisions/drain-table.md)
 - [Records that only refute old disks](decisions/archived-records.md)
 - [Deciding a volume's state from a scan](decisions/scan-resolution.md)
 - [Silence is not absence](decisions/silent-scans.md)
@@ -24,6 +27,7 @@ Some entries name commits that followed b8a1312f (0.5.0) and are not in the hist
 - [Earlier programs in a fleet with shards](decisions/feature-levels.md)
 - [Refusing programs before 0.4](decisions/refusing-programs-before-0.4.md)
 - [A clock for deadlines that remove data](decisions/volume-clock.md)
+- [The clock that starts an age or a retention](decisions/period-starts.md)
 
 ### Drains and placement
 
@@ -53,10 +57,12 @@ Some entries name commits that followed b8a1312f (0.5.0) and are not in the hist
 - [The CPU time of a moved GiB](decisions/transfer-cpu.md)
 - [The network path of transfers: threads, records and cipher](decisions/bulk-network-path.md)
 - [A checksum that follows a write](decisions/write-checksums.md)
+- [Checksums for the parts of an extent](decisions/part-checksums.md)
 - [Checking moved bytes, and comparing copies](decisions/end-to-end-checks.md)
 - [Moving keys off the event loop](decisions/key-transfer.md)
 - [Pacing transfers](decisions/transfer-pacing.md)
 - [One pull window per host](decisions/transfer-window.md)
+- [One window and one measure of progress per peer](decisions/peer-links.md)
 - [The pull window's signal](decisions/queue-delay-probes.md)
 - [Delay that the link's own queue does not cause](decisions/external-delay.md)
 
@@ -113,7 +119,9 @@ Some entries name commits that followed b8a1312f (0.5.0) and are not in the hist
 - [A resize that reaches a running guest](decisions/guest-resize.md)
 - [Shards](decisions/shards.md)
 - [vhost-user-blk in the gateway](decisions/vhost-user-blk.md)
+- [What a restarted vhost gateway may assume](decisions/vhost-restarts.md)
 - [A kernel block device that survives its gateway](decisions/kernel-block-device.md)
+- [A kernel device's write takes effect at most once](decisions/kernel-device-resends.md)
 
 ### File trees
 
@@ -126,6 +134,7 @@ Some entries name commits that followed b8a1312f (0.5.0) and are not in the hist
 - [Opening a file without a durable write](decisions/lookup-grants.md)
 - [File trees: winning back the cost of the permission checks](decisions/file-request-cost.md)
 - [File trees: sessions, locks and unlinked files](decisions/file-sessions.md)
+- [Keeping a mount's renewals and releases apart from data](decisions/mount-renewals.md)
 - [File trees: where the time of a write goes](decisions/file-throughput.md)
 - [How the NFS gateway refuses a change](decisions/nfs-refusals.md)
 - [Data shards of a file tree](decisions/tree-shards.md)
@@ -141,6 +150,7 @@ Some entries name commits that followed b8a1312f (0.5.0) and are not in the hist
 - [The cost of a plain request against 0.4.0](decisions/request-cost.md)
 - [Profile-guided optimization](decisions/profile-guided.md)
 - [The layout of versions, and the clock of locks](decisions/bucket-versions.md)
+- [Compliance locks against a forced deletion](decisions/compliance-deletion.md)
 - [The cost of lifecycle rules](decisions/bucket-lifecycle.md)
 - [Access keys without a central store](decisions/s3-access-keys.md)
 - [What "never ignored" costs with real clients](decisions/s3-compatibility.md)
@@ -157,6 +167,7 @@ Some entries name commits that followed b8a1312f (0.5.0) and are not in the hist
 - [An index of the keys that changed since a snapshot](decisions/change-index.md)
 - [Backups yield to tenants](decisions/background-reads.md)
 - [Deleting a volume that is backed up](decisions/backup-base.md)
+- [A backup pass follows from the state of both sites](decisions/backup-convergence.md)
 
 ### Operators and tenants
 
@@ -166,6 +177,7 @@ Some entries name commits that followed b8a1312f (0.5.0) and are not in the hist
 - [What a bucket policy tests, and what that may cost](decisions/policy-evaluation.md)
 - [Billing, one quota and suspension](decisions/tenants.md)
 - [A quota over all buckets of a tenant](decisions/tenant-quota.md)
+- [Quotas and suspensions outside plain creations](decisions/tenant-entry-points.md)
 - [Where the audit log is stored](decisions/administrative-entries.md)
 - [The rolling restart](decisions/rolling-restart.md)
 - [Latency by volume and tenant](decisions/latency-metrics.md)
@@ -203,6 +215,9 @@ cause, the table names it and the design that removed it.
 | [failure-detection](bugs/failure-detection) | Failovers and partitions | |
 | [s3](bugs/s3) | Buckets and the S3 gateway | |
 | [snapshots](bugs/snapshots) | Snapshots, clones and backups | |
+| [backup](bugs/backup) | `backup run` and the standby | A pass relied on earlier passes. Now it [follows from both sites' state](decisions/backup-convergence.md) |
+| [connectors](bugs/connectors) | `fhv map`, vhost, CSI and Proxmox | |
+| [tenants](bugs/tenants) | Quotas, suspensions and the API | |
 | [limits](bugs/limits) | Rate limits and fairness | |
 | [bad-sectors](bugs/bad-sectors) | Damaged data | |
 | [store](bugs/store) | The log and the index | |
