@@ -114,7 +114,7 @@ std::vector<std::vector<Deletion*>> group_deletions(std::span<Deletion> deletion
   return groups;
 }
 
-// Sets the result of each deletion, and the status of those that a lock refuses.
+// Sets the result of each deletion, and the status of those that a lock or a quota refuses.
 Task<S3Status> delete_group(Context& context, std::vector<Deletion*> group, bool& has_deleted) {
   // The deletions of one key keep their order, which is that of their addresses.
   std::ranges::sort(group, {},
@@ -133,8 +133,12 @@ Task<S3Status> delete_group(Context& context, std::vector<Deletion*> group, bool
   if (names_version) FHV_TRY(co_return, co_await context.bucket.enable_features());
   FHV_TRY_VALUE(co_return, results, co_await delete_keys(context.bucket, std::move(command), has_deleted));
   for (std::size_t index = 0; index < group.size(); ++index) {
-    group[index]->result = results[index];
-    if (results[index].is_locked) group[index]->status = translate_outcome(bucket::Outcome::object_locked, "");
+    if (!results[index]) {
+      group[index]->status = std::unexpected(std::move(results[index].error()));
+      continue;
+    }
+    group[index]->result = *results[index];
+    if (results[index]->is_locked) group[index]->status = translate_outcome(bucket::Outcome::object_locked, "");
   }
   co_return S3Status();
 }
@@ -160,9 +164,11 @@ Task<S3Status> execute_deletions(Context& context, std::span<Deletion> deletions
       // The settings were outdated. The group is repeated without the deletions that the current ones refuse.
       refuse_unpermitted(context, deletions.subspan(group.front() - deletions.data()));
       --index;
+    } else if (has_deleted) {
+      // Any other code would say that nothing was deleted.
+      co_return make_s3_error(kInternalError, "The request has failed after some of its deletions: {}",
+                              result.error().message);
     } else {
-      // These two would say that nothing was deleted.
-      if (has_deleted && (is_denied || result.error().has_kind(kSlowDown))) result.error().kind = kInternalError;
       co_return std::unexpected(std::move(result.error()));
     }
   }

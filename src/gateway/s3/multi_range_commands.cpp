@@ -27,9 +27,11 @@ Task<S3Status> run_per_range(BucketHandle& bucket, std::vector<std::string> keys
   tasks.reserve(parts.size());
   for (auto& [index, part] : parts) tasks.push_back(run_in_batch(std::move(part)));
   S3Status result;
-  // SlowDown says that nothing has changed, so any other error takes precedence.
+  // SlowDown says that a retry may succeed, so a refusal takes precedence. Only InternalError says that a part may have
+  // taken effect, so it precedes both.
   for (S3Status& status : co_await await_all(std::move(tasks))) {
-    if (!status && (result || result.error().has_kind(kSlowDown))) result = std::move(status);
+    if (!status && (result || result.error().has_kind(kSlowDown) || status.error().has_kind(kInternalError)))
+      result = std::move(status);
   }
   co_return result;
 }
@@ -79,10 +81,9 @@ Task<S3Result<bool>> offer_range_bases(BucketHandle& bucket, CallerConnection& c
   co_return range_count > 1;
 }
 
-Task<S3Result<std::vector<bucket::DeleteObjects::Result>>> delete_keys(BucketHandle& bucket,
-                                                                       bucket::DeleteObjects command,
-                                                                       bool& has_deleted) {
-  std::vector<bucket::DeleteObjects::Result> results(command.keys.size());
+Task<S3Result<std::vector<DeletionResult>>> delete_keys(BucketHandle& bucket, bucket::DeleteObjects command,
+                                                        bool& has_deleted) {
+  std::vector<DeletionResult> results(command.keys.size());
   // NOLINTNEXTLINE(*-capturing-lambda-coroutines): the closure outlives its tasks.
   const PartFunction delete_part = [&](std::vector<std::string> keys) -> Task<S3Status> {
     std::vector<std::size_t> indexes;
@@ -103,7 +104,14 @@ Task<S3Result<std::vector<bucket::DeleteObjects::Result>>> delete_keys(BucketHan
         part.keys.push_back(command.keys[index]);
         part.versions.push_back(command.versions[index]);
       }
-      FHV_TRY_VALUE(co_return, result, co_await bucket.execute(part));
+      auto executed = co_await bucket.execute(part);
+      // The owner refuses a command only for its first key, and otherwise skips the rest.
+      if (!executed && executed.error().has_kind(kQuotaExceeded) && !rest.empty()) {
+        results[rest.front()] = std::unexpected(std::move(executed.error()));
+        rest = rest.subspan(1);
+        continue;
+      }
+      FHV_TRY_VALUE(co_return, result, std::move(executed));
       has_deleted = true;
       const std::size_t count = part.keys.size() - result.reply.skipped_count;
       result.reply.results.resize(count);

@@ -15,11 +15,12 @@ Task<S3Result<bucket::ListReply>> list_entries(BucketHandle& bucket, bucket::Lis
 Task<S3Result<bool>> offer_range_bases(BucketHandle& bucket, CallerConnection& connection,
                                        std::vector<std::string> keys);
 
+using DeletionResult = S3Result<bucket::DeleteObjects::Result>;
+
 // Sets `has_deleted` once a part of `command` has taken effect. It can have any number of keys, and the ranges run
-// their parts concurrently.
+// their parts concurrently. A key whose delete marker would exceed a quota has that error as its result.
 // Precondition: the keys are sorted, and each has an element in command.versions.
-Task<S3Result<std::vector<bucket::DeleteObjects::Result>>> delete_keys(BucketHandle& bucket,
-                                                                       bucket::DeleteObjects command,
-                                                                       bool& has_deleted);
+Task<S3Result<std::vector<DeletionResult>>> delete_keys(BucketHandle& bucket, bucket::DeleteObjects command,
+                                                        bool& has_deleted);
 
 }  // namespace fhv::s3

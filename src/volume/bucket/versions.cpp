@@ -67,10 +67,18 @@ Handled<DeleteObjects::Result> delete_by_id(Bucket& bucket, std::string_view key
   return DeleteObjects::Result{id, version->record.info.is_delete_marker, !is_deleted};
 }
 
+// Returns the charge of the null version that a further marker of `key` frees. Precondition: no object is current.
+std::uint64_t get_null_version_charge(Bucket& bucket, std::string_view key) {
+  if (!bucket.may_have_versions() || !is_next_version_null(bucket, key, std::nullopt)) return 0;
+  const std::optional<StoredVersion> replaced = find_listed_version(bucket, key, {});
+  return replaced ? get_charge(key, replaced->record.info) : 0;
+}
+
 Handled<DeleteObjects::Result> delete_by_key(Bucket& bucket, std::string_view key, const DeleteObjects& command) {
   FHV_TRY_VALUE(return, current, find_replaced_object(bucket, key, command.condition));
   // A marker that hides an object is admitted above the quota, as a deletion is.
-  if (!current && needs_marker(bucket, current)) FHV_TRY(return, bucket.check_quota(get_charge(0, key, {})));
+  if (!current && needs_marker(bucket, current))
+    FHV_TRY(return, bucket.check_quota(get_charge(0, key, {}), get_null_version_charge(bucket, key)));
   const std::optional<VersionId> marker = delete_current_version(bucket, key, current);
   return DeleteObjects::Result{marker, marker.has_value()};
 }
