@@ -29,6 +29,15 @@ def test_concurrent_creations_of_one_name_run_once(endpoint):
         assert sorted(connection.getresponse().status for connection in connections) == [200] + [409] * 99
 
 
+def test_tags_are_refused_with_a_code_after_which_terraform_omits_them(endpoint):
+    key = endpoint.cluster.run_json("key", "create", "--tenant", "tagging")
+    body = ("<CreateBucketConfiguration><Tags><Tag><Key>team</Key><Value>a</Value></Tag></Tags>"
+            "</CreateBucketConfiguration>")
+    response = endpoint.send_signed(key, "PUT", "/tagged", body=body)
+    assert (response.status, response.error_code) == (400, "UnsupportedArgument")
+    assert endpoint.create_client(key).list_buckets()["Buckets"] == []
+
+
 def test_tenant_has_a_limited_number_of_buckets(endpoint):
     key = endpoint.cluster.run_json("key", "create", "--tenant", "limited")
     client = S3Endpoint(endpoint.cluster, "--retry-timeout", "30s", "--max-buckets", 3).create_client(key)

@@ -128,6 +128,22 @@ def test_client_works_while_the_bucket_moves(cluster, exercise, is_secure):
     cluster.run("verify", "data")
 
 
+def test_s3cmd_copies_a_tagged_and_expiring_object(cluster):
+    workspace = Workspace(cluster, "--retry-timeout", "30s", is_secure=False)
+    client, address, data = workspace.client, workspace.endpoint.gateway.address, os.urandom(6 * MIB)
+    client.put_object(Bucket="data", Key="source", Body=data, Tagging="team=a")
+    client.put_bucket_lifecycle_configuration(Bucket="data", LifecycleConfiguration={"Rules": [
+        {"Status": "Enabled", "Filter": {}, "Expiration": {"Days": 30}}]})
+    (workspace.directory / ".s3cfg").write_text("[default]\nmultipart_copy_chunk_size_mb = 5\n")
+    s3cmd = ["/usr/bin/s3cmd", f"--host={address}", f"--host-bucket={address}", "--no-ssl"]
+    workspace.run(*s3cmd, "cp", "s3://data/source", "s3://data/copy")
+    assert client.get_object(Bucket="data", Key="copy")["Body"].read() == data
+    (workspace.directory / ".s3cfg").unlink()
+    workspace.run(*s3cmd, "modify", "--mime-type=text/html", "s3://data/source")
+    modified = client.get_object(Bucket="data", Key="source")
+    assert (modified["ContentType"], modified["TagCount"]) == ("text/html", 1) and modified["Body"].read() == data
+
+
 @pytest.mark.large
 def test_aws_cli_transfers_5_gib_while_the_bucket_moves(cluster):
     workspace = Workspace(cluster, is_secure=True)

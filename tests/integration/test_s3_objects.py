@@ -303,6 +303,19 @@ def test_virtual_host_addressing(endpoint, key, client, bucket):
     assert read_object(client, bucket, "a/b") == b"x"
 
 
+def test_get_ignores_a_query_that_selects_no_operation(endpoint, key, client, bucket):
+    client.put_object(Bucket=bucket, Key="a", Body=b"original", ACL="public-read")
+    for query in ("v=3", "1699999", "id=1&location=x", f"bucket={bucket}&key=a&etag=%22e%22"):
+        for response in (endpoint.send_raw("GET", f"/{bucket}/a?{query}"),
+                         endpoint.send_signed(key, "GET", f"/{bucket}/a?{query}")):
+            assert (response.status, response.body) == (200, b"original")
+        assert endpoint.send_raw("HEAD", f"/{bucket}/a?{query}").status == 200
+    for method, query in [("GET", "torrent"), ("GET", "prefix=public"), ("GET", "response-set-cookie=a"),
+                          ("GET", "acl&v=3"), ("HEAD", "tagging"), ("PUT", "v=3"), ("DELETE", "v=3")]:
+        assert endpoint.send_signed(key, method, f"/{bucket}/a?{query}").status == 501, (method, query)
+    assert read_object(client, bucket, "a") == b"original"
+
+
 def test_unsupported_features_are_refused(client, bucket):
     client.put_object(Bucket=bucket, Key="a", Body=b"original")
     for call in [lambda: client.put_object(Bucket=bucket, Key="a", ServerSideEncryption="AES256"),

@@ -16,6 +16,8 @@ namespace {
 
 constexpr std::size_t kMaxBucketPageSize = 10'000;
 constexpr Duration kTotalsTimeout = 2s;  // HeadBucket then omits them.
+// After this code, Terraform's AWS provider creates the bucket without its tags, and then calls PutBucketTagging.
+constexpr ErrorKind kUnsupportedArgument{"UnsupportedArgument", 400};
 
 bool is_tenant_key(const Context& context) { return context.authentication.key.scope == AccessKey::Scope::tenant; }
 std::string get_initiator(const Context& context) { return "s3 " + format_access_key(context.authentication.key); }
@@ -42,9 +44,11 @@ Task<S3Status> check_bucket_configuration(Context& context) {
   if (text.empty()) co_return S3Status();
   FHV_TRY_VALUE(co_return, document, parse_xml(text, "CreateBucketConfiguration"));
   for (const pugi::xml_node& setting : document.first_child().children()) {
-    if (setting.type() == pugi::node_element && setting.name() != std::string_view("LocationConstraint")) {
-      co_return make_s3_error(kNotImplemented, "The bucket setting '{}' is not supported.", setting.name());
-    }
+    const std::string_view name = setting.name();
+    if (setting.type() != pugi::node_element || name == "LocationConstraint") continue;
+    if (name == "Tags")
+      co_return make_s3_error(kUnsupportedArgument, "CreateBucket takes no Tags; set them with PutBucketTagging.");
+    co_return make_s3_error(kNotImplemented, "The bucket setting '{}' is not supported.", name);
   }
   co_return S3Status();
 }

@@ -42,6 +42,7 @@ constexpr std::pair<std::string_view, std::string_view> kSupportedHeaders[] = {
     {"copy-source-range", ""},
     {"decoded-content-length", ""},
     {"expected-bucket-owner", ""},
+    {"expiration", ""},  // Of a response. s3cmd sends it back with a copy, as it does tagging-count.
     {"max-parts", ""},
     {"metadata-directive", ""},
     {"mp-object-size", ""},
@@ -57,6 +58,7 @@ constexpr std::pair<std::string_view, std::string_view> kSupportedHeaders[] = {
     {"source-expected-bucket-owner", ""},
     {"storage-class", "standard"},
     {"tagging", ""},
+    {"tagging-count", ""},
     {"tagging-directive", "copy"},
     {"tagging-directive", "replace"},
     {"te", "append-md5"},  // An offer, which a server may decline.

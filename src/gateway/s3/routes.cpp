@@ -115,6 +115,17 @@ Resource get_resource(const S3Request& request) {
   return request.http->method == "PUT" && request.find_header("x-amz-copy-source") ? Resource::copy : Resource::object;
 }
 
+// GetObject and HeadObject ignore a parameter such as "v=3", which is meant for a cache or for a page's script.
+bool is_parameter_ignored(const Route& route, std::string_view name) {
+  // Operations that have no route, and the parameters that a policy's conditions read.
+  constexpr std::string_view kReservedNames[] = {"annotation", "torrent", "delimiter", "max-keys", "prefix"};
+  if (route.handler != get_object || name.starts_with("response-") || std::ranges::count(kReservedNames, name) != 0)
+    return false;
+  return std::ranges::none_of(kRoutes, [&](const Route& other) {
+    return other.resource == kObject && !other.selector.empty() && other.selector == name;
+  });
+}
+
 // Parameters that start with "x-" are signature fields, headers, or the client's own annotations, such as x-id.
 bool is_parameter_supported(const Route& route, std::string_view name) {
   if (name == route.selector || name.starts_with("x-") || name.starts_with("X-")) return true;
@@ -139,7 +150,7 @@ S3Result<const Route*> find_route(const S3Request& request) {
   }
   // An unknown parameter can select another operation: PUT ?tagging must not replace the object with its body.
   for (const auto& [name, value] : request.query) {
-    if (!is_parameter_supported(*route, name)) {
+    if (!is_parameter_supported(*route, name) && !is_parameter_ignored(*route, name)) {
       return make_s3_error(kNotImplemented, "The query parameter '{}' is not supported with {}.", name, method);
     }
   }
