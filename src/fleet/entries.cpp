@@ -1,7 +1,9 @@
 #include "fleet/entries.h"
 
 #include "base/try.h"
+#include "fleet/scan.h"
 #include "io/task_pool.h"
+#include "naming/entry_writer.h"
 
 namespace fhv {
 namespace {
@@ -25,6 +27,26 @@ Task<Status> read_node_entries(Transport& transport, std::string node_name, Read
   }
 }
 
+Task<std::vector<Status>> read_entries_from_nodes(Transport& transport, const std::vector<NodeEntry>& nodes,
+                                                  ReadEntriesRequest request,
+                                                  std::map<std::string, AdminEntry>& entries) {
+  const Duration timeout = kReadTimeout + std::ssize(nodes) * kHandshakeTime;
+  std::vector<Task<Status>> reads;
+  reads.reserve(nodes.size());
+  for (const NodeEntry& node : nodes)
+    reads.push_back(read_node_entries(transport, node.name, request, timeout, entries));
+  co_return co_await await_all(std::move(reads));
+}
+
+// Yields the nodes that other nodes' inventories list, and `known_nodes` lacks.
+Task<std::vector<NodeEntry>> discover_further_nodes(Transport& transport, NodeTable known_nodes) {
+  std::vector<NodeEntry> nodes;
+  for (const NodeView& node : co_await discover_nodes(transport, kReadTimeout)) {
+    if (known_nodes.find_node(node.entry.name) == nullptr) nodes.push_back(node.entry);
+  }
+  co_return nodes;
+}
+
 Task<Status> request_handover(Transport& transport, std::string node_name) {
   const Result<EmptyReply> reply = co_await transport.call(node_name, HandOverEntriesRequest{});
   if (reply || reply.error().code == ErrorCode::unsupported) co_return Status();
@@ -36,17 +58,22 @@ Task<Status> request_handover(Transport& transport, std::string node_name) {
 }  // namespace
 
 Task<Result<FleetEntries>> read_fleet_entries(Transport& transport, ReadEntriesRequest request) {
-  const std::vector<NodeEntry> nodes = transport.list_nodes();
-  const Duration timeout = kReadTimeout + std::ssize(nodes) * kHandshakeTime;
+  std::vector<NodeEntry> nodes = transport.list_nodes();
   FleetEntries result;
-  std::vector<Task<Status>> reads;
-  reads.reserve(nodes.size());
-  for (const NodeEntry& node : nodes)
-    reads.push_back(read_node_entries(transport, node.name, request, timeout, result.entries));
-  const std::vector<Status> statuses = co_await await_all(std::move(reads));
+  TaskScope scope;
+  const auto discovery = start_task(scope, discover_further_nodes(transport, NodeTable(nodes)));
+  std::vector<Status> statuses = co_await read_entries_from_nodes(transport, nodes, request, result.entries);
+  const std::vector<NodeEntry> further_nodes = co_await discovery;
+  for (Status& status : co_await read_entries_from_nodes(transport, further_nodes, request, result.entries))
+    statuses.push_back(std::move(status));
+  nodes.insert(nodes.end(), further_nodes.begin(), further_nodes.end());
+  std::set<std::string> unreachable_hosts;
   for (std::size_t index = 0; index < nodes.size(); ++index) {
-    if (!statuses[index]) result.unreachable_names.push_back(nodes[index].name);
+    if (statuses[index]) continue;
+    result.unreachable_names.push_back(nodes[index].name);
+    unreachable_hosts.insert(get_host_name(nodes[index]));
   }
+  result.is_complete = unreachable_hosts.size() < EntryWriter::kCopyCount;
   if (nodes.empty() || result.unreachable_names.size() < nodes.size()) co_return result;
   const Error& error = statuses.front().error();
   co_return make_error(error.code == ErrorCode::permission_denied ? error.code : ErrorCode::unreachable,

@@ -112,7 +112,7 @@ Task<Result<TenantReport>> report_tenants(Transport& transport, std::string tena
   const bool can_hide_volume = view.nodes.can_hide_all_members();
   if (!tenant.empty() && report.tenants.empty() && !can_hide_volume) co_return make_absence(tenant);
   if (!tenant.empty()) report.tenants.try_emplace(tenant);
-  for (auto& [name, summary] : report.tenants) summary.is_complete &= !can_hide_volume;
+  for (auto& [name, summary] : report.tenants) summary.is_complete &= !can_hide_volume && usage.is_complete;
   std::set<std::string> unreachable_names(usage.unreachable_names.begin(), usage.unreachable_names.end());
   for (std::string& name : view.nodes.list_unreachable()) unreachable_names.insert(std::move(name));
   report.unreachable_names.assign(unreachable_names.begin(), unreachable_names.end());

@@ -249,3 +249,29 @@ def test_token_revoked_elsewhere_is_refused_by_the_orchestrator(create_cluster):
     cluster.run("orchestrator", "revoke-token", "portal", "--cluster", workstation)
     cluster.restart("orchestrator")
     api.call("get", "/nodes", expected_status=401)
+
+
+def test_usage_and_audit_log_include_nodes_that_the_local_file_lacks(fleet):
+    cluster, hosts = fleet
+    billing = issue_credential(cluster, "billing", "--operator")
+    new_hosts = [Host(cluster, f"{rack}{index}") for rack in "abc" for index in range(3, 6)]
+    for host in new_hosts:
+        cluster.run("cluster", "add-node", host.name, "--address", host.address, "--rack", host.rack)
+    for host in hosts.values():
+        shutil.copy(cluster.directory / "cluster.toml", host.directory)
+    for host in new_hosts:
+        shutil.copytree(cluster.directory, host.directory, ignore=shutil.ignore_patterns("logs", "cluster.secret"))
+        host.start()
+    gateway = cluster.start_gateway("nbd", "--retry-timeout", "60s")
+    for host in new_hosts:
+        cluster.run("volume", "create", f"disk-{host.name}", "--kind", "block", "--size", "4M", "--tenant", "acme",
+                    "--owner", host.name)
+        connect_nbd(gateway, f"disk-{host.name}").pwrite(bytes(4096 * [1]), 0)
+    # Each entry has three copies, so with only one listed node running, most entries are on none that is listed.
+    for host in list(hosts.values())[1:]:
+        host.kill()
+    assert list_names(billing) == sorted(hosts)
+    events = cluster.run_json("audit")["events"]
+    assert events and cluster.run_json("audit", "--cluster", billing)["events"] == events
+    usage = cluster.run_json("tenant", "usage", "acme", "--cluster", billing)
+    assert usage["received_bytes"] == len(new_hosts) * 4096

@@ -201,3 +201,14 @@ def test_unavailable_volume_makes_the_report_incomplete(cluster):
     usage = cluster.run_json("tenant", "usage", "acme")
     assert (usage["complete"], usage["unreachable"]) == (False, ["n0", "n1"])
     assert "incomplete" in cluster.run("tenant", "list").stdout
+
+
+def test_unreachable_holders_of_counters_make_the_report_incomplete(create_cluster):
+    cluster = create_cluster(9)
+    write_blocks(create_disk(cluster), 1)
+    volume = cluster.get_volume("disk")
+    members = {volume[role] for role in ("owner", "mirror", "witness")}
+    stopped_names = sorted({f"n{index}" for index in range(9)} - members)[:3]
+    for name, is_complete in zip(stopped_names, (True, True, False)):
+        cluster.kill(name)
+        assert cluster.run_json("tenant", "usage", "acme")["complete"] == is_complete
