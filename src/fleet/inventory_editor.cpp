@@ -103,6 +103,14 @@ class InventoryEditor {
     co_await broadcast_fleet_state(transport_, std::move(names), SyncFleetStateRequest{.inventory = base_});
   }
 
+  // Every voter has answered the editor of the base, so one that has failed here may have started since.
+  void discard_failures_if_below_quorum() {
+    std::vector<std::string> names = list_voters(base_);
+    const std::size_t quorum = get_inventory_quorum(names.size());
+    if (std::erase_if(names, [this](const std::string& name) { return has_answered(name); }) >= quorum) return;
+    for (const std::string& name : names) replies_.erase(name);
+  }
+
   // A later version can list further nodes, which can have a later one still.
   Task<Status> read_latest_version() {
     std::erase_if(replies_, [](const auto& entry) { return entry.second.has_value(); });
@@ -118,6 +126,7 @@ class InventoryEditor {
       }
       if (base_.version == known_version) break;
       transport_.adopt_inventory(base_);
+      discard_failures_if_below_quorum();
     }
     if (base_.version >= transport_.get_inventory_version()) co_return Status();
     if (!ignores_missing_voters_) {
@@ -221,7 +230,7 @@ class InventoryEditor {
   const bool ignores_missing_voters_;
   const InventoryEditId edit_id_ = draw_id<InventoryEditId>();
   PublishedInventory base_;
-  FleetStateReplies replies_;  // A node that has failed is not waited for again.
+  FleetStateReplies replies_;  // A node that has failed is asked again only if a later version's quorum needs it.
   std::uint64_t highest_ballot_ = 0;
   std::uint64_t proposed_version_ = 0;  // The last one for which a voter may have accepted this editor's edit.
 };

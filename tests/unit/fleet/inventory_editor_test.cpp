@@ -190,6 +190,28 @@ TEST_F(PublishedFleet, MinorityPublishesNothingUnlessForced) {
   EXPECT_EQ(publish_change(make_removal("n4")).value().version, 3U);
 }
 
+// While the editor waits for n0, three nodes that have failed its query start and become voters.
+TEST_F(PublishedFleet, EditorAsksNewVotersAgain) {
+  start_fleet(1);
+  for (std::size_t index = kInitialCount; index < kHostCount; ++index)
+    ASSERT_TRUE(publish_change(make_addition(make_entry(index))));
+  cluster->network.set_inventory("editor0", get_transport().list_nodes());
+  cluster->network.block_link("editor0", "n0");
+  const Future<Result<PublishedInventory>> published;
+  editors[0]->spawn([](Task<Result<PublishedInventory>> task, Future<Result<PublishedInventory>> result) -> Task<> {
+    result.set_value(co_await task);
+  }(publish_inventory(editors[0]->get_transport(), make_removal("none")), published));
+  cluster->simulator.run_for(500ms);
+  for (std::size_t index = kInitialCount; index < kHostCount; ++index) cluster->hosts[index].start();
+  cluster->simulator.run_for(1s);
+  ASSERT_TRUE(publish_change(make_removal("none")).value().non_voters.empty());
+  ASSERT_FALSE(published.is_ready());
+  cluster->simulator.run_for(30s);
+  ASSERT_TRUE(published.is_ready());
+  ASSERT_TRUE(published.get_value()) << published.get_value().error().message;
+  EXPECT_EQ(published.get_value()->non_voters, std::vector<std::string>{"n0"});
+}
+
 TEST_F(PublishedFleet, RevocationsOfBothSidesOfAPartitionReachEveryNode) {
   start_fleet(1);
   for (std::size_t index = 1; index < kInitialCount; ++index)
