@@ -3,6 +3,7 @@
 import hashlib
 import random
 
+from harness.environment import wait_until
 from harness.splitting_bucket import run_concurrently
 
 KIB = 1 << 10
@@ -34,9 +35,12 @@ def describe_bucket(client, name):
         entry.pop("Owner", None)
     current_keys = [entry["Key"] for page in client.get_paginator("list_objects_v2").paginate(Bucket=name)
                     for entry in page.get("Contents", [])]
-    headers = client.head_bucket(Bucket=name)["ResponseMetadata"]["HTTPHeaders"]
+    # HeadBucket omits the totals if a range takes 2 s to answer.
+    object_count = wait_until(
+        lambda: client.head_bucket(Bucket=name)["ResponseMetadata"]["HTTPHeaders"].get("x-fhv-object-count"),
+        "the bucket's totals")
     return {"versions": run_concurrently(describe_version, versions), "markers": markers, "current_keys": current_keys,
-            "totals": {header: value for header, value in headers.items() if header == "x-fhv-object-count"}}
+            "totals": {"x-fhv-object-count": object_count}}
 
 
 def put_parts(client, name, key, parts):
