@@ -6,7 +6,9 @@
 #include "base/log.h"
 #include "base/try.h"
 #include "base/visible_text.h"
+#include "fleet/scan.h"
 #include "ownership/bucket_names.h"
+#include "ownership/shards.h"
 #include "volume/bucket/bucket.h"
 #include "volume/file/snapshot_support.h"
 
@@ -15,6 +17,9 @@ namespace {
 
 constexpr Sequence kImportSequence = 1;
 constexpr std::size_t kWindowBytes = 24 * kMiB;
+// A header makes an import create more shards than this only if they have at least kMinNumerousShardSize.
+constexpr std::uint64_t kMaxSmallShardCount = 256;
+constexpr std::uint64_t kMinNumerousShardSize = kGiB;
 
 Task<Status> fill_with_extents(Transport& transport, StreamInput& input, const StreamHeader& header,
                                const VolumeClaims& claims, const ImportOptions& options) {
@@ -60,6 +65,20 @@ void remove_foreign_policy(StreamHeader& header, std::string_view name) {
               header.volume_name, name);
 }
 
+// An import creates its shards before any content confirms the header.
+Task<> limit_shard_count(Transport& transport, StreamHeader& header) {
+  if (header.large_object_bytes > kMinNumerousShardSize) {
+    std::uint64_t capacity_bytes = 0;
+    for (const NodeView& node : co_await query_nodes(transport, transport.list_nodes()))
+      capacity_bytes += node.status ? node.status->capacity_bytes : 0;
+    header.large_object_bytes = std::min(header.large_object_bytes, capacity_bytes);
+  }
+  const std::uint64_t byte_count = header.kind == VolumeKind::block ? header.size_bytes : header.large_object_bytes;
+  while (header.shard_size != 0 && header.shard_size < kMinNumerousShardSize &&
+         byte_count / header.shard_size > kMaxSmallShardCount)
+    header.shard_size *= 2;
+}
+
 }  // namespace
 
 Task<Status> import_new_volume(Transport& transport, StreamInput& input, const StreamHeader& header, VolumeSpec spec,
@@ -90,6 +109,7 @@ Task<Result<StreamHeader>> import_stream(Transport& transport, StreamInput& inpu
                                          ImportOptions options) {
   FHV_TRY_VALUE(co_return, header, co_await input.read_header());
   remove_foreign_policy(header, spec.properties.name);
+  co_await limit_shard_count(transport, header);
   if (header.base) {
     FHV_TRY(co_return, co_await import_increment(transport, input, header, spec.properties.name, options));
   } else {

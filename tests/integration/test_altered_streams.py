@@ -138,3 +138,20 @@ def test_stored_header_cannot_change_the_framing_of_a_response(shared_cluster, b
     import_stream(shared_cluster, name, rewrite_stream(stream, rename_header))
     response = client.get_object(Bucket=name, Key="object")
     assert (response["Metadata"], response["ContentLength"], response["Body"].read()) == ({"kept": "2"}, 7, b"content")
+
+
+def count_shards(cluster, name):
+    return len(cluster.get_volume(name).get("shards") or [name])
+
+
+def test_estimate_in_the_header_creates_no_more_shards_than_the_cluster_can_fill(create_cluster, bucket):
+    cluster = create_cluster(3, arguments=["--capacity", "1G"])
+    import_stream(cluster, "copy", rewrite_stream(bucket[1], lambda rows: edit_header(rows, large_object_bytes=1 << 60)))
+    assert count_shards(cluster, "copy") == 1
+
+
+def test_shard_size_in_the_header_is_raised(shared_cluster):
+    shared_cluster.create_volume("disk", size=f"{4 * MIB}")
+    stream = rewrite_stream(export_snapshot(shared_cluster, "disk@a"), lambda rows: edit_header(rows, shard_size=4096))
+    import_stream(shared_cluster, "disk-copy", stream)
+    assert count_shards(shared_cluster, "disk-copy") == 256
