@@ -19,6 +19,8 @@ The sizes are calculated, and not measured.
 | The same, fetched only if digests differ or a node is unresponsive | Chosen. With equal digests, each answering node's own entry is in its status |
 
 A status keeps the part that 0.5 reads. The new states count as ends there, so an orchestrator of 0.5 neither spreads nor supersedes them.
+That was wrong for an erased node: commands and orchestrators of 0.5 kept choosing it, and the members refused. A disk that finds its drain
+confirmed without having the intent now turns it into a requested one, which every status lists until the rebalance.
 
 A node writes its own `confirmed` entry together with its intent, and a `cancelled` one when that is cleared. A command that wrote the
 entry afterwards could revive a drain that was cancelled in between. The entry joins the digest only when it is sent to all nodes, by an

@@ -208,6 +208,16 @@ Task<Result<DeletionCopies>> list_needed_deletion_copies(Transport& transport, c
   co_return copies;
 }
 
+// Nodes that are all down have taken their votes with them already, and their erasure makes a forced publication safe.
+Task<Status> release_voters(Transport& transport, const NodeTable& nodes, const std::set<std::string>& node_names) {
+  const Status status = co_await update_voters(transport, nodes);
+  const auto has_answered = [&](const std::string& name) { return nodes.get_status(name).has_value(); };
+  if (status || status.error().code != ErrorCode::unreachable || std::ranges::any_of(node_names, has_answered))
+    co_return status;
+  log_message(LogLevel::warning, "{}", status.error().message);
+  co_return Status();
+}
+
 // What other nodes must still take over from nodes that have no role.
 struct Handover {
   DeletionCopies deletion_copies;
@@ -221,7 +231,7 @@ Task<Result<Handover>> plan_handover(Transport& transport, const FleetView& view
   FHV_TRY(co_return, co_await hand_over_entries(transport, view.nodes, request.node_names));
   if (!request.is_removal) {
     FHV_TRY(co_return, co_await release_drained_nodes(transport, view.nodes, request.node_names));
-    FHV_TRY(co_return, co_await update_voters(transport, view.nodes));
+    FHV_TRY(co_return, co_await release_voters(transport, view.nodes, request.node_names));
   }
   co_return Handover{std::move(copies), registrar_loss};
 }

@@ -11,6 +11,9 @@
 **Fix:** [A drain publishes a version without them](../../decisions/drain-table.md) if that lowers the quorum. An orchestrator publishes
 another once they serve again.
 
-**Cost:** A drain can raise the inventory's version, and exits 1 if the inventory has no quorum.
+**Cost:** A drain can raise the inventory's version, and exits 1 without a quorum if one of its nodes runs.
+
+**Regression:** The first fix also failed the drain of a dead rack that had taken the quorum with it. No edit is possible then, and the
+erasure changes nothing, so that drain only warns (`DeadNodesAreDrainedAlthoughTheInventoryLacksAQuorum`).
 
 **Test:** `DrainedDuties.InventoryChangesWithoutTheDrainedMajorityAndWithItAfterItsReturn`.

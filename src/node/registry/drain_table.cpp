@@ -74,6 +74,12 @@ void DrainTable::merge_drains(const std::vector<PeerDrain>& drains) {
   if (own != nullptr && own->state == State::vacated && !node_.is_self_banned() &&
       std::ranges::count(own->node_ids, node_.self.id) == 0) {
     merge_drain({own->node_name, own->version + 1, State::superseded});
+  } else if (own != nullptr && own->state == State::confirmed && !node_.intent.is_draining) {
+    // This disk lacks the intent, and programs of version 0.5 avoid only a node whose drain is requested.
+    PeerDrain requested = *own;
+    ++requested.version;
+    requested.state = State::requested;
+    merge_drain(requested);
   }
   save_record_();
   node_.save_intent();

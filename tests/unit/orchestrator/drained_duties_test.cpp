@@ -262,6 +262,23 @@ TEST_F(DrainedDuties, InventoryChangesWithoutTheDrainedMajorityAndWithItAfterIts
   EXPECT_TRUE(publish_same_nodes());
 }
 
+TEST_F(DrainedDuties, DeadNodesAreDrainedAlthoughTheInventoryLacksAQuorum) {
+  start_fleet(7);
+  ASSERT_TRUE(publish_same_nodes());
+  stop_nodes({"n0", "n1", "n2"});
+  ASSERT_FALSE(publish_same_nodes());
+  run_drain({"n0", "n1", "n2"});
+}
+
+// Version 0.5 reads only the statuses, and knows no other open state.
+TEST_F(DrainedDuties, NewDiskReportsItsDrainAsRequested) {
+  start_fleet(5);
+  run_drain({"n0"});
+  restart_with_disk("n0", {});
+  const std::vector<PeerDrain> drains = list_requested_drains(scan().nodes.get_status("n0")->intent);
+  EXPECT_EQ(std::ranges::count(drains, "n0", &PeerDrain::node_name), 1);
+}
+
 TEST_F(DrainedDuties, DrainOfAStoppedVolumeFailsWithItsCause) {
   start_fleet(6);
   create_disk("n0", "n1");
