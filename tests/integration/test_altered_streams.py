@@ -146,7 +146,8 @@ def count_shards(cluster, name):
 
 def test_estimate_in_the_header_creates_no_more_shards_than_the_cluster_can_fill(create_cluster, bucket):
     cluster = create_cluster(3, arguments=["--capacity", "1G"])
-    import_stream(cluster, "copy", rewrite_stream(bucket[1], lambda rows: edit_header(rows, large_object_bytes=1 << 60)))
+    stream = rewrite_stream(bucket[1], lambda rows: edit_header(rows, large_object_bytes=1 << 60))
+    import_stream(cluster, "copy", stream)
     assert count_shards(cluster, "copy") == 1
 
 
