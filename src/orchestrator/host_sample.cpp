@@ -166,15 +166,26 @@ double HostSample::get_traffic_rate() const {
                   sum_over_nodes(*this, &HealthSample::received_byte_rate));
 }
 
+SampleLoad HostSample::get_added_load() const {
+  SampleLoad sum;
+  for (const NodeSample& node : nodes) {
+    sum.cpu_us_per_second += node.health.added_load.cpu_us_per_second;
+    sum.sync_rate += node.health.added_load.sync_rate;
+  }
+  return {sum.cpu_us_per_second / nodes.size(), sum.sync_rate / nodes.size()};
+}
+
 double compute_median(std::vector<double> values) {
   std::ranges::sort(values);
   return values.empty() ? 0 : values[values.size() / 2];
 }
 
-Task<std::optional<HostSample>> sample_host(Transport& transport, std::vector<std::string> node_names) {
+Task<std::optional<HostSample>> sample_host(Transport& transport, std::vector<std::string> node_names,
+                                            SampleLoad load) {
   std::vector<Task<Result<HealthSample>>> calls;
   calls.reserve(node_names.size());
-  for (const std::string& name : node_names) calls.push_back(transport.call(name, SampleHealthRequest{}, kSampleCall));
+  for (const std::string& name : node_names)
+    calls.push_back(transport.call(name, SampleHealthRequest{load}, kSampleCall));
   HostSample sample;
   sample.echo = co_await sample_echoes(transport, node_names.front());
   for (std::size_t index = 0; index < calls.size(); ++index) {

@@ -26,6 +26,8 @@ struct HostSample {
 
   // Bytes per second, in the busier direction.
   double get_traffic_rate() const;
+  // The mean over the nodes.
+  SampleLoad get_added_load() const;
   // 0 without an echo.
   double get_round_trip_seconds() const { return echo.value_or(EchoSample()).round_trip_seconds; }
 };
@@ -42,8 +44,9 @@ struct SlowNode {
 };
 
 // Takes about a second. `node_names` are on one host, and not empty. Yields nullopt if one of them does not
-// answer, since the host's load is then unknown.
-Task<std::optional<HostSample>> sample_host(Transport& transport, std::vector<std::string> node_names);
+// answer, since the host's load is then unknown. Each node without a mark adds `load`.
+Task<std::optional<HostSample>> sample_host(Transport& transport, std::vector<std::string> node_names,
+                                            SampleLoad load = {});
 // Yields the bytes per second at which the node's link carries a burst, besides its other traffic. The burst occupies
 // the link for about 10 ms. Yields nullopt if the node refuses connections.
 Task<std::optional<double>> measure_burst_rate(Transport& transport, std::string node_name);

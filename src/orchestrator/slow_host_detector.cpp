@@ -28,8 +28,10 @@ constexpr Duration kMinStreakDuration = 1min, kMaxStreakGap = 20s, kStreakExamin
 // The failovers and returns of several hosts load the others unevenly.
 constexpr Duration kMassOutageHoldTime = 1min;
 
-constexpr std::size_t kPeerCount = 6, kMinPeerCount = 2, kLinkPeerCount = 3;
+constexpr std::size_t kPeerCount = 6, kMinPeerCount = 2, kLinkPeerCount = 3, kLoadedPeerCount = 3;
 constexpr Duration kMaxPeerSampleAge = 1500ms;  // From the start of the sample.
+// An added load delays the peers' tenants. This is below kInitialHealthyPeriod, so that one sample ends no mark.
+constexpr Duration kMaxLoadedPeerSampleAge = 10s;
 // Bursts delay the peers' tenants, so their link rate is measured again only before a verdict, or after a long time.
 constexpr Duration kMaxLinkRateAgeForMark = 5s, kMaxLinkRateAge = 1min;
 
@@ -68,6 +70,8 @@ Task<> SlowHostDetector::run_passes() {
     std::erase_if(next_examination_times_, [](const auto& entry) { return get_time() >= entry.second; });
     std::erase_if(mark_times_, [](const auto& entry) { return get_time() >= entry.second + kMarkVisibilityDelay; });
     std::erase_if(streaks_, [](const auto& entry) { return get_time() >= entry.second.end_time + kMaxStreakGap; });
+    std::erase_if(loaded_peer_samples_,
+                  [](const auto& entry) { return entry.second.is_older_than(kMaxLoadedPeerSampleAge); });
     const bool is_held = has_recent_mass_outage();
     std::vector<std::pair<Duration, std::string>> suspects;
     std::size_t examination_count = 0;
@@ -229,6 +233,7 @@ Task<SlowHostDetector::Findings> SlowHostDetector::run_round(std::string host_na
     if (peers.size() < kMinPeerCount) co_return std::nullopt;
   }
   std::vector<SlowNode> slow_nodes = find_slow_nodes(*host, peers);
+  co_await excuse_added_load(host_name, *host, slow_nodes);
   const auto outweighs_link = [&](const SlowNode& node) {
     return node.delay_seconds >= host->get_round_trip_seconds();
   };
@@ -237,6 +242,23 @@ Task<SlowHostDetector::Findings> SlowHostDetector::run_round(std::string host_na
   const Findings link_findings =
       co_await check_link_rate(*host, has_link_mark ? kMaxLinkRateAge : kMaxLinkRateAgeForMark);
   co_return slow_nodes.empty() || (link_findings && !link_findings->empty()) ? link_findings : slow_nodes;
+}
+
+Task<> SlowHostDetector::excuse_added_load(std::string host_name, const HostSample& host,
+                                           std::vector<SlowNode>& slow_nodes) {
+  const SampleLoad load = host.get_added_load();
+  // A load does not explain packet loss.
+  const auto depends_on_load = [](const SlowNode& node) { return node.cause != SlowCause::packet_loss; };
+  if (load == SampleLoad() || std::ranges::none_of(slow_nodes, depends_on_load)) co_return;
+  const auto [entry, is_new] = loaded_peer_samples_.try_emplace(host_name);
+  if (is_new) entry->second = {start_task(tasks_, sample_peers(kLoadedPeerCount, load)), get_time()};
+  const Future<std::vector<HostSample>> peers = entry->second.result;
+  co_await peers.wait_until(Instant::max());
+  if (peers.get_value().size() < kMinPeerCount) co_return;
+  const std::vector<SlowNode> remaining_nodes = find_slow_nodes(host, peers.get_value());
+  std::erase_if(slow_nodes, [&](const SlowNode& node) {
+    return depends_on_load(node) && std::ranges::count(remaining_nodes, node.name, &SlowNode::name) == 0;
+  });
 }
 
 // A link's rate is at least its traffic plus the rate of a burst beside that, so a busy link does not count as slow.
@@ -296,19 +318,20 @@ Task<> SlowHostDetector::clear_expired_marks(std::string host_name, const Findin
 }
 
 Future<std::vector<HostSample>> SlowHostDetector::fetch_peer_samples() {
-  if (peer_samples_.is_older_than(kMaxPeerSampleAge)) peer_samples_ = {start_task(tasks_, sample_peers()), get_time()};
+  if (peer_samples_.is_older_than(kMaxPeerSampleAge))
+    peer_samples_ = {start_task(tasks_, sample_peers(kPeerCount, {})), get_time()};
   return peer_samples_.result;
 }
 
-Task<std::vector<HostSample>> SlowHostDetector::sample_peers() {
+Task<std::vector<HostSample>> SlowHostDetector::sample_peers(std::size_t peer_count, SampleLoad load) {
   std::vector<const MonitoredHost*> candidates;
   for (const MonitoredHost& host : std::views::values(hosts_)) {
     if (host.is_responsive && !host.has_mark) candidates.push_back(&host);
   }
   std::vector<Task<std::optional<HostSample>>> tasks;
-  for (; tasks.size() < kPeerCount && !candidates.empty(); candidates.pop_back()) {
+  for (; tasks.size() < peer_count && !candidates.empty(); candidates.pop_back()) {
     std::swap(candidates[draw_random() % candidates.size()], candidates.back());
-    tasks.push_back(sample_host(transport_, candidates.back()->node_names));
+    tasks.push_back(sample_host(transport_, candidates.back()->node_names, load));
   }
   std::vector<HostSample> samples;
   for (std::optional<HostSample>& sample : co_await await_all(std::move(tasks))) {

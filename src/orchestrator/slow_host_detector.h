@@ -48,6 +48,8 @@ class SlowHostDetector {
 
   Task<> examine_host(std::string host_name);
   Task<Findings> run_round(std::string host_name, bool expects_fault);
+  // Removes from `slow_nodes` those that are as fast as peers under the load that `host` has added to its sample.
+  Task<> excuse_added_load(std::string host_name, const HostSample& host, std::vector<SlowNode>& slow_nodes);
   Task<Findings> check_link_rate(const HostSample& host, Duration max_reference_age);
   // Returns true once the streak of `node` is long enough for a mark.
   bool extend_streak(const SlowNode& node);
@@ -55,7 +57,7 @@ class SlowHostDetector {
   Task<> clear_expired_marks(std::string host_name, const Findings& findings);
 
   Future<std::vector<HostSample>> fetch_peer_samples();
-  Task<std::vector<HostSample>> sample_peers();
+  Task<std::vector<HostSample>> sample_peers(std::size_t peer_count, SampleLoad load);
   Task<double> measure_peer_link_rate();
 
   Transport& transport_;
@@ -66,6 +68,7 @@ class SlowHostDetector {
   std::map<std::string, Instant> recovery_times_;          // By marked node: since then, it has been healthy.
   std::map<std::string, Streak> streaks_;                  // By node.
   Reference<std::vector<HostSample>> peer_samples_;
+  std::map<std::string, Reference<std::vector<HostSample>>> loaded_peer_samples_;  // By marked host.
   Reference<double> peer_link_rate_;
   TaskScope tasks_;
 };

@@ -6,6 +6,14 @@
 
 namespace fhv {
 
+// What a node does on purpose during a sample, since a host can be slow only under load.
+struct SampleLoad {
+  std::uint64_t cpu_us_per_second = 0;
+  std::uint64_t sync_rate = 0;  // Per second.
+
+  bool operator==(const SampleLoad&) const = default;
+};
+
 // What a node has measured during about one second.
 struct HealthSample {
   std::uint64_t duration_us = 0;
@@ -19,11 +27,13 @@ struct HealthSample {
   std::uint64_t received_byte_rate = 0;
   std::uint64_t work_rate = 0;        // Replication requests, plus one for each 64 KiB of that traffic.
   std::uint64_t usual_work_rate = 0;  // Its mean over the recent seconds with a low latency.
+  SampleLoad added_load{};
 };
 
 struct SampleHealthRequest {
   static constexpr Method kMethod = Method::sample_health;
   using Reply = HealthSample;
+  SampleLoad load{};  // A marked node adds that of its former tenants instead.
 };
 
 // A host is slow only if it is worse than its peers' median by this factor.

@@ -24,3 +24,6 @@ The run queue's time was not used for the fifth, since it omits a hypervisor's s
 **Cost:** Two clock reads per blocking index read.
 
 **Test:** `HostSample.SeparatesSlowHostsFromBusyOnes`, `SlowHost.*DoesNotRename*`, `SlowHost.*DoesNotHasten*`, `SlowHost.MarkFollowsAChangeOfItsCause` and `SlowHostWithClocks.LoopThatWaitsForIndexReadsHasASlowDisk`.
+
+The case `starved` of `HostSample.SeparatesSlowHostsFromBusyOnes` got a longest loop delay of 20 ms instead of 1 ms. Its old input cannot be measured: at most 100 timers that are each 1 ms late
+do not add up to 600 ms. That input now gives `disk`.

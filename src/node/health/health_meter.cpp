@@ -11,7 +11,7 @@ constexpr Duration kMinPeriod = 1s;
 constexpr Duration kSampleDuration = 1s;
 constexpr Duration kTimerInterval = 10ms;
 constexpr std::uint64_t kMinSyncRate = 5, kMaxSyncRate = 1000;
-constexpr double kMaxAddedCpuShare = 0.5;
+constexpr std::uint64_t kMaxAddedCpuUsPerSecond = 500'000;
 // A starved node would use more CPU time than it gets, and is assumed to need at most this multiple.
 constexpr double kMaxCpuDemandFactor = 2;
 constexpr int kLoopPassesPerSync = 4;
@@ -20,18 +20,20 @@ constexpr double kUsualRateWeight = 0.2;  // Of one period.
 constexpr Duration kVerdictTimeout = 10s;
 constexpr Duration kMinVerdictInterval = 10min;
 
-double estimate_cpu_demand(const HealthSample& sample) {
+// Returns microseconds per second.
+std::uint64_t estimate_cpu_demand(const HealthSample& sample) {
   const auto duration_us = static_cast<double>(sample.duration_us);
   const double unstarved_us =
       std::max(duration_us - static_cast<double>(sample.starved_time_us), duration_us / kMaxCpuDemandFactor);
-  return std::min(static_cast<double>(sample.cpu_time_us) / unstarved_us, kMaxAddedCpuShare);
+  return static_cast<std::uint64_t>(1e6 * static_cast<double>(sample.cpu_time_us) / unstarved_us);
 }
 
 }  // namespace
 
 void HealthMeter::add_handler(Dispatcher& dispatcher) {
-  dispatcher.add_handler<SampleHealthRequest>(Identity::Role::administrator,
-                                              [this](SampleHealthRequest, const Identity&) { return take_sample(); });
+  dispatcher.add_handler<SampleHealthRequest>(
+      Identity::Role::administrator,
+      [this](SampleHealthRequest request, const Identity&) { return take_sample(request.load); });
 }
 
 HealthMeter::Totals HealthMeter::get_totals() const {
@@ -110,12 +112,14 @@ Task<> HealthMeter::collect_sync_latencies(std::vector<Duration>& latencies, Dur
   }
 }
 
-Task<Result<HealthSample>> HealthMeter::take_sample() {
+Task<Result<HealthSample>> HealthMeter::take_sample(SampleLoad load) {
   const NodeOptions& options = node_.options;
   const auto get_cpu_time = [&] { return options.get_cpu_time ? options.get_cpu_time() : Duration(); };
   const auto get_wait_time = [&] { return options.get_disk_wait_time ? options.get_disk_wait_time() : Duration(); };
   const bool is_marked = is_slow(node_.intent);
-  const SampleLoad load = is_marked ? tenant_load_ : SampleLoad();
+  if (is_marked) load = tenant_load_;
+  const Duration added_cpu_time =
+      kTimerInterval * static_cast<std::int64_t>(std::min(load.cpu_us_per_second, kMaxAddedCpuUsPerSecond)) / 1'000'000;
   const Totals start = get_totals();
   const Duration initial_cpu_time = get_cpu_time();
   std::vector<Duration> sync_latencies;
@@ -127,8 +131,7 @@ Task<Result<HealthSample>> HealthMeter::take_sample() {
   Duration cpu_time = initial_cpu_time, wait_time = get_wait_time();
   for (Instant time = start.time; time < start.time + kSampleDuration; ++timer_count) {
     const Instant due_time = time + kTimerInterval;
-    if (load.cpu_share > 0 && options.consume_cpu_time)
-      options.consume_cpu_time(std::chrono::duration_cast<Duration>(load.cpu_share * kTimerInterval));
+    if (added_cpu_time > 0s && options.consume_cpu_time) options.consume_cpu_time(added_cpu_time);
     co_await sleep_until(due_time);
     time = get_time();
     const Duration previous_cpu_time = std::exchange(cpu_time, get_cpu_time());
@@ -142,7 +145,9 @@ Task<Result<HealthSample>> HealthMeter::take_sample() {
   sample.cpu_time_us = (cpu_time - initial_cpu_time) / 1us;
   sample.starved_time_us = starved_time / 1us;
   sample.max_loop_delay_us = max_delay / 1us;
-  if (!is_marked && !is_slow(node_.intent)) tenant_load_ = {estimate_cpu_demand(sample), sample.work_rate};
+  sample.added_load = load;
+  if (!is_marked && !is_slow(node_.intent) && load == SampleLoad())
+    tenant_load_ = {estimate_cpu_demand(sample), sample.work_rate};
   co_await syncs.join();
   if (sync_latencies.empty()) co_return sample;
   std::ranges::sort(sync_latencies);

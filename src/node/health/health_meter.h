@@ -44,18 +44,12 @@ class HealthMeter {
     std::uint64_t request_count = 0;
   };
 
-  // What a sample adds to a marked node. Its tenants have left, and a host can be slow only under their load.
-  struct SampleLoad {
-    double cpu_share = 0;
-    std::uint64_t sync_rate = 0;  // Per second.
-  };
-
   Totals get_totals() const;
   HealthSample measure_rates(const Totals& start) const;
   // Yields the time of one small durable write, or nullopt if the disk is full.
   Task<std::optional<Duration>> measure_sync_latency();
   Task<> collect_sync_latencies(std::vector<Duration>& latencies, Duration interval, Instant deadline);
-  Task<Result<HealthSample>> take_sample();
+  Task<Result<HealthSample>> take_sample(SampleLoad load);
 
   NodeContext& node_;
   std::uint64_t request_count_ = 0;

@@ -315,5 +315,20 @@ TEST_F(SlowHostWithClocks, HostThatIsSlowOnlyUnderLoadKeepsItsMark) {
   EXPECT_LT(measure_time_until_cleared(), 30s);
 }
 
+TEST_F(SlowHostWithClocks, MarkEndsIfPeersAreAsSlowUnderTheSameLoad) {
+  starve_process(10s);
+  ASSERT_EQ(format_marks(), "n1 cpu;");
+  // Every host has the same CPU quota, which the added load of a sample exceeds.
+  for (const Instant end_time = cluster->simulator.get_time() + 1min; cluster->simulator.get_time() < end_time;) {
+    if (std::exchange(consumed_cpu_time, {}) > 0s) {
+      for (SimulatedHost& host : cluster->hosts) host.get_process().freeze(/*stops_clock=*/false);
+      run_for(90ms);
+      for (SimulatedHost& host : cluster->hosts) host.get_process().resume();
+    }
+    run_for(10ms);
+  }
+  EXPECT_EQ(format_marks(), "n1 none;");
+}
+
 }  // namespace
 }  // namespace fhv
