@@ -1,4 +1,4 @@
-"""The bugs of docs/known-issues.md. A fix moves its test to the others."""
+"""Known issues of the README. A fix moves its test to the others."""
 
 import time
 

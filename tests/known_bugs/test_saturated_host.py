@@ -1,4 +1,4 @@
-"""The bug of docs/known-issues.md that needs a saturated host, which only the simulator can provide on demand."""
+"""The known issue that needs a saturated host, which only the simulator can provide on demand."""
 
 import re
 import subprocess
