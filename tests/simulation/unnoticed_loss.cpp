@@ -46,6 +46,8 @@ class UnnoticedLoss {
     cluster_.start_hosts();
     random_.run_for(30s);
     if (keeps_position_files && !has_other_holder && later_write_count > 0) {
+      if (caller_->run_task(is_served(*create_client(caller_->get_transport(), {kRetryTimeout}))))
+        return report_.record_violation("two old data disks serve: {}", format_configuration(history_.get_latest()));
       for (std::size_t index = 0; index < copies.size(); ++index) {
         copies[index]->crash(false);
         copies[index]->replace_data_disk(later_disks[index]);

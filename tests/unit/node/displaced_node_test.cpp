@@ -78,6 +78,9 @@ TEST_F(DisplacedNode, DrainOfANodeThatASpareReplacedStartsTheBackfill) {
 TEST_F(DisplacedNode, DisplacementOfACordonedNodeEndsWithTheBackfill) {
   set_node_intent("n0", {.is_cordoned = true});
   stop_node("n0");
+  data_size = 4 * kKiB;  // A write of all data would leave nothing to backfill.
+  ASSERT_TRUE(write_data());
+  data_size = kDataSize;
   ASSERT_TRUE(has_expected_data());
   cluster->network.set_link_rate("n2", kDataSize / 40);
   start_node("n0");
