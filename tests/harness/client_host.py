@@ -74,7 +74,7 @@ class ClientHost:
         arguments = ["-cpu", "max", "-smp", str(cpu_count), *format_shared_memory_arguments(1024),
                      "-chardev", f"socket,id=root,path={socket_path}",
                      "-device", "vhost-user-fs-pci,chardev=root,tag=root"]
-        self.guest = Guest(directory, script, modules=["virtiofs", "nbd", "xfs", "nfsv3", "nfsv4", "tcp_diag"],
+        self.guest = Guest(directory, script, modules=["virtiofs", "nbd", "loop", "xfs", "nfsv3", "nfsv4", "tcp_diag"],
                            has_network=True, arguments=arguments, forwarded_ports=forwarded_ports,
                            kernel_directory=kernel_directory)
         self.command_numbers = itertools.count()

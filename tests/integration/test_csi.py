@@ -313,6 +313,23 @@ def test_publication_after_a_forced_detachment_replaces_the_fenced_mount(cluster
         assert host.run("grep /run/disk /proc/mounts", expected_status=1) == ""
 
 
+def test_superseded_raw_target_does_not_reach_another_disk(cluster, driver):
+    first, second = (driver.create_volume(name, RAW, 8 * MIB) for name in ("first", "second"))
+    with start_host(cluster, "host") as host:
+        host.run("mkdir -p /run/first/staging /run/second/staging")
+        old_target = publish_volume(driver, host.csi, first, RAW, "/run/first")
+        driver.call("ControllerUnpublishVolume", volume_id=first, node_id="csi/host")
+        reply = driver.call("ControllerPublishVolume", volume_id=first, node_id="csi/host", volume_capability=RAW)
+        host.csi.call("NodeStageVolume", volume_id=first, volume_capability=RAW, publish_context=reply.publish_context,
+                      staging_target_path="/run/first/staging")
+        host.csi.call("NodeUnpublishVolume", volume_id=first, target_path="/run/first/other")
+        publish_volume(driver, host.csi, second, RAW, "/run/second")
+
+        host.run(f"echo old | dd of={old_target} conv=sync,nocreat oflag=direct", expected_status=1)
+        host.csi.call("NodeUnpublishVolume", volume_id=first, target_path=old_target)
+        wait_until(lambda: host.run("losetup --list") == "", "the release of the device number")
+
+
 @pytest.mark.parametrize("capability", [EXT4, pytest.param(XFS, marks=pytest.mark.large)], ids=["ext4", "xfs"])
 def test_disk_is_formatted_once_expanded_and_cloned(cluster, driver, capability):
     def get_total_size(volume_id, path):

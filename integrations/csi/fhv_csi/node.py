@@ -8,7 +8,7 @@ import time
 from pathlib import Path
 from typing import Any
 
-from fhv_csi import mounts
+from fhv_csi import mounts, reservations
 from fhv_csi.capabilities import DEFAULT_FILE_SYSTEM, check_capability, is_read_only
 from fhv_csi.commands import Fhv, check_volume_id, parse_reply, run_program
 from fhv_csi.protocol import CsiError, Message, Reply, StatusCode, format_capabilities, parse_map
@@ -98,6 +98,7 @@ class Node:
             attachment = self.fhv.run_command("attachment", "show", volume_id)
             if attachment["holder"] != holder or attachment["second_holder"]:
                 raise CsiError(StatusCode.FAILED_PRECONDITION, f"{holder!r} is not the only holder of '{volume_id}'")
+            reservations.reserve_device_number(device["device"])
             self.fhv.run_command("unmap", device["device"], "--force")
 
     def is_unmapped_device(self, path: str) -> bool:
@@ -124,6 +125,7 @@ class Node:
 
     def node_unstage_volume(self, request: Message) -> Reply:
         mounts.unmount_path(request.staging_target_path)
+        reservations.release_unbound_numbers()
         for device in self.list_devices(request.volume_id):
             self.fhv.run_command("unmap", device["device"])
         return {}
@@ -172,6 +174,7 @@ class Node:
 
     def node_unpublish_volume(self, request: Message) -> Reply:
         mounts.unmount_path(request.target_path)
+        reservations.release_unbound_numbers()
         target = Path(request.target_path)
         if target.is_dir():
             target.rmdir()
