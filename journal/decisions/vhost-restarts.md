@@ -38,6 +38,19 @@ Each queue has a file with one record for each head descriptor: the part of the 
 the used ring already show exactly which requests are unfinished, so the next gateway keeps those records and clears the others. A record ends
 after its completion is published, and before the next request is taken.
 
+The first version assumed that an unfinished head still has the request of its record. That is wrong after a gateway of 0.5, which
+completes requests and leaves the file as it is.
+
+| option | outcome |
+|---|---|
+| Compare the type and the range | Not enough alone: a guest rewrites the same sectors, such as those of a log |
+| Also compare a checksum of the data | A guest may change a buffer during its write, and may write equal data again. It costs a pass over the data |
+| Record the ring's used index | It has 16 bits, and a busy queue wraps it within seconds |
+| Store `0xf4` in the request's status byte | Chosen, with the type and the range. Every completion of every release overwrites that byte. Between the final status and the publication of the completion, the record has the used index instead |
+
+A false match now needs the same head, type and range, and either a driver that submits the status `0xf4`, or a kill between those two
+stores followed by a multiple of 65,536 completions.
+
 The file stays on its host, and a placeholder has no room for an id. So the destination of a migration without a source gateway can still
 execute a write twice.
 

@@ -105,7 +105,7 @@ def test_request_that_a_closed_front_end_left_never_overwrites_a_later_write(clu
         guest.socket.close()
         assert successor.execute_request(WRITE, 0, b"c" * BLOCK) == OK
     assert FrontEnd(guest.path).read_sectors(0, BLOCK) == b"c" * BLOCK
-    assert guest.get_status(1) in (PENDING, IO_ERROR)
+    assert guest.get_status(1) in (PENDING, vhost.STARTED, IO_ERROR)
     assert successor.read_sectors(0, BLOCK) == b"c" * BLOCK
 
 
@@ -234,6 +234,28 @@ def test_restarted_gateway_does_not_repeat_a_write_that_has_taken_effect(cluster
     guest.submit_request(1, WRITE, 0, b"a" * BLOCK)
     guest.wait_for_completions()
     assert other.pread(BLOCK, 0) == b"a" * BLOCK
+
+
+@pytest.mark.parametrize("sector", [0, 8], ids=["identical_write", "other_sector"])
+def test_stale_journal_record_does_not_suppress_a_later_write(cluster, sector):
+    gateway, guest = start_gateway(cluster, "--retry-timeout", "60s")
+    other = connect_export(cluster.start_gateway("nbd"), "disk")
+    vhost.execute_write_without_reply(cluster, guest, b"a" * BLOCK)
+    wait_until(lambda: other.pread(BLOCK, 0) == b"a" * BLOCK, "the effect of the write")
+    gateway.kill()
+
+    # The stores of a gateway of 0.5, which has no journal: it completes the write, and takes the next one.
+    used_index = guest.available_index - 1
+    guest.memory[vhost.get_slot(1) + vhost.STATUS_OFFSET] = OK
+    struct.pack_into("4I", guest.memory, vhost.USED_ADDRESS + 4 + 8 * used_index, 1, 1, 1, 0xf4170001 + used_index)
+    struct.pack_into("H", guest.memory, vhost.USED_ADDRESS + 2, used_index + 1)
+    other.pwrite(b"b" * BLOCK, 0)
+    guest.submit_request(1, WRITE, sector, b"a" * BLOCK)
+
+    gateway.start()
+    guest.connect()
+    guest.wait_for_completions()
+    assert (guest.get_status(1), other.pread(BLOCK, 512 * sector)) == (OK, b"a" * BLOCK)
 
 
 @pytest.mark.parametrize("change", ["deletion", "restore", "takeover"])

@@ -17,6 +17,8 @@ constexpr std::uint32_t kMaxSegmentSize = 256 * kKiB;
 static_assert(std::uint64_t{kMaxSegmentCount} * kMaxSegmentSize <= kMaxIoSize);
 // The limits above bind only a driver that has negotiated them. UEFI firmware has not, and sends up to 1 GiB.
 constexpr std::uint64_t kMaxDataLength = 2 * kGiB;
+// Drivers initialize the status with 0, 0xff or a Virtio status, if at all. A later release must recognize this one.
+constexpr char kStartedStatus = '\xf4';
 constexpr std::uint32_t kPhysicalBlockExponent = 3;
 constexpr std::uint32_t kMaxZeroSectorCount = kGiB / kVirtioSectorSize;
 
@@ -108,6 +110,16 @@ Result<Bytes> copy_payload(const GuestMemory& memory, const DescriptorChain& cha
 Status write_reply_data(GuestMemory& memory, const DescriptorChain& chain, std::uint64_t offset,
                         std::string_view data) {
   return write_output(memory, chain, offset, data) ? Status() : make_memory_error(chain);
+}
+
+void write_started_status(GuestMemory& memory, const DescriptorChain& chain) {
+  write_output(memory, chain, get_total_length(chain.writable) - 1, {&kStartedStatus, 1});
+}
+
+bool has_started_status(const GuestMemory& memory, const DescriptorChain& chain) {
+  const GuestRange& range = chain.writable.back();
+  char status = 0;
+  return memory.read_bytes(range.address + range.length - 1, {&status, 1}) && status == kStartedStatus;
 }
 
 std::uint32_t write_status(GuestMemory& memory, const DescriptorChain& chain,

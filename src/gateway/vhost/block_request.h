@@ -15,6 +15,8 @@ struct BlockRequest {
   Type type = Type::flush;
   std::uint64_t offset = 0;
   std::uint64_t length = 0;  // At most 2 GiB.
+
+  bool operator==(const BlockRequest&) const = default;
 };
 
 // Fails with `unsupported` for another type, and with `invalid_argument` for a malformed request.
@@ -24,6 +26,10 @@ Result<Bytes> copy_payload(const GuestMemory& memory, const DescriptorChain& cha
                            std::uint64_t length);
 // Stores a part of the reply's data. Precondition: it ends within the request's length.
 Status write_reply_data(GuestMemory& memory, const DescriptorChain& chain, std::uint64_t offset, std::string_view data);
+// Stores a status that no completion has, to show the next gateway that the request has a record in the WriteJournal.
+// A driver reads the status only after the completion. Precondition of both: parse_request has accepted `chain`.
+void write_started_status(GuestMemory& memory, const DescriptorChain& chain);
+bool has_started_status(const GuestMemory& memory, const DescriptorChain& chain);
 // Stores the status of a reply that has `data_length` bytes or an error, and returns the size for the used ring.
 std::uint32_t write_status(GuestMemory& memory, const DescriptorChain& chain, const Result<std::uint64_t>& data_length);
 

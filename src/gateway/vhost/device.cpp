@@ -255,8 +255,8 @@ class Device {
     Virtqueue virtqueue(resources_.memory, queue.layout, (features_ & kEventIndex) != 0);
     FHV_TRY(return, virtqueue.start_queue());
     has_started_queue_ = true;
-    Result<WriteJournal> journal = WriteJournal::open_journal(journal_prefix_ + virtqueue.format_ring_name(),
-                                                              queue.layout.size, virtqueue.get_unfinished_heads());
+    Result<WriteJournal> journal =
+        WriteJournal::open_journal(journal_prefix_ + virtqueue.format_ring_name(), queue.layout.size, virtqueue);
     if (!journal) log_message(LogLevel::warning, "{}; a restart can repeat writes", journal.error().message);
     queue.server.emplace(resources_, std::move(virtqueue), std::move(journal).value_or(WriteJournal()), std::move(kick),
                          queue.call);

@@ -104,6 +104,7 @@ Task<> QueueServer::serve_request(DescriptorChain chain) {
   if (request) data_length = co_await execute_request(chain, *request);
   if (!data_length) report_failure(resources_, data_length.error());
   while (!resources_.memory.is_writable()) co_await resources_.changed.wait();
+  journal_.start_completion(chain.head, queue_.get_used_index());
   queue_.complete_chain(chain.head, write_status(resources_.memory, chain, data_length));
   journal_.end_request(chain.head);
   has_new_completion_ = true;
@@ -120,6 +121,11 @@ Task<Result<std::uint64_t>> QueueServer::execute_request(const DescriptorChain& 
   }
   if (request.type == flush || request.length == 0) co_return 0;
   FHV_TRY(co_return, resources_.disk.check_access(request.offset, request.length));
+  journal_.start_request(chain.head, request, has_started_status(resources_.memory, chain));
+  if (request.type != read) {
+    while (!resources_.memory.is_writable()) co_await resources_.changed.wait();
+    write_started_status(resources_.memory, chain);
+  }
   for (WriteJournal::Part part = journal_.get_part(chain.head); part.offset < request.length;
        part = {part.offset + part.length}) {
     if (request.type != zero && get_free_buffer_size() == 0) {
@@ -136,9 +142,6 @@ Task<Result<std::uint64_t>> QueueServer::execute_request(const DescriptorChain& 
 Task<Status> QueueServer::execute_part(const DescriptorChain& chain, BlockRequest request, WriteJournal::Part part) {
   using enum BlockRequest::Type;
   const std::size_t buffer_size = request.type == zero ? 0 : part.length;
-  // A guest can change the type of an unfinished request, and with that apply the length of a discard to a write.
-  if (buffer_size > kMaxBufferedBytes)
-    co_return make_error(ErrorCode::invalid_argument, "descriptor chain {} has changed", chain.head);
   const ScopedAmount queue_buffer(buffered_bytes_, buffer_size, resources_.changed);
   const ScopedAmount buffer(resources_.buffered_bytes, buffer_size, resources_.changed);
   if (request.type == read) {

@@ -49,7 +49,7 @@ class Virtqueue {
   // Whether the guest expects an interrupt for the completions since the last call.
   bool consume_notification();
 
-  // Precondition: every chain that was taken is complete.
+  // Where the next completion is published.
   std::uint16_t get_used_index() const { return used_index_; }
   // Those that the previous user of the rings has taken, and this one has not.
   const std::deque<std::uint16_t>& get_unfinished_heads() const { return unfinished_heads_; }
