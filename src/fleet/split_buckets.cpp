@@ -105,6 +105,21 @@ Task<Status> close_root_with_object_lock(VolumeClient& root) {
   co_return status;
 }
 
+Task<Status> check_range_unlocked(RoutingContext& context, Configuration shard) {
+  const VolumeProperties properties = shard.properties;
+  RoutedVolume range(context, kClientOptions, std::move(shard));
+  const bucket::FindComplianceLock command{get_unix_milliseconds()};
+  const auto found = co_await bucket::run_operation(range, command);
+  if (!found) {
+    co_return make_error(ErrorCode::busy,
+                         "the root of bucket '{}' is lost, and shard {} cannot be searched for compliance locks: {}; "
+                         "only an operator's --ignore-compliance-locks deletes it now",
+                         properties.name, get_shard_index(properties), found.error().message);
+  }
+  if (!found->has_object_lock && found->until_unix_ms == 0) co_return Status();
+  co_return bucket::make_compliance_error(properties.name, found->until_unix_ms);
+}
+
 }  // namespace
 
 Task<Status> close_bucket_by_force(Transport& transport, Configuration root, std::set<std::uint32_t> skipped_indexes,
@@ -129,6 +144,14 @@ Task<Result<ComplianceCheck>> search_compliance_locks(Transport& transport, Conf
   if (!check && check.error().code != ErrorCode::busy && !has_range_shards(volume.get_configuration().properties))
     co_return ComplianceCheck::pending;
   co_return check;
+}
+
+Task<Status> check_ranges_unlocked(Transport& transport, std::vector<Configuration> shards) {
+  RoutingContext context{transport};
+  std::vector<Task<Status>> checks;
+  checks.reserve(shards.size());
+  for (Configuration& shard : shards) checks.push_back(check_range_unlocked(context, std::move(shard)));
+  co_return co_await await_first_failure(std::move(checks), kMaxConcurrentShardCount);
 }
 
 Task<Status> apply_bucket_quota(Transport& transport, Configuration root) {

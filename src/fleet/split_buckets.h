@@ -21,6 +21,10 @@ Task<Status> close_bucket_by_force(Transport& transport, Configuration root, std
 Task<Result<ComplianceCheck>> search_compliance_locks(Transport& transport, Configuration root,
                                                       std::set<std::uint32_t> skipped_indexes);
 
+// For the range `shards` that have outlived their root. Fails unless each answers that it has neither object lock nor
+// a retention in compliance mode. Without the root, nothing can enable object lock afterwards.
+Task<Status> check_ranges_unlocked(Transport& transport, std::vector<Configuration> shards);
+
 // Subjects the range shards to the root's quota, after that has changed.
 Task<Status> apply_bucket_quota(Transport& transport, Configuration root);
 

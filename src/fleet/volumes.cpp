@@ -179,8 +179,20 @@ Task<Status> send_correction(Transport& transport, const FleetView& view, VerbRe
   co_return Status();
 }
 
+// Returns the range shards of the root `root_id` that still have a copy.
+std::vector<Configuration> list_surviving_ranges(const FleetView& view, VolumeId root_id) {
+  std::vector<Configuration> shards;
+  for (const auto& [id, volume] : view.volumes) {
+    const Configuration& shard = volume.configuration;
+    if (!is_live(volume) || !is_range_shard(shard.properties) || get_root_id(shard) != root_id) continue;
+    if (volume.state != VolumeState::unknown || !is_lost(select_volume(view, id))) shards.push_back(shard);
+  }
+  return shards;
+}
+
 // Yields false if there is none. A root's claim precedes its shards, so the second query would find it.
-Task<Result<bool>> delete_rootless_shards(Transport& transport, std::string name, std::string initiator) {
+Task<Result<bool>> delete_rootless_shards(Transport& transport, std::string name, std::string initiator,
+                                          DeletionMode mode) {
   const ScanOptions options{.names = {name}, .proves_absence = true, .waits_for_all = true};
   const FleetView first_view = co_await scan_fleet(transport, options);
   if (list_live_volumes(first_view).empty()) co_return false;
@@ -191,6 +203,7 @@ Task<Result<bool>> delete_rootless_shards(Transport& transport, std::string name
     std::erase(missing_names, node_name);
   std::vector<Task<Status>> deletions;
   bool is_name_reserved = false;
+  std::set<VolumeId> root_ids;
   for (const auto& [id, volume] : view.volumes) {
     const Configuration& shard = volume.configuration;
     if (!is_live(volume) || !first_view.volumes.contains(id) || view.volumes.contains(get_root_id(shard))) continue;
@@ -201,6 +214,8 @@ Task<Result<bool>> delete_rootless_shards(Transport& transport, std::string name
                            "the root of volume '{}' may exist on the unreachable nodes {}: start them, or retire them",
                            name, fmt::join(missing_names, ", "));
     }
+    if (mode != DeletionMode::unconditional && root_ids.insert(get_root_id(shard)).second)
+      FHV_TRY(co_return, co_await check_ranges_unlocked(transport, list_surviving_ranges(view, get_root_id(shard))));
     // The records of the TCP clients are lost with the root, and a rebuilt index has no entry for release_lost_name.
     if (shard.properties.kind == VolumeKind::block && !std::exchange(is_name_reserved, true)) {
       FHV_TRY(co_return, co_await reserve_name(transport, name));
@@ -483,9 +498,10 @@ Task<Result<Configuration>> fetch_history(Transport& transport, const VolumeView
 
 bool is_lost(const LocatedVolume& located) { return find_lost_volume_record(located) != nullptr; }
 
-Task<Status> delete_unreported_volume(Transport& transport, std::string name, std::string initiator, Error absence) {
+Task<Status> delete_unreported_volume(Transport& transport, std::string name, std::string initiator, DeletionMode mode,
+                                      Error absence) {
   // The name is freed last: once a new volume has it, no command can select the remaining shards.
-  FHV_TRY_VALUE(co_return, has_deleted_shards, co_await delete_rootless_shards(transport, name, initiator));
+  FHV_TRY_VALUE(co_return, has_deleted_shards, co_await delete_rootless_shards(transport, name, initiator, mode));
   const Result<bool> release = co_await release_lost_name(transport, name);
   if (!release && has_deleted_shards) {
     co_return make_partial_failure(release.error(),
@@ -500,13 +516,18 @@ Task<Status> delete_volume(Transport& transport, std::string name, std::string i
                            DeletionMode mode) {
   Result<LocatedVolume> located = co_await find_unique_volume(transport, name, expected_id);
   if (!located && located.error().code == ErrorCode::not_found && !expected_id) {
-    co_return co_await delete_unreported_volume(transport, name, initiator, std::move(located.error()));
+    co_return co_await delete_unreported_volume(transport, name, initiator, mode, std::move(located.error()));
   }
   if (!located) co_return std::unexpected(std::move(located.error()));
   const VolumeProperties properties = located->get_configuration().properties;
   const bool has_shards = std::ranges::any_of(located->view.volumes, [](const auto& entry) {
     return is_live(entry.second) && is_sharded(entry.second.configuration.properties);
   });
+  // No owner is left that would refuse, and the range shards are deleted as orphans once the root is.
+  if (has_range_shards(properties) && mode != DeletionMode::unconditional && is_lost(*located)) {
+    const FleetView view = co_await scan_fleet(transport, {.names = {properties.name}, .waits_for_all = true});
+    FHV_TRY(co_return, co_await check_ranges_unlocked(transport, list_surviving_ranges(view, located->id)));
+  }
   Result<ComplianceCheck> compliance_check =
       mode == DeletionMode::unconditional ? ComplianceCheck::waived : ComplianceCheck::pending;
   if (properties.kind == VolumeKind::bucket && mode == DeletionMode::forced)

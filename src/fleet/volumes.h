@@ -91,12 +91,14 @@ enum class DeletionMode : std::uint8_t {
 // The following operations are sent to the owner, and retried for up to 10 s while the generation changes.
 // A volume whose copies are both retired can be deleted too, if every node other than its copies answers.
 // So can the shards of a root of which no record is left, if every node answers.
+// In both cases, a range shard that may have object lock needs `DeletionMode::unconditional`.
 // The root is deleted first, and an orchestrator deletes the shards that this call does not reach.
 // It selects the volume as find_unique_volume does.
 Task<Status> delete_volume(Transport& transport, std::string name, std::string initiator, VolumeId expected_id = {},
                            DeletionMode mode = DeletionMode::plain);
 // The part of that for a name that find_volume did not find. Yields `absence` if there is nothing to delete.
-Task<Status> delete_unreported_volume(Transport& transport, std::string name, std::string initiator, Error absence);
+Task<Status> delete_unreported_volume(Transport& transport, std::string name, std::string initiator, DeletionMode mode,
+                                      Error absence);
 // True if both copies are retired.
 bool is_lost(const LocatedVolume& located);
 

@@ -336,7 +336,7 @@ Task<Status> delete_user_volume(Transport& transport, std::string name, Deletion
   const Status name_check = check_unreserved_name(name);
   Result<LocatedVolume> located = co_await find_unique_volume(transport, name, id);
   if (!located && located.error().code == ErrorCode::not_found && !id)
-    co_return co_await delete_unreported_volume(transport, name, initiator,
+    co_return co_await delete_unreported_volume(transport, name, initiator, mode,
                                                 name_check ? located.error() : name_check.error());
   if (!located) co_return std::unexpected(std::move(located.error()));
   if (!is_lost(*located)) FHV_TRY(co_return, name_check);

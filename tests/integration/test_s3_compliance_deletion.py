@@ -6,9 +6,13 @@ import pytest
 
 from harness.accepted_loss import lose_writes
 from harness.api import VOLUME, DescribedApi
+from harness.environment import wait_until
 from harness.files import send_verb
 from harness.s3 import S3Endpoint
 from harness.splitting_bucket import SplittingBucket
+
+ROOT_NODES = ("n0", "n1", "n2")
+RANGE_NODES = ("n3", "n4", "n5")
 
 
 @pytest.fixture(scope="module")
@@ -16,16 +20,21 @@ def endpoint(create_module_cluster):
     return S3Endpoint(create_module_cluster(4, orchestrator=True), "--retry-timeout", "60s")
 
 
-def create_lock_bucket(endpoint, name):
-    bucket = SplittingBucket(endpoint, name)
+def enable_object_lock(bucket):
+    name = bucket.name
     bucket.client.put_bucket_versioning(Bucket=name, VersioningConfiguration={"Status": "Enabled"})
     bucket.client.put_object_lock_configuration(Bucket=name, ObjectLockConfiguration={"ObjectLockEnabled": "Enabled"})
+
+
+def create_lock_bucket(endpoint, name):
+    bucket = SplittingBucket(endpoint, name)
+    enable_object_lock(bucket)
     return bucket
 
 
-def put_locked_object(bucket, mode):
+def put_locked_object(bucket, mode, key="a"):
     until_date = datetime.datetime.now(datetime.timezone.utc) + datetime.timedelta(days=365)
-    bucket.put_object("a", ObjectLockMode=mode, ObjectLockRetainUntilDate=until_date)
+    bucket.put_object(key, ObjectLockMode=mode, ObjectLockRetainUntilDate=until_date)
 
 
 @pytest.mark.parametrize(("name", "object_count"), [("whole", 0), ("split", 90)])
@@ -70,3 +79,77 @@ def test_accepted_loss_names_the_locked_versions(cluster):
     with lose_writes(cluster, "records") as outputs:
         put_locked_object(bucket, "COMPLIANCE")
     assert "The bucket has object lock: the locked versions" in outputs[0]
+
+
+def create_bucket_with_isolated_root(cluster):
+    """Returns an endpoint, and a split bucket whose root is on ROOT_NODES and whose range shards are on RANGE_NODES."""
+    endpoint = S3Endpoint(cluster, "--retry-timeout", "60s")
+    cluster.run("node", "cordon", *RANGE_NODES)
+    bucket = SplittingBucket(endpoint, "data")
+    cluster.run("node", "uncordon", *RANGE_NODES)
+    cluster.run("node", "cordon", *ROOT_NODES)
+    while bucket.count_ranges() < 2:
+        bucket.put_random_objects(16)
+    return endpoint, bucket
+
+
+def lock_outer_ranges(bucket):
+    """Locks a version in the first and in the last range, at most one of which is the root's."""
+    enable_object_lock(bucket)
+    for key in ("a", "z"):
+        put_locked_object(bucket, "COMPLIANCE", key)
+
+
+def detach_range_shards(cluster):
+    """Returns the record of the bucket if its further shards were all detached already, and otherwise None."""
+    root = cluster.get_volume("data")
+    attached = [(index, shard) for index, shard in enumerate(root["shards"]) if index and shard["state"] != "detached"]
+    for index, shard in attached:
+        cluster.run("verb", "detach", "data", "--shard", index, "--node", shard["owner"],
+                    "--generation", shard["generation"], expected_status=None)
+    return None if attached else root
+
+
+def count_range_owners(cluster):
+    return sum(node["owner_count"] for node in cluster.run_json("node", "list")["nodes"] if node["name"] in RANGE_NODES)
+
+
+@pytest.mark.parametrize("has_lock", [True, False], ids=["locked", "unlocked"])
+def test_ranges_of_an_erased_root_keep_their_compliance_locks(create_cluster, has_lock):
+    cluster = create_cluster(len(ROOT_NODES + RANGE_NODES))
+    _, bucket = create_bucket_with_isolated_root(cluster)
+    if has_lock:
+        lock_outer_ranges(bucket)
+    for action in (cluster.pause, cluster.kill, cluster.erase, cluster.start):
+        for name in ROOT_NODES:
+            action(name)
+    if has_lock:
+        for options in ((), ("--with-snapshots",), ("--force",)):
+            assert "compliance" in cluster.run("volume", "delete", "data", *options, expected_status=3).stderr
+    assert count_range_owners(cluster) > 0
+    cluster.run("volume", "delete", "data", *(["--ignore-compliance-locks"] if has_lock else []))
+    wait_until(lambda: count_range_owners(cluster) == 0, "the deletion of the range shards")
+
+
+def test_detached_ranges_of_a_retired_root_keep_their_compliance_locks(create_cluster):
+    cluster = create_cluster(len(ROOT_NODES + RANGE_NODES))
+    _, bucket = create_bucket_with_isolated_root(cluster)
+    lock_outer_ranges(bucket)
+    root = wait_until(lambda: detach_range_shards(cluster), "the detachment of every range shard")
+    for action in (cluster.pause, cluster.kill):
+        for role in ("owner", "mirror"):
+            action(root[role])
+    cluster.run("node", "retire", root["owner"], root["mirror"], "--powered-off")
+    assert "compliance" in cluster.run("volume", "delete", "data", "--force", expected_status=3).stderr
+    cluster.run("volume", "delete", "data", "--ignore-compliance-locks")
+
+
+def test_ranges_keep_their_compliance_locks_after_the_root_has_lost_its_object_lock(create_cluster):
+    cluster = create_cluster(len(ROOT_NODES + RANGE_NODES))
+    endpoint, bucket = create_bucket_with_isolated_root(cluster)
+    with lose_writes(cluster, "data"):
+        lock_outer_ranges(bucket)
+    endpoint.gateway.stop()
+    cluster.run("key", "revoke", bucket.key["access_key"])
+    for options in ((), ("--force",)):
+        assert "compliance" in cluster.run("volume", "delete", "data", *options, expected_status=3).stderr

@@ -54,6 +54,12 @@ Status check_no_accessible_objects(Transaction& transaction) {
                       "the settings of bucket '{}' may publish or lock its objects; delete it through S3",
                       properties.name);
   }
+  if (has_range_shards(properties) && transaction.get_loss_generation() != 0) {
+    return make_error(ErrorCode::busy,
+                      "the accepted loss of bucket '{}' can include its object lock; delete it through S3, or with "
+                      "--force, which searches its ranges for compliance locks",
+                      properties.name);
+  }
   FHV_TRY_VALUE(return, has_key, has_unrevoked_key(transaction));
   if (!has_key) return {};
   return make_error(ErrorCode::busy, "a client with an access key may use objects in bucket '{}'; revoke its keys",
