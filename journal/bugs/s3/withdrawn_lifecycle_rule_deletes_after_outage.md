@@ -13,7 +13,7 @@ objects. A range that had missed PutBucketVersioning expired objects without a m
 delayed step expires only what was due while its rules were in force. A shard refuses a step with another epoch or with none, and the
 gateway then copies the settings to it.
 
-**Cost:** One read of the root per step of a range shard. The shards expire nothing while the root is down, or while only gateways of 0.5
-run.
+**Cost:** One read of the root per step of a range shard. The shards expire nothing while the root is down. Gateways of 0.5 needed
+[a further fix](previous_gateway_never_expires_split_bucket.md).
 
 **Test:** `OutdatedRange` in `tests/unit/bucket/split_test.cpp`.

@@ -7,6 +7,7 @@
 #include "node/handlers/client_access.h"
 #include "node/health/io_monitor.h"
 #include "node/offload/growth_pause.h"
+#include "node/ranges/lifecycle_epoch.h"
 #include "node/registry/usage_meter.h"
 #include "node/roles/background_pacer.h"
 #include "node/roles/mirror_role.h"
@@ -120,11 +121,20 @@ Task<Result<IoReply>> handle_io(HandlerContext& context, IoMonitor& monitor, IoR
   co_return reply;
 }
 
-// Any other request is a mutation, or must be refused at once (P5).
-bool is_served_read(HandlerContext& context, const IoRequest& request) {
-  const Result<Volume*> volume = context.volumes.find_target(request.target);
-  return !request.request_id && volume && (*volume)->get_configuration().generation == request.target.generation &&
-         (*volume)->get_owner() != nullptr && (*volume)->get_owner()->is_serving();
+// Returns nullptr if the request must be refused at once (P5).
+Volume* find_serving_volume(HandlerContext& context, const Target& target) {
+  const Result<Volume*> volume = context.volumes.find_target(target);
+  const bool is_serving = volume && (*volume)->get_configuration().generation == target.generation &&
+                          (*volume)->get_owner() != nullptr && (*volume)->get_owner()->is_serving();
+  return is_serving ? *volume : nullptr;
+}
+
+Task<Result<IoReply>> handle_step_without_epoch(HandlerContext& context, IoMonitor& monitor, IoRequest request,
+                                                const Identity& identity, Configuration shard) {
+  Result<Bytes> step = co_await bucket::add_settings_epoch(context.node.transport, std::move(shard), request.command);
+  // Otherwise the shard refuses the step, and the gateway repeats it.
+  if (step) request.command = std::move(*step);
+  co_return co_await run_pinned(context.volumes.get_pin(), handle_io(context, monitor, std::move(request), identity));
 }
 
 // Among records with one name, a live one is preferred, then one of which this node is a member, then the newest.
@@ -273,7 +283,11 @@ void add_client_handlers(Dispatcher& dispatcher, HandlerContext& context) {
   const auto pacer = std::make_shared<BackgroundPacer>(context.node.neighbours);
   dispatcher.add_handler<IoRequest>(Identity::Role::tenant, [=, &context](IoRequest request, const Identity& identity) {
     record_caller_role(request, identity);
-    const bool is_paced = request.is_background && is_served_read(context, request);
+    Volume* const volume = find_serving_volume(context, request.target);
+    if (volume != nullptr && bucket::is_lifecycle_step_without_epoch(volume->get_configuration().properties, request) &&
+        check_access(identity, *volume))
+      return handle_step_without_epoch(context, *monitor, std::move(request), identity, volume->get_configuration());
+    const bool is_paced = request.is_background && !request.request_id && volume != nullptr;
     Task<Result<IoReply>> task =
         recalls->serve_request(std::move(request), [&context, &monitor = *monitor, &identity](IoRequest attempt) {
           return run_pinned(context.volumes.get_pin(), handle_io(context, monitor, std::move(attempt), identity));
