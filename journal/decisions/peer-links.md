@@ -27,6 +27,7 @@ and each of them sent more: [a move never ended](../bugs/limits/move_over_busy_l
 | Self-clocked fair queueing | A write of 4 KiB waited for a whole round of 24 writes of 1 MiB | The virtual time advances by a share of each admitted request: 0.35 s |
 | A stream's backlog limit falls only with slow replies | Eight streams queued megabytes behind the window, and their handoffs took 17 to 41 s | Waiting for a slow link counts as congestion: 1.7 to 5.8 s |
 | The transfers keep their fifth of a full link | They got 2%, and 4 MiB took 150 s | The tenants' bytes are averaged: 36 s |
+| Every silence that ended shows a full link | After a pause of 12 s, [a loss of TCP stalled a writer for 23 s](../bugs/fleet/earlier_pause_of_destination_stalls_writer.md) | A silence without echoes is omitted, and any other adds at most 1 s |
 
 ## Results
 
@@ -55,4 +56,5 @@ Writes per second on three local nodes with a tmpfs, in alternating runs of 3 s.
 
 - Each batch of mutations has one more coroutine. A burst after 5 s of light traffic starts with 512 KiB, which doubles with each commit.
 - A seed stream that has waited 0.25 s sends eight echo requests a second for 10 s.
+- A link that suddenly has silences of several seconds breaks its seed streams until the measure has caught up, by 1 s per delivery.
 - Each owner may always send one request. A link on which one of those gets under 64 KiB/s for over 30 s can still end a generation.

@@ -15,6 +15,10 @@ constexpr Duration kWindowLifetime = 5s;
 constexpr std::size_t kRequestOverhead = 128;
 constexpr Duration kProbeDelay = 200ms;
 constexpr Duration kSilenceLifetime = 2min;
+// A full link repeats its silences, whereas an outage of any length is a single one.
+constexpr Duration kMaxSilenceIncrease = 1s;
+// A peer that answers no echo request or probe for this long is paused or unreachable.
+constexpr Duration kContactTimeout = 1s;
 // Replies then arrive at this interval, however long the queues on the path are.
 constexpr Duration kEchoInterval = 125ms;
 constexpr Duration kLivenessWatchDuration = 10s;
@@ -50,6 +54,13 @@ Duration PeerLink::get_longest_silence() const {
   return get_time() < longest_silence_expiry_ ? longest_silence_ : Duration();
 }
 
+void PeerLink::record_silence(Duration silence) {
+  const Duration longest_silence = get_longest_silence();
+  if (std::exchange(has_lost_contact_, false) || silence < longest_silence) return;
+  longest_silence_ = std::min(silence, longest_silence + kMaxSilenceIncrease);
+  longest_silence_expiry_ = get_time() + kSilenceLifetime;
+}
+
 // `delivered_bytes` arrived during delivery_duration_. A burst on an idle link overstates its rate, so the window grows
 // to at most twice that.
 void PeerLink::adjust_window(std::uint64_t delivered_bytes) {
@@ -65,6 +76,7 @@ Task<> PeerLink::track_request(Future<Result<Bytes>> reply, std::size_t byte_cou
   const Position initially_delivered = delivered_;
   if (sent_ == delivered_) {
     silence_start_ = send_time;
+    has_lost_contact_ = false;
     largest_request_size_ = 0;
   }
   if (send_time > window_expiry_) window_bytes_ = std::min(window_bytes_, kInitialWindowBytes);
@@ -75,11 +87,7 @@ Task<> PeerLink::track_request(Future<Result<Bytes>> reply, std::size_t byte_cou
   delivered_ = position;
   if (reply.get_value() || !is_connection_failure(reply.get_value().error().code)) {
     last_delivery_time_ = get_time();
-    const Duration silence = last_delivery_time_ - std::exchange(silence_start_, last_delivery_time_);
-    if (silence >= longest_silence_ || last_delivery_time_ >= longest_silence_expiry_) {
-      longest_silence_ = silence;
-      longest_silence_expiry_ = last_delivery_time_ + kSilenceLifetime;
-    }
+    record_silence(last_delivery_time_ - std::exchange(silence_start_, last_delivery_time_));
     delivery_duration_ = last_delivery_time_ - send_time;
     adjust_window(position - initially_delivered);
   }
@@ -99,7 +107,9 @@ void PeerLink::watch_liveness() {
 
 // TCP can stall for seconds on a link that loses packets, and a firewall can block UDP, so both are used.
 Task<> PeerLink::run_liveness_watch() {
+  const Instant start_time = get_time();
   for (TaskScope messages; get_time() < liveness_watch_end_; co_await sleep_for(kEchoInterval)) {
+    if (get_time() > std::max(start_time, get_last_contact_time()) + kContactTimeout) has_lost_contact_ = true;
     messages.spawn(send_echo_request());
     if (get_time() > last_echo_time_ + 2 * kEchoInterval) messages.spawn(send_control_probe());
   }

@@ -57,7 +57,8 @@ class PeerLink {
   Duration get_delivery_duration() const { return delivery_duration_; }
   // Of the requests since the last moment at which none was in transit.
   std::size_t get_largest_request_size() const { return largest_request_size_; }
-  // The longest recent wait for a delivery that did follow.
+  // The longest recent wait for a delivery that did follow, as far as a full link explains it. A silence in which the
+  // liveness watch lost contact does not count, and any other raises the result by at most kMaxSilenceIncrease.
   Duration get_longest_silence() const;
 
   // Whoever waits for the peer calls this periodically. If nothing has been delivered for a while, it sends a request
@@ -70,6 +71,7 @@ class PeerLink {
  private:
   bool is_window_full() const { return sent_ - delivered_ + reserved_bytes_ >= window_bytes_; }
   void notify_queue();
+  void record_silence(Duration silence);
   void adjust_window(std::uint64_t delivered_bytes);
   Task<> track_request(Future<Result<Bytes>> reply, std::size_t byte_count);
   Task<> run_liveness_watch();
@@ -89,6 +91,7 @@ class PeerLink {
   std::multimap<std::uint64_t, Signal*> queue_;
   std::uint64_t virtual_time_ = 0;  // The bytes that an always waiting volume would have got with equal shares.
   Instant silence_start_;           // The last delivery, or a later request that found none in transit.
+  bool has_lost_contact_ = false;   // Since silence_start_.
   Instant last_delivery_time_;
   Duration delivery_duration_{};
   Duration longest_silence_{};

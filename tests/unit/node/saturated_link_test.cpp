@@ -4,6 +4,7 @@
 #include "fleet/maintenance.h"
 #include "fleet/move.h"
 #include "io/timeouts.h"
+#include "protocol/peer_messages.h"
 
 namespace fhv {
 namespace {
@@ -194,6 +195,54 @@ TEST_F(SaturatedLink, HungDiskBehindALiveConnectionFailsEveryVolumeOver) {
   for (int index = 0; index < 24; ++index) start_writer(fmt::format("v{}", index), kMiB, 1s);
   run_for(kSyncStallLimit + 500ms);
   expect_replaced_mirrors();
+}
+
+// An outage is no evidence of a full link, so it must not prolong the writers' wait in the next one.
+class EarlierOutageOfDestination : public SaturatedLink {
+ protected:
+  void expect_write_latency_below(Duration max_latency, const std::function<void()>& inject_earlier_outage) {
+    add_volume("moved", "n0", "n1");
+    const RawVerb seed{.verb = "seed", .volume_name = "moved", .node_name = "n2", .generation = 1};
+    ASSERT_TRUE(caller->run_task(send_raw_verb(get_transport(), seed)));
+    Writer& writer = start_writer("moved", 256 * kKiB, 50ms);
+    run_for(2s);
+    inject_earlier_outage();
+    writer.max_latency = {};
+    // The data connection then delivers nothing, while echo requests are answered.
+    cluster->network.limit_message_size("n0", "n2", 64 * kKiB);
+    run_for(30s);
+    EXPECT_LT(get_max_latency(writer), max_latency);
+    EXPECT_EQ(writer.error_count, 0);
+  }
+};
+
+TEST_F(EarlierOutageOfDestination, PausesDoNotRaiseTheStallLimit) {
+  expect_write_latency_below(1300ms, [&] {
+    for (int index = 0; index < 3; ++index) {
+      cluster->get_host("n2").get_process().freeze(/*stops_clock=*/false);
+      run_for(12s);
+      cluster->get_host("n2").get_process().resume();
+      run_for(6s);
+    }
+  });
+}
+
+TEST_F(EarlierOutageOfDestination, StalledConnectionRaisesTheStallLimitByOneStep) {
+  expect_write_latency_below(3300ms, [&] {
+    // A probe between two writes occupies the CPU, which delays all later messages but no echo request.
+    ASSERT_TRUE(caller->call_node("n2", ProbeRequest{}));
+    const Writer& writer = writers.front();
+    const std::uint64_t initial_count = writer.write_count;
+    ASSERT_TRUE(cluster->simulator.run_until([&] { return writer.write_count > initial_count; }, 1s));
+    run_for(20ms);
+    cluster->network.set_cpu_costs("n2", {.message = 12s});
+    caller->spawn([](Transport& transport) -> Task<> {
+      std::ignore = co_await transport.call("n2", ProbeRequest{});
+    }(get_transport()));
+    run_for(1ms);
+    cluster->network.set_cpu_costs("n2", {});
+    run_for(1min);
+  });
 }
 
 // Most of the volumes have no request at the mirror then.
