@@ -30,6 +30,25 @@ there. The server now takes the order in which the queue's index is 0.
 A record holds the tag, the range and the request id. The successor sends that id, and the volume returns the stored result or executes the
 write. An attempt whose epoch was rejected uses up a request number, so the successor walks through the numbers that the record lists.
 
+## A resend with another range
+
+A wrong assumption was that a request keeps its range. A requeued request waits in blk-mq's software queue, where the kernel merges adjacent
+writes into it even without a scheduler.
+
+| option | outcome |
+|---|---|
+| The queue attribute `nomerges` = 2 | Passes the reproduction. It also ends the merging of a raw device's buffered writes, which the kernel submits page by page. 32 MiB of them became 8,192 requests instead of 256, and took 5.0 to 5.3 s instead of 4.2 to 4.6 s (three alternating runs of `dd` in an emulated guest, load average above 40) |
+| Fail a resend whose range has grown | Not built: a crash under a backlog would abort ext4's journal |
+| Split the resend | Chosen. The recorded range keeps its id, and each merged range gets a record with the same tag, so a second crash changes nothing |
+
+## A server without the journal in between
+
+A server of 0.5 leaves the file as it is, and leaves no trace in the kernel but the cookie's count of transmissions. The kernel transmits a request once on
+each connection, so a record counts the later connections. If the cookie's count has grown by more, the record is ambiguous.
+
+Two inexact cases remain, both from the driver's design and neither reproduced. A signal that interrupts a transmission before its first byte also
+increases the count, and the resend then fails. If a server of this release dies before a resend and one of 0.5 follows, the bound is one too high.
+
 ## Whether the kernel has the reply
 
 A program that rewrites one block gets the same tag and range each time, so the record must end exactly when the reply is sent. Ending it

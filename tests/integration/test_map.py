@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import shutil
 
 import pytest
 
@@ -145,6 +146,78 @@ def test_write_that_another_machine_has_replaced_does_not_take_effect_again(clus
         # The same write is a new one once the first has ended.
         wait_until(lambda: host.run(write_command, expected_status=None) == "", "writes to resume", 120)
         assert other.pread(512, 0) == b"A" * 512
+
+
+@pytest.mark.large
+def test_write_after_a_rollback_and_an_upgrade_is_executed_or_fails(cluster, previous_binary):
+    cluster.create_volume("data", size="16M")
+    other = connect_export(cluster.start_gateway("nbd", "--retry-timeout", "60s"), "data")
+    other.pwrite(bytes(512), 0)
+    with ClientHost(cluster, programs=[shutil.copy(previous_binary, cluster.root / "fhv-previous")]) as host:
+        device = host.run("fhv map data --retry-timeout 10m")
+
+        def format_write(letter):
+            return f"printf %512s | tr ' ' {letter} | dd of={device} bs=512 iflag=fullblock oflag=direct status=none"
+
+        def kill_server():
+            server_pid = get_server_pid(host, device)
+            host.run(f"kill -KILL $(cut -d ' ' -f 4 /proc/{server_pid}/stat) {server_pid}")
+            wait_until(lambda: not get_server_pid(host, device), "the server to exit")
+
+        host.run(format_write("0"))
+        with drop_incoming_packets(host):
+            host.run(f"({format_write('A')}; touch /tmp/done) >/dev/null 2>&1 &")
+            wait_until(lambda: other.pread(512, 0) == b"A" * 512, "the effect of the write")
+            kill_server()
+        host.run("fhv-previous map data --retry-timeout 10m; until [ -e /tmp/done ]; do sleep 0.1; done")
+        kill_server()
+        host.run("fhv map data --retry-timeout 10m")
+        # One of these gets the tag of the record that 0.5 has left, since the kernel has 128 tags.
+        failure_count = 0
+        for letter in "BC" * 65:
+            if host.run(format_write(letter), expected_status=None) == "":
+                assert other.pread(512, 0) == letter.encode() * 512
+            else:
+                failure_count += 1
+        assert failure_count <= 1
+
+
+@pytest.mark.parametrize("first_command", [WRITE_BLOCK, pytest.param(READ_BLOCK, marks=pytest.mark.large)],
+                         ids=["write", "read"])
+def test_outage_has_one_timeout_for_all_requests(cluster, first_command):
+    volume = cluster.create_volume("data", size="16M")
+    with ClientHost(cluster) as host:
+        device = host.run("fhv map data --retry-timeout 10s")
+        host.run(WRITE_BLOCK.format(device))
+        for role in ("owner", "mirror"):
+            cluster.kill(volume[role])
+        host.run(first_command.format(device), expected_status=1)
+        # With a timeout for each, these would take 400 s.
+        commands = f"! {WRITE_BLOCK.format(device)} 2>/dev/null && ! {READ_BLOCK.format(device)} 2>/dev/null"
+        host.run(f"for index in $(seq 20); do {commands} || exit 1; done", timeout=100)
+        for role in ("owner", "mirror"):
+            cluster.start(volume[role])
+        for command in (READ_BLOCK, WRITE_BLOCK):
+            wait_until(lambda: host.run(command.format(device), expected_status=None) == "", "requests to resume", 120)
+
+
+def test_device_outlasts_a_server_that_is_killed_while_it_configures_the_queue(cluster):
+    cluster.create_volume("data", size="16M")
+    with ClientHost(cluster) as host:
+        device = host.run("fhv map data --retry-timeout 10m")
+        # A device of 0.5 has a scheduler. The long timer delays the resend of the read.
+        host.run(f"{READ_BLOCK.format(device)}; cd /sys/block/nbd0/queue; echo 30000 >io_timeout;"
+                 "echo mq-deadline >scheduler")
+        server_pid = get_server_pid(host, device)
+        host.run(f"""kill -STOP {server_pid}
+          ({READ_BLOCK.format(device)}; touch /tmp/done) >/dev/null 2>&1 &
+          until [ $(awk '{{print $1}}' /sys/block/nbd0/inflight) = 1 ]; do sleep 0.1; done
+          kill -KILL {server_pid}
+          until grep -qs freeze_queue /proc/[0-9]*/task/*/stack || [ -e /tmp/done ]; do sleep 0.1; done""")
+        host.run(f"kill -KILL {get_server_pid(host, device)}")
+        host.run("until [ -e /tmp/done ]; do sleep 0.1; done", timeout=100)
+        host.run("until grep -qF [none] /sys/block/nbd0/queue/scheduler; do sleep 0.1; done", timeout=100)
+        host.run(WRITE_BLOCK.format(device))
 
 
 def test_unavailable_disk_fails_requests_and_is_unmapped_by_force(cluster):

@@ -82,7 +82,7 @@ class DeviceServer {
       if (status) {
         TaskScope scope;
         scope.spawn(configure_device(disk));
-        status = co_await serve_requests(*stream, disk, journal);
+        status = co_await serve_requests(*stream, disk, journal, retry_timeout_);
       }
       stream->shut_down();
       const bool is_closed = status || !device_ || !device_->is_connected();

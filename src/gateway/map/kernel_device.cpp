@@ -1,9 +1,13 @@
 #include "gateway/map/kernel_device.h"
 
+#include <fcntl.h>
 #include <linux/nbd-netlink.h>
 #include <linux/nbd.h>
 #include <netlink/genl/ctrl.h>
 #include <netlink/genl/genl.h>
+#include <sys/prctl.h>
+#include <sys/wait.h>
+#include <unistd.h>
 
 #include <charconv>
 #include <filesystem>
@@ -153,11 +157,22 @@ std::string KernelDevice::get_queue_path(std::string_view name) const {
   return fmt::format("/sys/block/nbd{}/queue/{}", index_, name);
 }
 
+// The write can wait uninterruptibly for the requests in progress. A thread in that state would keep the socket and the
+// lock of a killed server, so that no successor could answer them. Hence a child process without descriptors writes.
 Status KernelDevice::write_queue_attribute(std::string_view name, std::string_view value) const {
   const std::string path = get_queue_path(name);
-  std::ofstream file(path);
-  if (!(file << value << std::flush)) return make_system_error(errno, "write " + path);
-  return {};
+  const pid_t pid = ::fork();
+  if (pid == 0) {
+    ::prctl(PR_SET_NAME, "fhv-queue");
+    ::closefrom(0);
+    const int file = ::open(path.c_str(), O_WRONLY | O_CLOEXEC);
+    std::_Exit(file >= 0 && ::write(file, value.data(), value.size()) >= 0 ? 0 : errno);
+  }
+  int wait_status = 0;
+  if (pid < 0 || TEMP_FAILURE_RETRY(::waitpid(pid, &wait_status, 0)) < 0)
+    return make_system_error(errno, "run a process that writes " + path);
+  if (wait_status == 0) return {};
+  return make_system_error(WIFEXITED(wait_status) ? WEXITSTATUS(wait_status) : EINTR, "write " + path);
 }
 
 }  // namespace fhv::map

@@ -27,7 +27,8 @@ struct Record {
   std::chrono::system_clock::time_point start_time;
   // The kernel fails a request only after it has queued it for a new socket, and has then had none for the timeout.
   Instant earliest_failure_time = Instant::max();
-  std::uint64_t reply_end = 0;  // 0 without a reply on the current connection.
+  std::uint64_t reply_end = 0;               // 0 without a reply on the current connection.
+  std::uint32_t later_connection_count = 0;  // The kernel transmits the request at most once on each.
 };
 
 // The kernel's cookie has a count of transmissions in its upper 32 bits, then the queue's index 0, and a 16-bit tag.
@@ -71,6 +72,7 @@ void RequestJournal::start_connection(bool has_stable_tags, Duration reconnect_t
       continue;
     }
     record.reply_end = 0;
+    ++record.later_connection_count;
     record.is_ambiguous |= !has_stable_tags || get_time() >= record.earliest_failure_time;
     record.earliest_failure_time = std::min(record.earliest_failure_time, get_time() + reconnect_timeout);
     inherited_slots_.push_back(slot);
@@ -79,52 +81,72 @@ void RequestJournal::start_connection(bool has_stable_tags, Duration reconnect_t
   file_->sent_size = file_->message.msg_len = 0;
 }
 
-std::optional<RequestJournal::Slot> RequestJournal::find_first_transmission(const nbd::Request& request) {
-  const auto has_same_range = [&](Slot slot) {
-    const Record& record = file_->records[slot];
-    return record.type == request.type && record.offset == request.offset && record.length == request.length;
+// Returns the parts that earlier connections have recorded for `request`, in the order of their offsets.
+std::vector<RequestJournal::Part> RequestJournal::take_inherited_parts(const nbd::Request& request) {
+  const auto decode_cookie = [&](std::uint64_t cookie) {
+    return file_->has_swapped_cookies ? std::byteswap(cookie) : cookie;
   };
-  const auto get_tag = [&](std::uint64_t cookie) {
-    return static_cast<std::uint32_t>(file_->has_swapped_cookies ? std::byteswap(cookie) : cookie);
-  };
-  const auto entry = std::ranges::find_if(inherited_slots_, [&](Slot slot) {
-    return has_stable_tags_ ? get_tag(file_->records[slot].cookie) == get_tag(request.cookie) : has_same_range(slot);
+  const std::uint64_t cookie = decode_cookie(request.cookie);
+  std::vector<Part> parts;
+  std::erase_if(inherited_slots_, [&](Slot slot) {
+    Record& record = file_->records[slot];
+    const std::uint64_t first_cookie = decode_cookie(record.cookie);
+    // The kernel merges adjacent writes into a request that waits for its resend.
+    const bool is_covered = record.type == request.type && record.offset >= request.offset &&
+                            record.offset + record.length <= request.offset + request.length;
+    const bool has_same_tag = static_cast<std::uint32_t>(first_cookie) == static_cast<std::uint32_t>(cookie);
+    if (!(has_stable_tags_ ? has_same_tag : is_covered)) return false;
+    if (!is_covered) {
+      free_slot(slot);  // The kernel has ended that request, and reused its tag.
+      return true;
+    }
+    // A further transmission went to a server without this journal, such as one of 0.5, which may have answered it.
+    const auto later_transmission_count = static_cast<std::uint32_t>((cookie >> 32) - (first_cookie >> 32));
+    record.is_ambiguous |= later_transmission_count > record.later_connection_count;
+    // The volume may have dropped the result.
+    record.is_ambiguous |= Scheduler::get_current().get_wall_time() - record.start_time > kMutationOutcomeTimeout;
+    record.earliest_failure_time = Instant::max();
+    parts.push_back({slot, record.offset, record.length});
+    return true;
   });
-  if (entry == inherited_slots_.end()) return std::nullopt;
-  const Slot slot = *entry;
-  inherited_slots_.erase(entry);
-  if (has_same_range(slot)) return slot;
-  free_slot(slot);  // The kernel has failed that request, and reused its tag.
-  return std::nullopt;
+  std::ranges::sort(parts, {}, &Part::offset);
+  return parts;
 }
 
-Result<std::optional<RequestJournal::Slot>> RequestJournal::record_request(const nbd::Request& request) {
-  const auto now = Scheduler::get_current().get_wall_time();
+Result<std::vector<RequestJournal::Part>> RequestJournal::record_request(const nbd::Request& request) {
   // Both orders fit only for one count in 65,536, and so never for both a request and its resend.
   if (can_be_cookie(request.cookie) != can_be_cookie(std::byteswap(request.cookie)))
     file_->has_swapped_cookies = !can_be_cookie(request.cookie);
-  if (const std::optional<Slot> slot = find_first_transmission(request)) {
-    Record& record = file_->records[*slot];
-    record.is_ambiguous |=
-        now - record.start_time > kMutationOutcomeTimeout;  // The volume may have dropped the result.
-    record.earliest_failure_time = Instant::max();
-    return slot;
-  }
-  if (!nbd::get_command_traits(request.type).is_modification) return std::nullopt;
-  if (free_slots_.empty())
+  const std::vector<Part> inherited_parts = take_inherited_parts(request);
+  std::vector<Part> parts;
+  if (!nbd::get_command_traits(request.type).is_modification) return parts;
+  if (free_slots_.size() <= inherited_parts.size())
     return make_error(ErrorCode::busy, "the device has {} modifications without a reply", kSlotCount);
+  std::uint64_t offset = request.offset;
+  for (const Part& part : inherited_parts) {
+    if (offset < part.offset) parts.push_back(record_part(request, offset, part.offset));
+    parts.push_back(part);
+    offset = std::max(offset, part.offset + part.length);
+  }
+  if (const std::uint64_t end = request.offset + request.length; offset < end || parts.empty())
+    parts.push_back(record_part(request, offset, end));
+  return parts;
+}
+
+// Precondition: a slot is free.
+RequestJournal::Part RequestJournal::record_part(const nbd::Request& request, std::uint64_t offset, std::uint64_t end) {
   const Slot slot = free_slots_.back();
   free_slots_.pop_back();
   const std::uint64_t number = file_->last_first_number += block::ModificationId::kNumberCount;
   file_->records[slot] = {.last_number = number,
-                          .offset = request.offset,
+                          .offset = offset,
                           .cookie = request.cookie,
-                          .length = request.length,
+                          .length = static_cast<std::uint32_t>(end - offset),
                           .type = request.type,
-                          .start_time = now};
+                          .start_time = Scheduler::get_current().get_wall_time()};
   nbd::order_stores();
   file_->records[slot].first_number = number;
-  return slot;
+  return {slot, offset, end - offset};
 }
 
 Result<block::ModificationId> RequestJournal::get_modification_id(Slot slot) {

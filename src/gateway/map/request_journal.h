@@ -18,18 +18,25 @@ namespace fhv::map {
 class RequestJournal {
  public:
   using Slot = std::uint32_t;
+  // A range of a modification that has its own record and id.
+  struct Part {
+    Slot slot = 0;
+    std::uint64_t offset = 0;
+    std::uint64_t length = 0;
+  };
 
   // Discards the content of the file unless it belongs to the device `device_id`.
   static Result<RequestJournal> open_journal(const std::string& path, std::uint64_t device_id);
 
   // Must precede each socket that the kernel gets. The arguments are as in KernelDevice.
   void start_connection(bool has_stable_tags, Duration reconnect_timeout);
-  // Returns the slot of a modification, which is that of its first transmission if it is a resend, and none for another
-  // request. Every request must be passed, in the order of arrival.
-  Result<std::optional<Slot>> record_request(const nbd::Request& request);
+  // Returns the parts of a modification, and none for another request. A resend keeps the slots of its earlier
+  // transmissions, and each range that the kernel has merged into it since is a new part. Every request must be passed,
+  // in the order of arrival.
+  Result<std::vector<Part>> record_request(const nbd::Request& request);
   // Fails for a request that can be a resend as well as a new one, since neither may be executed as the other.
   Result<block::ModificationId> get_modification_id(Slot slot);
-  // The slot ends once `reply_end` bytes have been sent on the connection. Successive values must increase.
+  // The slot ends once `reply_end` bytes have been sent on the connection. Successive values must not decrease.
   void record_reply(Slot slot, std::uint64_t reply_end);
   // Sends the next bytes of the connection without blocking, and returns their count, which is 0 if the socket is full.
   Result<std::size_t> send_bytes(int socket, std::span<iovec> buffers);
@@ -38,7 +45,8 @@ class RequestJournal {
   struct File;
 
   explicit RequestJournal(std::shared_ptr<File> file) : file_(std::move(file)) {}
-  std::optional<Slot> find_first_transmission(const nbd::Request& request);
+  std::vector<Part> take_inherited_parts(const nbd::Request& request);
+  Part record_part(const nbd::Request& request, std::uint64_t offset, std::uint64_t end);
   void free_slot(Slot slot);
 
   std::shared_ptr<File> file_;

@@ -11,6 +11,8 @@ namespace fhv::map {
 // Unlike a gateway, it answers a refusal with EIO instead of closing the socket, since the kernel would resend the
 // request without a limit. It also never stops reading: a blocked sender holds the lock that a disconnection needs. The
 // kernel's queue of 128 requests bounds the memory.
-Task<Status> serve_requests(Stream& stream, nbd::DiskAccess& disk, RequestJournal& journal);
+//
+// Once the disk has been unavailable for `retry_timeout`, new requests fail at once until it opens again.
+Task<Status> serve_requests(Stream& stream, nbd::DiskAccess& disk, RequestJournal& journal, Duration retry_timeout);
 
 }  // namespace fhv::map

@@ -21,6 +21,8 @@ class DiskAccess {
 
   // Opens the export, unless it is open and no write has failed. Concurrent callers share one attempt.
   Task<Status> open_export();
+  // Opens the export even if it is open. Concurrent callers share one attempt.
+  Future<Status> reopen_export();
   bool is_open() const { return current_ != nullptr; }
   // As in start_writer_close. Precondition: no request is in progress.
   Future<Done> close_export(bool is_closed);
@@ -52,8 +54,6 @@ class DiskAccess {
   };
 
   Task<Status> replace_export();
-  // Concurrent callers share one attempt.
-  Future<Status> reopen_export();
 
   SessionContext& context_;
   Stream& stream_;

@@ -30,13 +30,18 @@ class RequestJournalTest : public testing::Test {
     return journal;
   }
 
-  RequestJournal::Slot record_write(RequestJournal& journal, std::uint32_t tag, std::uint64_t offset = 0) {
-    const std::uint64_t cookie = ++transmission_count_ << 32 | tag;
+  std::vector<RequestJournal::Part> record_parts(RequestJournal& journal, std::uint32_t tag, std::uint64_t offset,
+                                                 std::uint32_t length) {
+    const std::uint64_t cookie = ++transmission_counts_.at(tag) << 32 | tag;
     const nbd::Request request{.type = nbd::CommandType::write,
                                .cookie = has_swapped_cookies_ ? std::byteswap(cookie) : cookie,
                                .offset = offset,
-                               .length = 512};
-    return journal.record_request(request).value().value();
+                               .length = length};
+    return journal.record_request(request).value();
+  }
+
+  RequestJournal::Slot record_write(RequestJournal& journal, std::uint32_t tag, std::uint64_t offset = 0) {
+    return record_parts(journal, tag, offset, 512).at(0).slot;
   }
 
   // Returns 0 if the write must fail.
@@ -54,7 +59,7 @@ class RequestJournalTest : public testing::Test {
   EventLoop loop_;
   UniqueDescriptor file_{::memfd_create("journal", MFD_CLOEXEC)};
   std::array<int, 2> sockets_{};
-  std::uint64_t transmission_count_ = 0;
+  std::array<std::uint64_t, 8> transmission_counts_{};  // By tag, as in the kernel.
   bool has_swapped_cookies_ = false;
 };
 
@@ -83,7 +88,7 @@ TEST_F(RequestJournalTest, ResendIsRecognizedInEitherByteOrder) {
   for (const bool has_swapped_cookies : {false, true}) {
     for (const std::uint64_t transmission_count : {0, 0xfffe, 0xffff}) {
       has_swapped_cookies_ = has_swapped_cookies;
-      transmission_count_ = transmission_count;
+      transmission_counts_.fill(transmission_count);
       RequestJournal first = start_server(/*has_stable_tags=*/true, 1h, ++device_id);
       const std::uint64_t number = get_write_number(first, 1);
       RequestJournal second = start_server(/*has_stable_tags=*/true, 1h, device_id);
@@ -106,6 +111,37 @@ TEST_F(RequestJournalTest, WriteOfTheSameRangeFailsWithoutStableTags) {
   RequestJournal second = start_server(/*has_stable_tags=*/false);
   EXPECT_NE(get_write_number(second, 1, /*offset=*/512), 0U);
   EXPECT_EQ(get_write_number(second, 2), 0U);
+}
+
+TEST_F(RequestJournalTest, MergedResendKeepsTheIdOfEachEarlierPart) {
+  using Description = std::array<std::uint64_t, 3>;  // The offset, the length and the request number.
+  const auto resend_write = [&](std::uint64_t offset, std::uint32_t length) {
+    RequestJournal journal = start_server();
+    std::vector<Description> parts;
+    for (const RequestJournal::Part& part : record_parts(journal, 1, offset, length))
+      parts.push_back({part.offset, part.length, journal.get_modification_id(part.slot).value().first_request.number});
+    return parts;
+  };
+  constexpr std::uint64_t kStep = block::ModificationId::kNumberCount;
+  const Description first{1024, 512, kStep}, front{512, 512, 2 * kStep}, back{1536, 1024, 3 * kStep};
+  EXPECT_EQ(resend_write(1024, 512), (std::vector<Description>{first}));
+  EXPECT_EQ(resend_write(512, 2048), (std::vector{front, first, back}));
+  EXPECT_EQ(resend_write(512, 2560), (std::vector{front, first, back, Description{2560, 512, 4 * kStep}}));
+}
+
+TEST_F(RequestJournalTest, MergedResendFailsWithoutStableTags) {
+  RequestJournal first = start_server();
+  record_write(first, 1);
+  RequestJournal second = start_server(/*has_stable_tags=*/false);
+  EXPECT_FALSE(second.get_modification_id(record_parts(second, 2, 0, 1024).at(0).slot));
+}
+
+TEST_F(RequestJournalTest, WriteFailsIfAServerWithoutTheJournalMayHaveAnsweredItsPredecessor) {
+  RequestJournal first = start_server();
+  record_write(first, 1);
+  ++transmission_counts_[1];  // The resend to that server.
+  RequestJournal third = start_server();
+  EXPECT_EQ(get_write_number(third, 1), 0U);
 }
 
 TEST_F(RequestJournalTest, AnotherDeviceInheritsNothing) {
@@ -134,6 +170,7 @@ TEST_F(RequestJournalTest, WriteCountsAsAnsweredExactlyIfTheSocketHasItsReply) {
     std::array<char, kReplySize> reply{};
     has_reply = ::recv(sockets_[1], reply.data(), reply.size(), MSG_PEEK | MSG_DONTWAIT) == std::ssize(reply);
     RequestJournal successor = start_server();
+    transmission_counts_[1] = 1;
     EXPECT_EQ(get_write_number(successor, 1) != number, has_reply);
   });
   EXPECT_TRUE(has_reply);
