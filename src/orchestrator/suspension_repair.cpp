@@ -18,7 +18,7 @@ Task<> run_suspension_repairs(Transport& transport, const Reconciler& reconciler
     const std::set<std::string> tenants = list_partial_suspensions(reconciler.get_view());
     if (!tenants.empty()) co_await sleep_for(kRepairDelay);
     for (const std::string& tenant : tenants) {
-      const Status status = co_await set_suspension(transport, tenant, std::nullopt, "orchestrator");
+      const Status status = co_await complete_suspension(transport, tenant, "orchestrator");
       if (!status)
         log_message(LogLevel::warning, "the suspension of tenant '{}' is partial: {}", tenant, status.error().message);
     }

@@ -4,7 +4,7 @@
 
 namespace fhv {
 
-// Completes each suspension or resumption that a scan of `reconciler` shows to be partial. It never ends.
+// Completes each suspension that a scan of `reconciler` shows to be partial. It never ends.
 Task<> run_suspension_repairs(Transport& transport, const Reconciler& reconciler);
 
 }  // namespace fhv

@@ -140,11 +140,22 @@ Task<Status> suspend_tenant(Transport& transport, std::string tenant, bool is_su
     return belongs_to_tenant(volume->configuration.properties, tenant);
   });
   if (!has_volume && !view.nodes.can_hide_all_members()) co_return name_check ? make_absence(tenant) : name_check;
+  Status key_volume_status;
   if (is_suspended) {
     FHV_TRY(co_return, co_await enable_feature(transport, view.nodes, FeatureLevel::release_0_5, "a suspension"));
-    if (name_check) FHV_TRY(co_return, co_await TenantAccount::create_account(transport, tenant, initiator));
+    const bool has_key_volume = std::ranges::any_of(list_live_volumes(view), [&](const VolumeView* volume) {
+      const Configuration& configuration = volume->configuration;
+      return configuration.properties.name == get_key_volume_name(tenant) && configuration.generation != 0;
+    });
+    if (name_check && !has_key_volume) {
+      const auto account = co_await TenantAccount::create_account(transport, tenant, initiator);
+      if (!account) key_volume_status = std::unexpected(account.error());
+    }
   }
-  co_return co_await set_suspension(transport, std::move(tenant), is_suspended, std::move(initiator));
+  // The other volumes change also without the key volume.
+  FHV_TRY(co_return, co_await set_suspension(transport, std::move(tenant), is_suspended, std::move(initiator)));
+  if (key_volume_status) co_return Status();
+  co_return make_partial_failure(key_volume_status.error(), "the key volume is not suspended, so repeat the command");
 }
 
 Task<Status> check_tenant_exists(Transport& transport, std::string tenant) {

@@ -137,3 +137,25 @@ def test_orchestrator_completes_a_partial_suspension(create_cluster):
     cluster.start("orchestrator")
     wait_until(lambda: cluster.run_json("tenant", "show", "acme")["suspended"], "the disk's suspension")
     check_disk_is_refused(connect_nbd(cluster.start_gateway("nbd", "--retry-timeout", "60s"), "disk"))
+
+
+@pytest.mark.parametrize("command", ["suspend", "resume"])
+def test_command_without_the_key_volume_leaves_the_disk_suspended(create_cluster, command):
+    """An orchestrator would reverse a resumption that the key volume has missed, but keeps such a suspension."""
+    cluster = create_cluster(6)
+    cluster.run("tenant", "quota", "acme", "--total-size", "1G")
+    keys = cluster.get_volume("tenant_keys.acme")
+    copies = sorted({f"n{index}" for index in range(6)} - {keys["owner"], keys["mirror"], keys["witness"]})[:2]
+    create_disk(cluster, "disk", "acme", "--owner", copies[0], "--mirror", copies[1])
+    handle = connect_nbd(cluster.start_gateway("nbd", "--retry-timeout", "60s"), "disk")
+    cluster.run("tenant", "suspend", "acme")
+    if command == "suspend":
+        cluster.run("tenant", "resume", "acme")
+    for role in "owner", "mirror":
+        cluster.kill(keys[role])
+    cluster.run("tenant", command, "acme", expected_status=1)
+    check_disk_is_refused(handle)
+    cluster.start_all()
+    cluster.wait_until_healthy("tenant_keys.acme")
+    cluster.run("tenant", "resume", "acme")
+    handle.pwrite(b"again", 0)

@@ -9,10 +9,9 @@
 **Cause:** The key volume changes first, only it was reported, and nothing continued the change. Following a key volume that a scan
 had not found would also have resumed every volume.
 
-**Fix:** A tenant is reported as suspended only if each volume is. An orchestrator makes the volumes follow a key volume whose state it knows.
+**Fix:** A tenant is reported as suspended only if each volume is. An orchestrator suspends the volumes of a key volume that it knows to be suspended.
 Its updates name the generation that it scanned. The first version retried them, so a delayed one undid a later suspension.
 
-**Cost:** One pass over the volumes per scan. If a killed resumption is followed directly by a suspension, which then has nothing to change on a
-volume, an orchestrator that has stalled since its scan can resume that volume until its next round.
+**Cost:** One pass over the volumes per scan.
 
 **Test:** `test_orchestrator_completes_a_partial_suspension`, `TenantAccountTest.DelayedRepairUndoesNoLaterSuspension`.

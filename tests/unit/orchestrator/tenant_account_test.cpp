@@ -39,6 +39,11 @@ Task<> follow_key_volume_late(Transport& transport) {
   std::ignore = co_await set_suspension(delayed, "acme", std::nullopt, "orchestrator");
 }
 
+Task<> complete_suspension_late(Transport& transport) {
+  DelayedVerbTransport delayed(transport);
+  std::ignore = co_await complete_suspension(delayed, "acme", "orchestrator");
+}
+
 class TenantAccountTest : public SimulatedFleet {
  protected:
   void SetUp() override { start_cluster(4, 4, 0); }
@@ -85,6 +90,40 @@ TEST_F(TenantAccountTest, DelayedRepairUndoesNoLaterSuspension) {
     cluster->simulator.run_for(1s);
     ASSERT_TRUE(is_suspended("acme")) << second;
   }
+}
+
+TEST_F(TenantAccountTest, SuspensionFencesAFollowerOnVolumesThatAreStillSuspended) {
+  create_bucket("acme");
+  ASSERT_TRUE(caller->run_task(suspend_tenant(get_transport(), "acme", true, "test")));
+  ASSERT_TRUE(caller->run_task(update_volume(get_transport(), "tenant_keys.acme", {.is_suspended = false}, "test")));
+  caller->spawn(follow_key_volume_late(get_transport()));
+  cluster->simulator.run_for(1s);
+  ASSERT_TRUE(caller->run_task(suspend_tenant(get_transport(), "acme", true, "test")));
+  for (int second = 0; second < 30; ++second) {
+    cluster->simulator.run_for(1s);
+    ASSERT_TRUE(is_suspended("acme")) << second;
+  }
+}
+
+TEST_F(TenantAccountTest, DelayedRepairUndoesNoLaterResumption) {
+  create_bucket("acme");
+  ASSERT_TRUE(caller->run_task(TenantAccount::create_account(get_transport(), "acme", "test")));
+  // As if a suspension had been killed after its first step.
+  ASSERT_TRUE(caller->run_task(update_volume(get_transport(), "tenant_keys.acme", {.is_suspended = true}, "test")));
+  caller->spawn(complete_suspension_late(get_transport()));
+  cluster->simulator.run_for(1s);
+  ASSERT_TRUE(caller->run_task(suspend_tenant(get_transport(), "acme", false, "test")));
+  cluster->simulator.run_for(30s);
+  EXPECT_FALSE(caller->run_task(find_volume(get_transport(), "bucket"))->get_configuration().properties.is_suspended);
+}
+
+TEST_F(TenantAccountTest, RepairResumesNoVolume) {
+  create_bucket("acme");
+  ASSERT_TRUE(caller->run_task(TenantAccount::create_account(get_transport(), "acme", "test")));
+  // As if a suspension had missed the key volume.
+  ASSERT_TRUE(caller->run_task(update_volume(get_transport(), "bucket", {.is_suspended = true}, "test")));
+  ASSERT_TRUE(caller->run_task(complete_suspension(get_transport(), "acme", "orchestrator")));
+  EXPECT_TRUE(caller->run_task(find_volume(get_transport(), "bucket"))->get_configuration().properties.is_suspended);
 }
 
 TEST_F(TenantAccountTest, NameOfAnEarlierReleaseCanBeSuspended) {
