@@ -29,4 +29,5 @@ A recount takes an unavailable volume's stored snapshot bytes instead of failing
 ## Where imports are checked
 
 The account needs the S3 layer, which the backup layer may not include. So an import calls an `ImportAdmission` twice: with the volume's properties before any
-change, and with the bytes of its content before the commit. A locked bucket cannot report its usage, so an increment measures the tenant before it locks.
+change, and with the bytes of its content before the commit. A locked bucket cannot report its usage. Measuring the tenant before the lock made
+parallel increments fail, so a locked bucket counts with its base snapshot instead.

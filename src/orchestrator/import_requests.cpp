@@ -38,7 +38,7 @@ class TenantImport final : public backup::ImportAdmission {
     properties_ = properties;
     if (!is_limited()) co_return Status();
     FHV_TRY(co_return, account_->check_bounded(properties));
-    if (current_size && properties.kind != VolumeKind::block) co_return co_await measure_before_lock();
+    if (current_size && properties.kind != VolumeKind::block) co_return co_await prepare_increment();
     if (properties.kind == VolumeKind::bucket) co_return Status();
     co_return co_await account_->hold_bytes({properties.size_bytes - current_size.value_or(0)});
   }
@@ -50,7 +50,6 @@ class TenantImport final : public backup::ImportAdmission {
       const std::uint64_t counted_bytes = std::max(properties_.size_bytes, stored_bytes_);
       demand = {std::max(counted_bytes, stored_bytes_ + added_bytes) - counted_bytes};
     }
-    FHV_TRY(co_return, account_->check_limit(used_bytes_, demand.sized_bytes + demand.object_bytes));
     co_return co_await account_->hold_bytes(demand);
   }
 
@@ -68,11 +67,9 @@ class TenantImport final : public backup::ImportAdmission {
                                   [](const VolumeView* root) { return root->configuration.properties.is_suspended; });
   }
 
-  // A bucket that an increment has locked neither reports its usage nor returns its allowance.
-  Task<Status> measure_before_lock() {
-    FHV_TRY_VALUE(co_return, used_bytes, co_await account_->measure_used_bytes());
-    used_bytes_ = used_bytes;
-    if (properties_.kind != VolumeKind::file) co_return Status();
+  // A bucket that an increment has locked cannot return its allowance.
+  Task<Status> prepare_increment() {
+    if (properties_.kind == VolumeKind::bucket) co_return co_await account_->collect_allowance(properties_.name);
     FHV_TRY_VALUE(co_return, tree, co_await find_volume(transport_, properties_.name));
     stored_bytes_ = get_counted_bytes(tree.view, tree.get_volume(), 0);
     co_return Status();
@@ -83,7 +80,6 @@ class TenantImport final : public backup::ImportAdmission {
   std::unique_ptr<TenantAccount> account_;
   VolumeProperties properties_;
   bool has_growth_ = false;         // False for an increment that keeps a disk's size.
-  std::uint64_t used_bytes_ = 0;    // By the tenant, before an increment.
   std::uint64_t stored_bytes_ = 0;  // By a tree, before an increment.
 };
 

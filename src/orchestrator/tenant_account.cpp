@@ -124,10 +124,8 @@ Task<Result<std::uint64_t>> TenantAccount::recount_sizes() {
 Task<Result<std::uint64_t>> TenantAccount::measure_used_bytes() {
   const Result<std::uint64_t> sizes = co_await recount_sizes();
   if (!sizes) co_return refuse_unchecked(tenant_, sizes.error());
-  const Result<std::uint64_t> buckets = co_await s3::fetch_tenant_usage(transport_, *client_, tenant_);
+  const Result<std::uint64_t> buckets = co_await s3::collect_tenant_usage(transport_, *client_, tenant_);
   if (!buckets) co_return refuse_unchecked(tenant_, buckets.error());
-  if (const Status status = co_await s3::collect_allowances(transport_, *client_, tenant_); !status)
-    co_return refuse_unchecked(tenant_, status.error());
   co_return *sizes + *buckets;
 }
 
@@ -165,18 +163,21 @@ Task<> TenantAccount::renew_hold(bucket::QuotaHold hold) {
   }
 }
 
+Task<Status> TenantAccount::collect_allowance(std::string bucket_name) {
+  const Result<std::shared_ptr<VolumeClient>> root = co_await client_->open_volume(bucket_name);
+  if (!root) co_return root.error().code == ErrorCode::not_found ? Status() : std::unexpected(root.error());
+  const VolumeProperties properties = (*root)->get_configuration().properties;
+  if (properties.kind == VolumeKind::bucket && properties.tenant == tenant_)
+    FHV_TRY(co_return, co_await bucket::apply_tenant_quota(*key_volume_, **root));
+  co_return Status();
+}
+
 Task<> TenantAccount::complete_growth(bool is_fully_used, std::vector<std::string> bucket_names,
                                       std::string initiator) {
   Status status;
   if (get_limit() == 0) bucket_names.clear();
   for (const std::string& name : bucket_names) {
-    const Result<std::shared_ptr<VolumeClient>> root = co_await client_->open_volume(name);
-    if (!root && root.error().code != ErrorCode::not_found) status = std::unexpected(root.error());
-    if (!root || (*root)->get_configuration().properties.kind != VolumeKind::bucket ||
-        (*root)->get_configuration().properties.tenant != tenant_)
-      continue;
-    if (const Result<bool> applied = co_await bucket::apply_tenant_quota(*key_volume_, **root); !applied)
-      status = std::unexpected(applied.error());
+    if (const Status collected = co_await collect_allowance(name); !collected) status = collected;
   }
   co_await end_hold(is_fully_used && bucket_names.empty());
   if (const Status applied = co_await apply_changes(std::move(initiator)); !applied) status = applied;

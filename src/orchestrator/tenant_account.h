@@ -35,10 +35,8 @@ class TenantAccount {
   // Replaces the stored sum of the sizes with that of a scan. Yields that, or 0 without a total quota.
   Task<Result<std::uint64_t>> recount_sizes();
 
-  // Makes the key volume's figures exact, and yields the bytes that count towards the quota, without any hold.
-  Task<Result<std::uint64_t>> measure_used_bytes();
-  // Fails with `no_space` if `added_bytes` do not fit beside `used_bytes`.
-  Status check_limit(std::uint64_t used_bytes, std::uint64_t added_bytes) const;
+  // Makes the tenant's bucket `bucket_name` count with exactly its used bytes. It needs a quota.
+  Task<Status> collect_allowance(std::string bucket_name);
 
   // Sets `demand` aside, and keeps renewing that. Fails with `no_space` if it exceeds the quota, and with `busy` if
   // only other holds do.
@@ -53,6 +51,10 @@ class TenantAccount {
   TenantAccount(Transport& transport, std::string tenant);
   Task<Status> read_quota();
   Task<Status> update_quota(bucket::UpdateTenantQuota command);
+  // Makes the key volume's figures exact, and yields the bytes that count towards the quota, without any hold.
+  Task<Result<std::uint64_t>> measure_used_bytes();
+  // Fails with `no_space` if `added_bytes` do not fit beside `used_bytes`.
+  Status check_limit(std::uint64_t used_bytes, std::uint64_t added_bytes) const;
   Task<> renew_hold(bucket::QuotaHold hold);
   Task<Status> apply_changes(std::string initiator);
 

@@ -1,6 +1,7 @@
 """Clones, imports, restores and snapshots obey a tenant's quota and suspension, as a creation does."""
 
 import concurrent.futures
+import contextlib
 import os
 import subprocess
 
@@ -43,6 +44,17 @@ def import_stream(cluster, name, stream, *options):
     """Returns the name of the error, or None."""
     with open(stream, "rb") as source:
         return cluster.run_json("snapshot", "import", name, *options, stdin=source, expected_status=None).get("error")
+
+
+@contextlib.contextmanager
+def stall_import(cluster, name, stream, *options):
+    """Withholds the last MiB of the stream until the block ends, and then expects the import to succeed."""
+    content = stream.read_bytes()
+    importer = cluster.spawn("snapshot", "import", name, *options, stdin=subprocess.PIPE, text=False)
+    importer.stdin.write(content[:-MIB])
+    yield
+    errors = importer.communicate(content[-MIB:])[1]
+    assert importer.returncode == 0, errors
 
 
 def read_used_bytes(cluster, tenant="acme"):
@@ -111,6 +123,24 @@ def test_bucket_imports_count_and_fit(cluster, quota_option):
     assert import_stream(cluster, "copy", increment) is None
     with expect_s3_error("QuotaExceeded"):
         client.put_object(Bucket="source", Key="third", Body=b"x")
+
+
+def test_bucket_increments_run_in_parallel_within_the_quota(cluster):
+    client = create_bucket(cluster, "source", MIB)
+    full = export_snapshot(cluster, "source@first")
+    client.put_object(Bucket="source", Key="second", Body=os.urandom(2 * MIB))
+    small = export_snapshot(cluster, "source@small", "--since", "first")
+    client.put_object(Bucket="source", Key="third", Body=os.urandom(78 * MIB))  # More than an import verifies ahead.
+    large = export_snapshot(cluster, "source@large", "--since", "first")
+    cluster.run("tenant", "quota", "other", "--total-size", "86M")
+    for name in "stalled", "fitting", "excessive":
+        assert import_stream(cluster, name, full, "--tenant", "other") is None
+    with stall_import(cluster, "stalled", large):
+        assert import_stream(cluster, "fitting", small) is None
+        assert cluster.run_json("volume", "create", "disk", "--kind", "block", "--size", "82M", "--tenant", "other",
+                                expected_status=3)["error"] == "no_space"
+    assert import_stream(cluster, "excessive", small) == "no_space"
+    assert read_used_bytes(cluster, "other") == 85 * MIB
 
 
 def test_tree_imports_count_with_their_content(cluster):

@@ -1,9 +1,13 @@
 #include "gateway/s3/key_management.h"
 
+#include <numeric>
+
 #include "base/log.h"
 #include "client/bucket_settings.h"
+#include "client/snapshot_client.h"
 #include "fleet/names.h"
 #include "fleet/scan.h"
+#include "fleet/tenant_sizes.h"
 #include "fleet/volumes.h"
 #include "gateway/s3/bucket_lookup.h"
 #include "gateway/s3/s3_error.h"
@@ -225,6 +229,17 @@ Task<Result<bucket::NoReply>> return_named_allowance(Client& client, VolumeClien
   co_return bucket::NoReply{};
 }
 
+// A bucket that an import or a restore has locked answers only for its snapshots. It counts with the one that it has
+// started from, or that it will equal.
+Task<Result<std::uint64_t>> collect_bucket_usage(Client& client, VolumeClient& key_volume, BucketAddress address) {
+  FHV_TRY_VALUE(co_return, root, co_await open_bucket(client, std::move(address)));
+  FHV_TRY_VALUE(co_return, catalog, co_await snapshot::fetch_catalog(*root));
+  if (const auto& restore = catalog.state.restore)
+    co_return co_await measure_bucket_cut(*root, restore->source.cut, restore->source.shard_count);
+  FHV_TRY(co_return, co_await bucket::return_allowance(key_volume, *root));
+  co_return co_await measure_bucket(*root);
+}
+
 }  // namespace
 
 Task<Result<AccessKey>> create_access_key(Transport& transport, Client& client, AccessKey key) {
@@ -327,6 +342,13 @@ Task<Status> collect_allowances(Transport& transport, Client& client, std::strin
   co_return make_error(ErrorCode::unknown,
                        "the quota may not yet limit every bucket of tenant '{}', so repeat the command: {}", tenant,
                        visited.error().message);
+}
+
+Task<Result<std::uint64_t>> collect_tenant_usage(Transport& transport, Client& client, std::string tenant) {
+  FHV_TRY_VALUE(co_return, key_volume, co_await open_tenant(client, tenant));
+  const auto collect = [&](const BucketAddress& address) { return collect_bucket_usage(client, *key_volume, address); };
+  FHV_TRY_VALUE(co_return, byte_counts, co_await visit_buckets<std::uint64_t>(transport, tenant, collect));
+  co_return std::reduce(byte_counts.begin(), byte_counts.end());
 }
 
 Task<Result<std::uint64_t>> fetch_tenant_usage(Transport& transport, Client& client, std::string tenant) {

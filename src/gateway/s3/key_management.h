@@ -30,5 +30,7 @@ Task<Status> set_tenant_quota(Transport& transport, Client& client, std::string 
 Task<Status> collect_allowances(Transport& transport, Client& client, std::string tenant);
 // Yields the used bytes of all buckets of `tenant`.
 Task<Result<std::uint64_t>> fetch_tenant_usage(Transport& transport, Client& client, std::string tenant);
+// The same, and returns the unused allowances. It does not wait for a bucket that an import or a restore has locked.
+Task<Result<std::uint64_t>> collect_tenant_usage(Transport& transport, Client& client, std::string tenant);
 
 }  // namespace fhv::s3
