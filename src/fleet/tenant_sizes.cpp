@@ -113,4 +113,9 @@ Task<Result<std::uint64_t>> measure_bucket(VolumeClient& root) {
   co_return totals.used_bytes;
 }
 
+Task<bool> may_have_tenant_quota(VolumeClient& root) {
+  const Result<bucket::SettingsPage> page = co_await bucket::run_operation(root, bucket::ReadSettings{});
+  co_return !page || page->is_metered;
+}
+
 }  // namespace fhv

@@ -31,5 +31,7 @@ Task<Result<std::uint64_t>> recount_tenant_sizes(Transport& transport, VolumeCli
 Task<Result<std::uint64_t>> measure_bucket_cut(VolumeClient& root, std::uint64_t cut, std::uint32_t shard_count);
 // The same for its current content.
 Task<Result<std::uint64_t>> measure_bucket(VolumeClient& root);
+// False if the bucket `root` shows that its tenant has no quota: setting one gives every bucket an allowance.
+Task<bool> may_have_tenant_quota(VolumeClient& root);
 
 }  // namespace fhv

@@ -28,28 +28,32 @@ class TenantImport final : public backup::ImportAdmission {
     if (properties.tenant.empty() || !has_growth_) co_return Status();
     Result<std::unique_ptr<TenantAccount>> account =
         co_await TenantAccount::open_account(transport_, properties.tenant);
+    properties_ = properties;
     // An orchestrator applies a suspension that a standby's copy misses here.
-    if (!account) co_return is_refusable_ ? Status(std::unexpected(account.error())) : Status();
+    if (!account && !is_refusable_) co_return Status();
+    const bool is_content_increment = current_size && properties.kind != VolumeKind::block;
+    if (!account && is_content_increment) co_return co_await prepare_unchecked_increment(account.error());
+    if (!account) co_return std::unexpected(account.error());
     account_ = std::move(*account);
     if (!current_size) {
       FHV_TRY_VALUE(co_return, is_suspended, co_await fetch_suspension(properties.tenant));
       properties.is_suspended = is_suspended;
     }
-    properties_ = properties;
     if (!is_limited()) co_return Status();
     FHV_TRY(co_return, account_->check_bounded(properties));
-    if (current_size && properties.kind != VolumeKind::block) co_return co_await prepare_increment();
+    if (is_content_increment) co_return co_await prepare_increment();
     if (properties.kind == VolumeKind::bucket) co_return Status();
     co_return co_await account_->hold_bytes({properties.size_bytes - current_size.value_or(0)});
   }
 
   Task<Status> admit_content(std::uint64_t added_bytes) override {
-    if (!is_limited() || properties_.kind == VolumeKind::block) co_return Status();
+    if ((!is_limited() && growth_refusal_) || properties_.kind == VolumeKind::block) co_return Status();
     QuotaDemand demand{.object_bytes = added_bytes};
     if (properties_.kind == VolumeKind::file) {
       const std::uint64_t counted_bytes = std::max(properties_.size_bytes, stored_bytes_);
       demand = {std::max(counted_bytes, stored_bytes_ + added_bytes) - counted_bytes};
     }
+    if (!account_) co_return demand.sized_bytes + demand.object_bytes == 0 ? Status() : growth_refusal_;
     co_return co_await account_->hold_bytes(demand);
   }
 
@@ -75,9 +79,23 @@ class TenantImport final : public backup::ImportAdmission {
     co_return Status();
   }
 
+  // Without the key volume, an increment is refused only if it adds to what a quota may count.
+  Task<Status> prepare_unchecked_increment(Error account_error) {
+    if (properties_.kind == VolumeKind::bucket) {
+      const std::unique_ptr<Client> client = create_client(transport_, {.retry_timeout = 10s});
+      FHV_TRY_VALUE(co_return, root, co_await client->open_volume(properties_.name));
+      if (co_await may_have_tenant_quota(*root)) growth_refusal_ = std::unexpected(std::move(account_error));
+      co_return Status();
+    }
+    if (properties_.size_bytes == 0) co_return Status();  // No total quota admits such a tree.
+    growth_refusal_ = std::unexpected(std::move(account_error));
+    co_return co_await prepare_increment();
+  }
+
   Transport& transport_;
   const bool is_refusable_;
   std::unique_ptr<TenantAccount> account_;
+  Status growth_refusal_;  // An error if there is no `account_`, but may be a quota.
   VolumeProperties properties_;
   bool has_growth_ = false;         // False for an increment that keeps a disk's size.
   std::uint64_t stored_bytes_ = 0;  // By a tree, before an increment.

@@ -54,13 +54,17 @@ Task<Status> run_admitted_restore(Transport& transport, snapshot::SnapshotPath p
   FHV_TRY_VALUE(co_return, root, co_await client->open_volume(path.volume_name));
   const VolumeProperties properties = root->get_configuration().properties;
   if (properties.kind != VolumeKind::bucket) co_return co_await restore;
-  FHV_TRY_VALUE(co_return, account, co_await TenantAccount::open_account(transport, properties.tenant));
-  if (account->get_limit() == 0) co_return co_await restore;
+  const auto opened = co_await TenantAccount::open_account(transport, properties.tenant);
+  if (opened && (*opened)->get_limit() == 0) co_return co_await restore;
+  if (!opened && !co_await may_have_tenant_quota(*root)) co_return co_await restore;
   FHV_TRY_VALUE(co_return, growth_bytes, co_await measure_restore_growth(*root, path));
+  if (growth_bytes == 0) co_return co_await restore;
+  if (!opened) co_return std::unexpected(opened.error());
+  TenantAccount* const account = opened->get();
   FHV_TRY(co_return, co_await account->hold_bytes({.object_bytes = growth_bytes}));
   const Status status = co_await restore;
   // The bucket's owner reports the restored bytes to the key volume.
-  co_await account->end_hold(/*is_fully_used=*/growth_bytes == 0);
+  co_await account->end_hold(/*is_fully_used=*/false);
   co_return status;
 }
 

@@ -158,6 +158,30 @@ def test_tree_imports_count_with_their_content(cluster):
         assert import_stream(cluster, "copy", stream, "--tenant", "acme") == ("no_space" if is_too_large else None)
 
 
+@pytest.mark.parametrize("has_quota", [False, True])
+def test_bucket_grows_without_the_key_volume_unless_it_has_a_quota(create_cluster, has_quota):
+    cluster = create_cluster(6)
+    client = create_bucket(cluster, "source", MIB)
+    full = export_snapshot(cluster, "source@first")
+    client.delete_object(Bucket="source", Key="first")
+    shrinking = export_snapshot(cluster, "source@second", "--since", "first")
+    client.put_object(Bucket="source", Key="second", Body=os.urandom(MIB))
+    growing = export_snapshot(cluster, "source@third", "--since", "second")
+    cluster.run("tenant", "quota", "other", "--total-size", "1G" if has_quota else "0")
+    keys = cluster.get_volume("tenant_keys.other")
+    copies = sorted({f"n{index}" for index in range(6)} - {keys["owner"], keys["mirror"], keys["witness"]})
+    placement = ("--owner", copies[0], "--mirror", copies[1])
+    for name in "imported", "restored":
+        assert import_stream(cluster, name, full, "--tenant", "other", *placement) is None
+        assert import_stream(cluster, name, shrinking) is None
+    for role in "owner", "mirror":
+        cluster.kill(keys[role])
+    with concurrent.futures.ThreadPoolExecutor(1) as pool:
+        import_error = pool.submit(import_stream, cluster, "imported", growing)
+        restore_error = cluster.run_json("snapshot", "restore", "restored@first", expected_status=None).get("error")
+        assert import_error.result() == restore_error == ("unreachable" if has_quota else None)
+
+
 def test_import_inherits_the_suspension(cluster):
     create_disk(cluster, "disk", "3M")
     stream = export_snapshot(cluster, "disk@first")
