@@ -9,6 +9,8 @@ namespace fhv {
 namespace {
 
 constexpr ClientOptions kClientOptions{.retry_timeout = 10s};
+constexpr Duration kSettlementTimeout = 10s;
+constexpr Duration kSettlementPollInterval = 50ms;
 
 // A disk or a tree can be filled until the cut, and then be overwritten, and no quota may fail those writes.
 Task<Result<std::uint64_t>> measure_snapshot_charge(Transport& transport, VolumeClient& root) {
@@ -28,6 +30,16 @@ Task<Result<std::uint64_t>> measure_restore_growth(VolumeClient& root, const sna
   FHV_TRY_VALUE(co_return, restored_bytes, co_await measure_bucket_cut(root, source.cut, source.shard_count));
   FHV_TRY_VALUE(co_return, current_bytes, co_await measure_bucket(root));
   co_return restored_bytes - std::min(restored_bytes, current_bytes);
+}
+
+// Yields whether the restore of `root` has ended, and its owner has reported the restored bytes to the key volume.
+Task<bool> wait_until_settled(VolumeClient& root) {
+  for (const Instant deadline = get_time() + kSettlementTimeout; get_time() < deadline;) {
+    const Result<snapshot::Catalog> catalog = co_await snapshot::fetch_catalog(root);
+    if (catalog && !catalog->state.restore && catalog->state.unsettled_restore == 0) co_return true;
+    co_await sleep_for(kSettlementPollInterval);
+  }
+  co_return false;
 }
 
 }  // namespace
@@ -63,7 +75,9 @@ Task<Status> run_admitted_restore(Transport& transport, snapshot::SnapshotPath p
   TenantAccount* const account = opened->get();
   FHV_TRY(co_return, co_await account->hold_bytes({.object_bytes = growth_bytes}));
   const Status status = co_await restore;
-  // The bucket's owner reports the restored bytes to the key volume.
+  // The hold of a restore that may still be running expires instead.
+  const bool may_have_begun = status || is_outcome_unknown(status.error().code);
+  if (may_have_begun && !co_await wait_until_settled(*root)) co_return status;
   co_await account->end_hold(/*is_fully_used=*/false);
   co_return status;
 }

@@ -11,7 +11,8 @@ namespace fhv {
 Task<Result<snapshot::SnapshotInfo>> create_tenant_snapshot(Transport& transport, snapshot::SnapshotPath path,
                                                             snapshot::SnapshotId id);
 
-// Runs `restore`, which restores `path`, unless that would take a bucket's tenant past its quota.
+// Runs `restore`, which begins to restore `path`, unless that would take a bucket's tenant past its quota. If the
+// bucket grows under a quota, it then waits up to 10 s until the restored bytes count.
 Task<Status> run_admitted_restore(Transport& transport, snapshot::SnapshotPath path, Task<Status> restore);
 
 }  // namespace fhv

@@ -93,6 +93,24 @@ def test_bucket_is_adopted_and_restored_only_within_the_quota(cluster, quota_opt
     assert read_used_bytes(cluster) == 2 * MIB
 
 
+@QUOTA_OPTIONS
+def test_consecutive_api_restores_fit_the_quota(create_cluster, quota_option):
+    cluster = create_cluster(orchestrator=True)
+    api = DescribedApi(cluster)
+    client = create_bucket(cluster, "source", 2 * MIB)
+    full = export_snapshot(cluster, "source@first")
+    client.delete_object(Bucket="source", Key="first")
+    empty = export_snapshot(cluster, "source@second", "--since", "first")
+    names = ("one", "two")
+    for name in names:
+        assert import_stream(cluster, name, full) is import_stream(cluster, name, empty) is None
+    cluster.run("tenant", "quota", "acme", quota_option, "3M")
+    replies = [api.call("post", SNAPSHOT + "/restore", {}, expected_status=None, name=name, snapshot="first")
+               for name in names]
+    assert [reply.get("error") for reply in replies] == [None, "no_space"]
+    assert read_used_bytes(cluster) == 2 * MIB
+
+
 def test_disk_imports_count_and_fit(cluster):
     create_disk(cluster, "disk", "2M")
     full = export_snapshot(cluster, "disk@first")
