@@ -3,6 +3,7 @@
 #include "client/snapshot_client.h"
 #include "fleet/shards.h"
 #include "fleet/volumes.h"
+#include "io/partial_effect.h"
 #include "orchestrator/tenant_account.h"
 
 namespace fhv {
@@ -20,6 +21,31 @@ Task<Result<std::uint64_t>> measure_snapshot_charge(Transport& transport, Volume
   FHV_TRY_VALUE(co_return, located, co_await find_volume(transport, properties.name));
   const VolumeView tree = ShardSet(located.view, located.get_volume()).merge_shards();
   co_return std::max(properties.size_bytes, tree.allocated_bytes - std::min(tree.allocated_bytes, tree.snapshot_bytes));
+}
+
+// Creates the snapshot with `charged_bytes`, or raises its charge from `previous_bytes` to that.
+Task<Result<snapshot::SnapshotInfo>> charge_snapshot(Transport& transport, TenantAccount& account,
+                                                     const snapshot::SnapshotPath& path, snapshot::SnapshotId id,
+                                                     std::uint64_t previous_bytes, std::uint64_t charged_bytes) {
+  FHV_TRY(co_return, co_await account.hold_bytes({charged_bytes - previous_bytes}));
+  Result<snapshot::SnapshotInfo> created =
+      co_await snapshot::create_snapshot(transport, path, id, /*is_backup_base=*/false, charged_bytes);
+  // After an unknown outcome the hold expires instead, since the snapshot can still follow a recount.
+  if (created || !is_outcome_unknown(created.error().code)) co_await account.end_hold(created.has_value());
+  co_return created;
+}
+
+// Charges `info` with the puts that have completed between its measurement and its cut.
+Task<Status> charge_bucket_cut(Transport& transport, TenantAccount& account, VolumeClient& root,
+                               const snapshot::SnapshotPath& path, const snapshot::SnapshotInfo& info) {
+  FHV_TRY_VALUE(co_return, cut_bytes, co_await measure_bucket_cut(root, info.cut, info.shard_count));
+  if (cut_bytes <= info.charged_bytes) co_return Status();
+  const auto raised = co_await charge_snapshot(transport, account, path, info.id, info.charged_bytes, cut_bytes);
+  // An owner of release 0.5 stores no charge.
+  if (!raised) co_return raised.error().code == ErrorCode::exists ? Status() : std::unexpected(raised.error());
+  if (raised->cut == info.cut) co_return Status();
+  co_return make_error(ErrorCode::not_found, "snapshot '{}' was deleted while it was being created",
+                       format_snapshot_path(path));
 }
 
 Task<Result<std::uint64_t>> measure_restore_growth(VolumeClient& root, const snapshot::SnapshotPath& path) {
@@ -53,12 +79,17 @@ Task<Result<snapshot::SnapshotInfo>> create_tenant_snapshot(Transport& transport
   FHV_TRY_VALUE(co_return, account,
                 co_await TenantAccount::open_account(transport, root->get_configuration().properties.tenant));
   FHV_TRY_VALUE(co_return, charged_bytes, co_await measure_snapshot_charge(transport, *root));
-  FHV_TRY(co_return, co_await account->hold_bytes({charged_bytes}));
-  Result<snapshot::SnapshotInfo> created =
-      co_await snapshot::create_snapshot(transport, path, id, /*is_backup_base=*/false, charged_bytes);
-  // After an unknown outcome the hold expires instead, since the snapshot can still follow a recount.
-  if (created || !is_outcome_unknown(created.error().code)) co_await account->end_hold(created.has_value());
-  co_return created;
+  if (!id) id = draw_id<snapshot::SnapshotId>();
+  FHV_TRY_VALUE(co_return, created, co_await charge_snapshot(transport, *account, path, id, 0, charged_bytes));
+  if (root->get_configuration().properties.kind != VolumeKind::bucket) co_return created;
+  const Status charged = co_await charge_bucket_cut(transport, *account, *root, path, created);
+  if (charged) co_return created;
+  const auto deleted = co_await snapshot::execute_command(*root, snapshot::Delete{created.name, created.id});
+  if (deleted || deleted.error().code == ErrorCode::not_found) {
+    const Error& error = charged.error();
+    co_return make_error(is_outcome_unknown(error.code) ? ErrorCode::unreachable : error.code, "{}", error.message);
+  }
+  co_return make_partial_failure(charged.error(), fmt::format("snapshot '{}' may exist", format_snapshot_path(path)));
 }
 
 Task<Status> run_admitted_restore(Transport& transport, snapshot::SnapshotPath path, Task<Status> restore) {

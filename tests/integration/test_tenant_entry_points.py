@@ -2,8 +2,10 @@
 
 import concurrent.futures
 import contextlib
+import itertools
 import os
 import subprocess
+import threading
 
 import nbd
 import pytest
@@ -243,6 +245,34 @@ def test_snapshots_of_a_token_count_until_they_are_deleted(create_cluster):
     create_disk(cluster, "further", "1M", expected_status=3)
     portal.call("delete", SNAPSHOT, name="disk", snapshot="first")
     portal.call("post", SNAPSHOTS, {"name": "second"}, expected_status=201, name="disk")
+
+
+def test_bucket_snapshots_count_the_puts_that_race_with_them(create_cluster):
+    cluster = create_cluster(orchestrator=True)
+    portal = DescribedApi(cluster).copy_with_token("--tenant", "acme")
+    client = create_bucket(cluster, "bucket", 0)
+    cluster.run("tenant", "quota", "acme", "--total-size", "100G")
+    object_size = 4096
+    has_ended = threading.Event()
+
+    def put_objects(prefix):
+        for index in itertools.takewhile(lambda _: not has_ended.is_set(), itertools.count()):
+            client.put_object(Bucket="bucket", Key=f"{prefix}{index}", Body=bytes(object_size))
+
+    names = [f"snapshot{index}" for index in range(10)]
+    with concurrent.futures.ThreadPoolExecutor(4) as pool:
+        writers = [pool.submit(put_objects, prefix) for prefix in "abcd"]
+        try:
+            for name in names:
+                portal.call("post", SNAPSHOTS, {"name": name}, expected_status=201, name="bucket")
+        finally:
+            has_ended.set()
+    for writer in writers:
+        writer.result()
+    charged_bytes = cluster.run_json("tenant", "quota", "acme")["provisioned_bytes"]
+    for name in names:
+        cluster.run("volume", "create", name, "--from-snapshot", f"bucket@{name}", "--tenant", "other")
+    assert charged_bytes == read_used_bytes(cluster, "other") > 0
 
 
 def test_refused_put_corrects_overstated_sizes(cluster):

@@ -84,7 +84,14 @@ Status check_creation(const Transaction& transaction, const Catalog& catalog, co
   return {};
 }
 
+// A repetition with a higher `charged_bytes` only raises the charge.
 Result<EmptyReply> run_command(Transaction& transaction, const Create& command) {
+  if (Result<SnapshotInfo> existing = load_snapshot(transaction, command.name, command.id);
+      existing && existing->charged_bytes < command.charged_bytes) {
+    existing->charged_bytes = command.charged_bytes;
+    transaction.put_value(make_key(KeyType::name, command.name), encode(*existing));
+    return EmptyReply{};
+  }
   FHV_TRY_VALUE(return, catalog, run_command(transaction, List{}));
   FHV_TRY(return, check_creation(transaction, catalog, command.name, command.id));
   if (is_bucket(transaction)) FHV_TRY(return, bucket::check_not_closing(transaction));
