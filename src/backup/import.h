@@ -16,6 +16,8 @@ class ImportAdmission {
   // Precedes any change. `properties` are those that the volume will have, and a new one gets what this sets in them.
   // `current_size` is absent for a new volume.
   virtual Task<Status> admit_volume(VolumeProperties& properties, std::optional<std::uint64_t> current_size) = 0;
+  // Follows the claim of a disk or a tree, or a disk's growth, from which on a scan finds the admitted size.
+  virtual Task<> confirm_size() = 0;
   // Precedes the commit. `added_bytes` is the data that a disk or a tree gets, or the growth of a bucket's used bytes.
   virtual Task<Status> admit_content(std::uint64_t added_bytes) = 0;
 };

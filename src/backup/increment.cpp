@@ -392,6 +392,7 @@ Task<Status> import_increment(Transport& transport, StreamInput& input, const St
     FHV_TRY(co_return, co_await importer.run_import(nullptr));
     const PropertyChange growth{.size_bytes = header.size_bytes, .expected_id = configuration.volume};
     FHV_TRY(co_return, co_await update_volume(transport, name, growth, options.initiator));
+    if (options.admission != nullptr) co_await options.admission->confirm_size();
   }
   if (header.kind == VolumeKind::bucket)
     FHV_TRY(co_return, co_await prepare_bucket(transport, *root, header.large_object_bytes, options.initiator));

@@ -23,6 +23,7 @@ constexpr std::uint64_t kMinNumerousShardSize = kGiB;
 
 Task<Status> fill_with_extents(Transport& transport, StreamInput& input, const StreamHeader& header,
                                const VolumeClaims& claims, const ImportOptions& options) {
+  if (options.admission != nullptr) co_await options.admission->confirm_size();
   ClaimWriter writer(transport, claims, kImportSequence);
   std::uint64_t data_bytes = 0;
   const auto write_batch = [&](ShardBatch batch) {

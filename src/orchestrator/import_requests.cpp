@@ -46,6 +46,11 @@ class TenantImport final : public backup::ImportAdmission {
     co_return co_await account_->hold_bytes({properties.size_bytes - current_size.value_or(0)});
   }
 
+  // A recount would add the size to its hold.
+  Task<> confirm_size() override {
+    if (account_) co_await account_->end_hold(/*is_fully_used=*/true);
+  }
+
   Task<Status> admit_content(std::uint64_t added_bytes) override {
     if ((!is_limited() && growth_refusal_) || properties_.kind == VolumeKind::block) co_return Status();
     QuotaDemand demand{.object_bytes = added_bytes};

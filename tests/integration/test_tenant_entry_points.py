@@ -96,20 +96,21 @@ def test_bucket_is_adopted_and_restored_only_within_the_quota(cluster, quota_opt
 
 
 @QUOTA_OPTIONS
-def test_consecutive_api_restores_fit_the_quota(create_cluster, quota_option):
+def test_concurrent_api_restores_fit_the_quota(create_cluster, quota_option):
     cluster = create_cluster(orchestrator=True)
     api = DescribedApi(cluster)
     client = create_bucket(cluster, "source", 2 * MIB)
     full = export_snapshot(cluster, "source@first")
     client.delete_object(Bucket="source", Key="first")
     empty = export_snapshot(cluster, "source@second", "--since", "first")
-    names = ("one", "two")
+    names = [f"copy{index}" for index in range(4)]
     for name in names:
         assert import_stream(cluster, name, full) is import_stream(cluster, name, empty) is None
     cluster.run("tenant", "quota", "acme", quota_option, "3M")
-    replies = [api.call("post", SNAPSHOT + "/restore", {}, expected_status=None, name=name, snapshot="first")
-               for name in names]
-    assert [reply.get("error") for reply in replies] == [None, "no_space"]
+    with concurrent.futures.ThreadPoolExecutor(len(names)) as pool:
+        replies = pool.map(lambda name: api.call("post", SNAPSHOT + "/restore", {}, expected_status=None, name=name,
+                                                 snapshot="first"), names)
+        assert sorted(reply.get("error", "") for reply in replies) == ["", "no_space", "no_space", "no_space"]
     assert read_used_bytes(cluster) == 2 * MIB
 
 
@@ -125,6 +126,20 @@ def test_disk_imports_count_and_fit(cluster):
     cluster.run("tenant", "quota", "acme", "--total-size", "8M")
     assert import_stream(cluster, "copy", increment) is None
     create_disk(cluster, "further", "1M", expected_status=3)
+
+
+def test_running_import_counts_once(cluster):
+    cluster.create_volume("template", size="48M")
+    handle = connect_nbd(cluster.start_gateway("nbd", "--retry-timeout", "60s"), "template")
+    for offset in range(0, 48 * MIB, 8 * MIB):
+        handle.pwrite(os.urandom(8 * MIB), offset)
+    stream = export_snapshot(cluster, "template@first")
+    cluster.run("tenant", "quota", "acme", "--total-size", "60M")
+    with stall_import(cluster, "disk", stream, "--tenant", "acme"):
+        wait_until(lambda: read_used_bytes(cluster) == 48 * MIB, "the import's claim")
+        create_bucket(cluster, "bucket", 2 * MIB)
+        create_disk(cluster, "fitting", "10M")
+        create_disk(cluster, "excessive", "1M", expected_status=3)
 
 
 @QUOTA_OPTIONS

@@ -13,4 +13,4 @@
 **Cost:** The 202 of a restore that grows a bucket under a quota comes up to 10 s later. A restore that outlasts its hold does not count
 until it ends.
 
-**Test:** `test_consecutive_api_restores_fit_the_quota`.
+**Test:** `test_concurrent_api_restores_fit_the_quota`.
