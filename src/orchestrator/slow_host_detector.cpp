@@ -30,6 +30,8 @@ constexpr Duration kMassOutageHoldTime = 1min;
 
 constexpr std::size_t kPeerCount = 6, kMinPeerCount = 2, kLinkPeerCount = 3, kLoadedPeerCount = 3;
 constexpr Duration kMaxPeerSampleAge = 1500ms;  // From the start of the sample.
+// Between the starts of the samples that confirm a finding. Storage that hosts share slows them down together.
+constexpr Duration kMaxSampleOffset = 50ms;
 // An added load delays the peers' tenants. This is below kInitialHealthyPeriod, so that one sample ends no mark.
 constexpr Duration kMaxLoadedPeerSampleAge = 10s;
 // Bursts delay the peers' tenants, so their link rate is measured again only before a verdict, or after a long time.
@@ -176,6 +178,7 @@ Task<> SlowHostDetector::examine_host(std::string host_name) {
   std::map<std::pair<std::string, SlowCause>, Tally> tallies;  // By node and cause, unless the node has that mark.
   std::vector<SlowNode> confirmed_nodes;
   for (int other_round_count = 0; confirmed_nodes.empty() && other_round_count < kMaxOtherRoundCount;) {
+    if (!tallies.empty()) co_await await_new_peer_samples();
     const Instant start_time = get_time();
     const Findings findings = co_await run_round(host_name, !tallies.empty());
     bool is_slow_round = false;
@@ -217,7 +220,7 @@ Task<SlowHostDetector::Findings> SlowHostDetector::run_round(std::string host_na
   const std::vector<std::string> node_names = get_node_names(host_name);
   if (node_names.empty()) co_return std::nullopt;
   std::optional<Future<std::vector<HostSample>>> peer_samples;
-  if (expects_fault) peer_samples = fetch_peer_samples();
+  if (expects_fault) peer_samples = fetch_peer_samples(kMaxPeerSampleAge);
   const std::optional<HostSample> host = co_await sample_host(transport_, node_names);
   if (!host) co_return std::nullopt;
   // Without its tenants, a slow link has no queue.
@@ -225,7 +228,7 @@ Task<SlowHostDetector::Findings> SlowHostDetector::run_round(std::string host_na
       node_names, [&](const std::string& name) { return get_slowness(name).cause == SlowCause::link; });
   std::vector<HostSample> peers;
   if (!find_slow_nodes(*host, peers).empty() || has_link_queue(*host, peers)) {
-    if (!peer_samples) peer_samples = fetch_peer_samples();
+    if (!peer_samples) peer_samples = fetch_peer_samples(kMaxPeerSampleAge);
     co_await peer_samples->wait_until(Instant::max());
     peers = peer_samples->get_value();
     std::erase_if(peers,
@@ -317,8 +320,16 @@ Task<> SlowHostDetector::clear_expired_marks(std::string host_name, const Findin
   }
 }
 
-Future<std::vector<HostSample>> SlowHostDetector::fetch_peer_samples() {
-  if (peer_samples_.is_older_than(kMaxPeerSampleAge))
+Task<> SlowHostDetector::await_new_peer_samples() {
+  if (get_time() > peer_samples_.start_time + kMaxSampleOffset) {
+    const Future<std::vector<HostSample>> earlier_samples = peer_samples_.result;
+    co_await earlier_samples.wait_until(Instant::max());
+  }
+  std::ignore = fetch_peer_samples(kMaxSampleOffset);
+}
+
+Future<std::vector<HostSample>> SlowHostDetector::fetch_peer_samples(Duration max_age) {
+  if (peer_samples_.is_older_than(max_age))
     peer_samples_ = {start_task(tasks_, sample_peers(kPeerCount, {})), get_time()};
   return peer_samples_.result;
 }
@@ -342,7 +353,7 @@ Task<std::vector<HostSample>> SlowHostDetector::sample_peers(std::size_t peer_co
 
 // Yields 0 if too few peers answer.
 Task<double> SlowHostDetector::measure_peer_link_rate() {
-  const Future<std::vector<HostSample>> samples = fetch_peer_samples();
+  const Future<std::vector<HostSample>> samples = fetch_peer_samples(kMaxPeerSampleAge);
   co_await samples.wait_until(Instant::max());
   std::vector<double> rates;
   for (const HostSample& peer : samples.get_value()) {

@@ -56,7 +56,9 @@ class SlowHostDetector {
   Task<> mark_nodes(std::string host_name, std::vector<SlowNode> nodes);
   Task<> clear_expired_marks(std::string host_name, const Findings& findings);
 
-  Future<std::vector<HostSample>> fetch_peer_samples();
+  // Returns just after the start of the peers' samples, which concurrent examinations then share.
+  Task<> await_new_peer_samples();
+  Future<std::vector<HostSample>> fetch_peer_samples(Duration max_age);
   Task<std::vector<HostSample>> sample_peers(std::size_t peer_count, SampleLoad load);
   Task<double> measure_peer_link_rate();
 

@@ -246,6 +246,15 @@ TEST_F(SlowHost, SlowFleetMarksNothing) {
   EXPECT_EQ(format_marks(), "");
 }
 
+TEST_F(SlowHost, DisksThatSlowDownTogetherMarkNothing) {
+  for (int index = 0; index < 200; ++index) {
+    for (const SimulatedHost& host : cluster->hosts)
+      set_sync_latency(host.get_name(), index % 2 == 0 ? 40ms : kHealthySyncLatency);
+    run_for(cluster->simulator.draw_duration(500ms, 3s));
+  }
+  EXPECT_EQ(format_marks(), "");
+}
+
 TEST_F(SlowHost, TenantThatSaturatesALinkMarksNothing) {
   const std::string name = find_volume_on("n1");
   for (int index = 0; index < 8; ++index) tenants->spawn(write_repeatedly(name, 128 * kKiB, 1ms));
