@@ -11,6 +11,7 @@ bool is_paused_for_growth(Volume& volume) {
   if (owner->get_tree_offload().is_adding_shards()) return owner->get_moves().get_move() == nullptr;
   // The generation with the new shards has yet to start.
   const Configuration& configuration = volume.get_configuration();
+  if (configuration.history.empty()) return false;
   const HistoryEntry& start = configuration.history.back();
   return file::has_data_shards(configuration.properties) && !owner->is_active() && !is_sealed(volume.get_record()) &&
          start.cause == Cause::update && start.initiator == configuration.owner.name;
