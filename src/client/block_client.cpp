@@ -8,8 +8,6 @@
 namespace fhv::block {
 namespace {
 
-// Bounds the index changes that one command makes between two checkpoints.
-constexpr std::uint64_t kMaxZeroLength = 256 * kMiB;
 constexpr Duration kBusyRetryInterval = 20ms;
 constexpr Duration kReaderRecordTimeout = 1s;
 constexpr Duration kReaderRecordInterval = 5s;
@@ -346,7 +344,8 @@ Task<Result<Bytes>> DiskClient::read_range(std::uint64_t offset, std::uint64_t l
   std::vector<ByteChain> parts(ranges.size());
   std::vector<Task<Status>> reads;
   reads.reserve(ranges.size());
-  for (std::size_t index = 0; index < ranges.size(); ++index) reads.push_back(read_part(ranges[index], parts[index]));
+  for (std::size_t index = 0; index < ranges.size(); ++index)
+    reads.push_back(read_part(ranges[index], index + 1 < ranges.size(), parts[index]));
   FHV_TRY(co_return, co_await await_parts(std::move(reads)));
   for (std::size_t index = 1; index < parts.size(); ++index)
     std::ranges::move(parts[index], std::back_inserter(parts.front()));
@@ -357,11 +356,11 @@ std::optional<std::uint64_t> DiskClient::get_reader_epoch() const {
   return snapshot_ ? std::nullopt : std::optional(reader_epoch_);
 }
 
-Task<Status> DiskClient::read_part(ShardRange range, ByteChain& data) {
+Task<Status> DiskClient::read_part(ShardRange range, bool is_continued, ByteChain& data) {
   FHV_TRY(co_return, co_await open_shard(range.index));
   FHV_TRY_VALUE(co_return, reply,
                 co_await shards_[range.index].volume->execute(
-                    {encode(Command{Read{range.offset, range.length, get_reader_epoch()}})}));
+                    {encode(Command{Read{range.offset, range.length, get_reader_epoch(), is_continued}})}));
   if (get_total_size(reply.data) != range.length) {
     co_return make_error(ErrorCode::corrupt, "a read of {} bytes returned {}", range.length,
                          get_total_size(reply.data));
@@ -422,8 +421,9 @@ Task<Status> DiskClient::write_range(std::uint64_t offset, Bytes data, std::opti
   std::uint64_t position = 0;
   do {
     FHV_TRY_VALUE(co_return, range, find_range(offset + position, data.size() - position));
-    writes.push_back(execute_modification(range.index, Write{.offset = range.offset},
-                                          data.slice(position, range.length), get_part_id(id, writes.size())));
+    const Write command{.offset = range.offset, .is_continued = position + range.length < data.size()};
+    writes.push_back(
+        execute_modification(range.index, command, data.slice(position, range.length), get_part_id(id, writes.size())));
     position += range.length;
   } while (position < data.size());
   co_return co_await await_parts(std::move(writes));
@@ -434,8 +434,8 @@ Task<Status> DiskClient::zero_range(std::uint64_t offset, std::uint64_t length, 
   std::vector<Task<Status>> parts;
   do {
     FHV_TRY_VALUE(co_return, range, find_range(offset, std::min(length, kMaxZeroLength)));
-    parts.push_back(execute_modification(range.index, Zero{.offset = range.offset, .length = range.length}, {},
-                                         get_part_id(id, parts.size())));
+    const Zero command{.offset = range.offset, .length = range.length, .is_continued = range.length < length};
+    parts.push_back(execute_modification(range.index, command, {}, get_part_id(id, parts.size())));
     offset += range.length;
     length -= range.length;
   } while (length > 0);

@@ -121,7 +121,7 @@ class DiskClient {
   Task<Status> open_shard(std::uint32_t index);
   Task<Status> describe_shard(std::uint32_t index);
   std::optional<std::uint64_t> get_reader_epoch() const;
-  Task<Status> read_part(ShardRange range, ByteChain& data);
+  Task<Status> read_part(ShardRange range, bool is_continued, ByteChain& data);
   template <typename Modification>
   Task<Status> execute_modification(std::uint32_t index, Modification command, Bytes data,
                                     std::optional<ModificationId> id);

@@ -17,14 +17,16 @@ struct ClientResult : CommandResult<Reply> {
 
 // Runs `operation` on the bucket `volume`, which must outlive the task, on behalf of `key` or else of an administrator.
 // Errors are those of VolumeClient::execute; the bucket's own answer is the result's `outcome`. `connection` is as
-// in IoCall, and `settings_epoch` as in Command.
+// in IoCall, and `settings_epoch` and `billing` as in Command.
 template <typename Operation>
 Task<Result<ClientResult<typename Operation::Reply>>> execute_operation(
     VolumeClient& volume, Operation operation, Bytes data = {}, std::optional<KeyId> key = std::nullopt,
-    CallerConnection* connection = nullptr, std::optional<SettingsEpoch> settings_epoch = std::nullopt) {
+    CallerConnection* connection = nullptr, std::optional<SettingsEpoch> settings_epoch = std::nullopt,
+    Billing billing = {}) {
   using Reply = typename Operation::Reply;
   Result<IoReply> reply = co_await volume.execute(
-      {.command = encode(Command{.key = key, .operation = std::move(operation), .settings_epoch = settings_epoch}),
+      {.command = encode(Command{
+           .key = key, .operation = std::move(operation), .settings_epoch = settings_epoch, .billing = billing}),
        .data = std::move(data),
        .is_mutation = Operation::kIsMutation,
        .connection = connection});

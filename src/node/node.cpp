@@ -91,7 +91,7 @@ class StorageNode final : public Node {
   NodeContext context_;
   EntryService entries_;
   FleetState fleet_state_;
-  UsageMeter usage_meter_{entries_, context_.self.id};
+  UsageMeter usage_meter_{entries_, context_};
   VolumeTable volumes_{context_};
   RackCheck rack_check_{context_, volumes_};
   Scrubber scrubber_{context_, volumes_};

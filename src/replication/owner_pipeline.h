@@ -76,8 +76,10 @@ class OwnerPipeline {
   LimitDebt get_limit_debt() const;
   const VolumeClock& get_clock() const { return clock_; }
 
-  // The caller keeps the pipeline alive until the task finishes.
-  Task<Result<IoReply>> execute(IoRequest request);
+  // Called when a request's mutation is logged, which a repeated request's is not.
+  using LogObserver = std::function<void(Sequence sequence, const Bytes& result)>;
+  // The caller keeps the pipeline and `observe_log` alive until the task finishes.
+  Task<Result<IoReply>> execute(IoRequest request, const LogObserver* observe_log = nullptr);
   // Commits the result of `plan`, which must not suspend and must be safe to repeat, as the mutation that follows the
   // tail at its last call. It overtakes waiting writes. After `unknown`, the pipeline has stopped.
   Task<Status> commit_operations(std::function<Result<std::vector<Operation>>(Transaction&)> plan);
@@ -147,7 +149,7 @@ class OwnerPipeline {
   // Yields nullopt after it has waited for the index, for credit or for another connection's reservation. The request
   // must then be admitted again.
   Task<std::optional<Result<IoReply>>> execute_mutation(const IoRequest& request, Priority priority,
-                                                        CachedReads& index_reads);
+                                                        CachedReads& index_reads, const LogObserver* observe_log);
   void append_mutation(Mutation mutation);
   Task<> run_periodic_maintenance();
   // Commits `run_page` with each cursor that it returns, starting and ending with an empty one. It stops early during a
@@ -164,7 +166,7 @@ class OwnerPipeline {
   StoreUsage get_usage();
   Instant get_debt_end() const;
   void inherit_debt(LimitDebt debt);
-  void charge_limits(std::size_t byte_count);
+  void charge_limits(const IoRequest& request, std::size_t byte_count);
 
   Future<bool> wait_for_commit(Sequence sequence);
   void schedule_flush();

@@ -36,7 +36,7 @@ bool is_corrupt(const Result<IoReply>& reply) { return !reply && reply.error().c
 
 }  // namespace
 
-Task<Result<IoReply>> OwnerPipeline::execute(IoRequest request) {
+Task<Result<IoReply>> OwnerPipeline::execute(IoRequest request, const LogObserver* observe_log) {
   const bool is_mutation = request.request_id.has_value();
   neighbours_.record_request(configuration_.volume, get_copy().tail.size());
   const WriteQueue::Write write{configuration_.volume,
@@ -73,7 +73,8 @@ Task<Result<IoReply>> OwnerPipeline::execute(IoRequest request) {
       co_await write_queue_.wait_for_admission(store_, write, [this] { return !is_serving(); });
     } else if (!is_mutation) {
       co_return co_await execute_read(request, priority);
-    } else if (std::optional<Result<IoReply>> reply = co_await execute_mutation(request, priority, index_reads)) {
+    } else if (std::optional<Result<IoReply>> reply =
+                   co_await execute_mutation(request, priority, index_reads, observe_log)) {
       co_return std::move(*reply);
     }
   }
@@ -178,7 +179,8 @@ Status OwnerPipeline::check_admission(const IoRequest& request) {
 }
 
 Task<std::optional<Result<IoReply>>> OwnerPipeline::execute_mutation(const IoRequest& request, Priority priority,
-                                                                     CachedReads& index_reads) {
+                                                                     CachedReads& index_reads,
+                                                                     const LogObserver* observe_log) {
   const StoreUsage usage = get_usage();
   OwnerTransaction transaction(store_, configuration_, &pending_keys_, usage.free_bytes, &clock_);
   Mutation mutation{transaction.get_sequence()};
@@ -234,7 +236,8 @@ Task<std::optional<Result<IoReply>>> OwnerPipeline::execute_mutation(const IoReq
   const bool is_repeat = mutation.operations.empty();
   const bool needs_confirmation = is_repeat && !request.request_id->is_ordered;
   if (!mutation.operations.empty()) {
-    if (priority == Priority::tenant) charge_limits(request.data.size());
+    if (priority == Priority::tenant) charge_limits(request, request.data.size());
+    if (observe_log != nullptr) (*observe_log)(mutation.sequence, *result);
     credit_.spend_credit(credit_bytes);
     append_mutation(std::move(mutation));
     if (priority == Priority::maintenance && snapshot::starts_work(*snapshot::decode_command(request.snapshot_command)))
@@ -327,7 +330,7 @@ Task<Result<IoReply>> OwnerPipeline::execute_read(const IoRequest& request, Prio
       break;
     }
     byte_count += result->size();
-    if (priority == Priority::tenant) charge_limits(byte_count + transaction.get_charged_bytes());
+    if (priority == Priority::tenant) charge_limits(request, byte_count + transaction.get_charged_bytes());
     const ScopedAmount reading(reading_bytes_, byte_count, progress_), counted(reading_count_, 1, progress_);
     reply = IoReply{.result = std::move(*result)};
     for (const Future<Result<Bytes>>& read : reads) {
@@ -381,7 +384,9 @@ void OwnerPipeline::inherit_debt(LimitDebt debt) {
   own_next_start_ = get_debt_end();
 }
 
-void OwnerPipeline::charge_limits(std::size_t byte_count) {
+void OwnerPipeline::charge_limits(const IoRequest& request, std::size_t byte_count) {
+  const VolumeProperties& properties = configuration_.properties;
+  if (get_limits(properties) == RateLimits{} || is_charged_by_range(properties.kind, request)) return;
   iops_limiter_.charge(1);
   bandwidth_limiter_.charge(byte_count);
   own_next_start_ = get_debt_end();

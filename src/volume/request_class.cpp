@@ -66,4 +66,15 @@ RequestClass classify_request(VolumeKind kind, const IoRequest& request) {
   return classify_decoded(decode<bucket::Command>(request.command));
 }
 
+bool is_charged_by_range(VolumeKind kind, const IoRequest& request) {
+  if (kind != VolumeKind::bucket || request.is_from_tenant) return false;
+  Bytes encoded = request.command;
+  if (!request.snapshot_command.empty()) {
+    const Result<snapshot::Command> outer = snapshot::decode_command(request.snapshot_command);
+    if (const auto* read = outer ? std::get_if<snapshot::ReadAt>(&*outer) : nullptr) encoded = read->command;
+  }
+  const Result<bucket::Command> command = decode<bucket::Command>(encoded);
+  return command && holds_any<bucket::ReadShardChunk, bucket::WriteShardChunk>(command->operation);
+}
+
 }  // namespace fhv

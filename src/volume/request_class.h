@@ -20,4 +20,7 @@ inline constexpr std::size_t kMaxDataMutationCount = kMaxSlotCount - 2 * kReserv
 // A malformed command is `data`.
 RequestClass classify_request(VolumeKind kind, const IoRequest& request);
 
+// True for a chunk of a bucket's data shard. The range that has admitted or located it has charged the limits.
+bool is_charged_by_range(VolumeKind kind, const IoRequest& request);
+
 }  // namespace fhv

@@ -8,17 +8,17 @@
 namespace fhv {
 
 struct TenantRequest {
-  // What the usage of a request depends on, besides its reply's data.
-  enum class ReplyType : std::uint8_t { unbilled, data, data_and_result, object, version_check };
+  // Returns what a reply adds to the usage besides its attached data, or nullopt if it is a refusal.
+  using ResultMeasure = std::optional<UsageCounters> (*)(const IoReply& reply);
 
   bool is_refused_if_suspended = false;
-  ReplyType reply_type = ReplyType::unbilled;
-  UsageCounters usage;  // Without the reply.
-  bool has_bucket_outcome = false;
+  ResultMeasure measure_result = nullptr;  // Null if the request is not billed.
+  UsageCounters usage;                     // Without the reply.
+  bool omits_sent_bytes = false;
 };
 
-// `is_operator` lets a backup read the snapshots of a suspended volume.
-TenantRequest inspect_tenant_request(VolumeKind kind, const IoRequest& request, bool is_operator);
+// `is_operator` lets a backup read the snapshots of a suspended volume, and makes a bucket::Billing trusted.
+TenantRequest inspect_tenant_request(const VolumeProperties& properties, const IoRequest& request, bool is_operator);
 UsageCounters measure_usage(const TenantRequest& request, const IoReply& reply);
 
 }  // namespace fhv

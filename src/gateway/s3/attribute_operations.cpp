@@ -7,18 +7,20 @@
 #include "gateway/s3/settings.h"
 #include "gateway/s3/tags.h"
 #include "gateway/s3/text.h"
+#include "gateway/s3/transfer.h"
 
 namespace fhv::s3 {
 namespace {
 
 constexpr int kMaxUpdateAttempts = 16;
 
-Task<S3Result<bucket::ObjectReply>> read_object(Context& context, bucket::GetObject command = {}) {
+Task<S3Result<bucket::ObjectReply>> read_object(Context& context, bucket::GetObject command = {},
+                                                bucket::Billing billing = {}) {
   FHV_TRY_VALUE(co_return, version, parse_version_id(context.request.find_parameter("versionId")));
   command.key = context.request.key;
   command.includes_data = false;
   command.version = version;
-  FHV_TRY_VALUE(co_return, result, co_await context.bucket.execute(std::move(command)));
+  FHV_TRY_VALUE(co_return, result, co_await context.bucket.execute(std::move(command), {}, Step::boundary, billing));
   co_return std::move(result.reply);
 }
 
@@ -39,7 +41,7 @@ Task<S3Result<bucket::ObjectLock>> read_lock(Context& context) {
 Task<S3Status> update_object(Context& context, bucket::UpdateObject command, int status = 200) {
   command.key = context.request.key;
   for (int attempt = 0; attempt < kMaxUpdateAttempts; ++attempt) {
-    FHV_TRY_VALUE(co_return, object, co_await read_object(context));
+    FHV_TRY_VALUE(co_return, object, co_await read_object(context, {}, bucket::kUnbilled));
     const bucket::Attributes& attributes = object.info.attributes;
     // This needs no feature, but it is sent too, so that an update from a closed connection conflicts with it (R11).
     const bool is_unchanged = !command.retention && !command.has_legal_hold &&
@@ -169,10 +171,11 @@ Task<S3Status> get_object_attributes(Context& context) {
   FHV_TRY_VALUE(co_return, max_count, parse_part_header(request, "x-amz-max-parts", bucket::kMaxPageSize));
   const bucket::GetObject command{
       .skipped_part_count = marker,
-      .max_part_count = names.contains("ObjectParts") ? std::min(max_count, bucket::kMaxPageSize) : 0};
+      .max_part_count = names.contains("ObjectParts") ? std::min(max_count, bucket::kMaxPageSize) : 0,
+      .conditions = parse_read_conditions(request)};
   FHV_TRY_VALUE(co_return, object, co_await read_object(context, command));
   const bucket::ObjectInfo& info = object.info;
-  if (evaluate_read_condition(request, "", info) == ReadCondition::failed)
+  if (get_read_verdict(command, object) == bucket::ReadVerdict::failed)
     co_return translate_outcome(bucket::Outcome::precondition_failed, "");
   XmlWriter writer("GetObjectAttributesResponse");
   if (names.contains("ETag")) writer.add_text("ETag", info.attributes.etag);

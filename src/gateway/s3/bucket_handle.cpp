@@ -155,6 +155,7 @@ Task<S3Result<bool>> BucketHandle::check_version(const std::string& object_key, 
       co_await gateway_.version_checker.check_version(range, requester, {object_key, version});
   if (!is_current && is_retryable(is_current.error())) co_return translate_error(is_current.error(), name_, false);
   if (!is_current.value_or(false)) co_return false;
+  bill_.is_request_counted = true;
   FHV_TRY(co_return, access_.authorize_object(&cached.info));
   volume_->record_stateless_use();
   co_return true;
@@ -357,8 +358,8 @@ Task<S3Result<std::optional<Bytes>>> BucketHandle::follow_redirect(const bucket:
                                                                    Attempts& attempts) {
   const auto [blob, segment] = *reply.redirect;
   gateway_.options.step_observer.report_step("redirected");
-  S3Result<Bytes> data =
-      co_await execute_on_shard(blob.shard, bucket::ReadShardChunk{blob.id, segment}, {}, attempts.step);
+  S3Result<Bytes> data = co_await execute_on_shard(blob.shard, bucket::ReadShardChunk{blob.id, segment}, {},
+                                                   attempts.step, attempts.billing);
   if (data) co_return std::move(*data);
   // The root may have released the blob since its reply. If it names the blob again, the shard has lost it.
   if (data.error().has_kind(kInternalError) && std::exchange(attempts.missing_blob, blob) != blob)

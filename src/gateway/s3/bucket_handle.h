@@ -2,6 +2,7 @@
 
 #include "gateway/s3/bucket_access.h"
 #include "gateway/s3/gateway.h"
+#include "gateway/s3/request_bill.h"
 
 namespace fhv::s3 {
 
@@ -38,6 +39,7 @@ class BucketHandle {
   // Precedes a command that an owner of release 0.4 would misread, or whose effect such a gateway would ignore.
   Task<S3Status> enable_features();
 
+  RequestBill& edit_bill() { return bill_; }
   AccessRequest& edit_access() { return access_.edit_request(); }
   const BucketAccess& get_access() const { return access_; }
   // After a command has succeeded, these are the settings that the bucket had when it ran.
@@ -47,8 +49,9 @@ class BucketHandle {
   // the bucket is deleted and created again.
   template <typename Operation>
   Task<S3Result<bucket::ClientResult<typename Operation::Reply>>> execute(Operation operation, Bytes data = {},
-                                                                          Step step = Step::boundary) {
-    for (Attempts attempts{.step = step, .is_mutation = Operation::kIsMutation};;) {
+                                                                          Step step = Step::boundary,
+                                                                          bucket::Billing billing = {}) {
+    for (Attempts attempts{.step = step, .is_mutation = Operation::kIsMutation, .billing = billing};;) {
       if (!volume_) {
         FHV_TRY(co_return, co_await locate_volume());
       }
@@ -72,8 +75,10 @@ class BucketHandle {
         operation.may_wait = gateway_.routers.may_pace(volume_->get_configuration().volume);
       CallerConnection* const connection = kIsStaging<Operation> ? nullptr : connection_;
       const std::optional<bucket::KeyId> key_id = attempts.omits_key ? std::nullopt : attempts.requester.key;
+      const bucket::Billing marks = bill_.mark_command(operation, billing);
       auto result = co_await bucket::execute_operation(*attempts.range, operation, data, key_id, connection,
-                                                       attempts.requester.settings_epoch);
+                                                       attempts.requester.settings_epoch, marks);
+      bill_.record_result<Operation>(marks, data.size(), result);
       if (result && result->outcome == bucket::Outcome::wrong_range) {
         FHV_TRY(co_return,
                 co_await locate_key(bucket::find_routing_key(operation).value_or(""), result->slice_hint, attempts));
@@ -122,12 +127,15 @@ class BucketHandle {
 
   // The same for a command to data shard `index`. Precondition: execute has succeeded.
   template <typename Operation>
-  Task<S3Result<Bytes>> execute_on_shard(std::uint32_t index, Operation operation, Bytes data, Step step) {
+  Task<S3Result<Bytes>> execute_on_shard(std::uint32_t index, Operation operation, Bytes data, Step step,
+                                         bucket::Billing billing = {}) {
     for (Attempts attempts{.step = step};;) {
       const auto shard = co_await bucket::open_bucket_shard(*volume_, index);
       Result<bucket::ClientResult<bucket::NoReply>> result;
       if (shard) {
-        result = co_await bucket::execute_operation(**shard, operation, data);
+        const bucket::Billing marks = bill_.mark_command(operation, billing);
+        result = co_await bucket::execute_operation(**shard, operation, data, {}, nullptr, {}, marks);
+        bill_.record_result<Operation>(marks, data.size(), result);
       } else {
         result = std::unexpected(shard.error());
       }
@@ -165,6 +173,7 @@ class BucketHandle {
   struct Attempts {
     Step step = Step::boundary;
     bool is_mutation = false;
+    bucket::Billing billing;
     VolumeClient* range = nullptr;        // The receiver of the latest attempt.
     VersionChecker::Requester requester;  // Of the latest attempt.
     bool has_added_key = false;
@@ -224,6 +233,7 @@ class BucketHandle {
   std::string name_;
   CallerConnection* connection_;
   BucketAccess access_;
+  RequestBill bill_;
   std::shared_ptr<VolumeClient> volume_;
   // The roots of deleted buckets with this name, which own the ranges of the attempts in progress.
   std::vector<std::shared_ptr<VolumeClient>> deleted_volumes_;

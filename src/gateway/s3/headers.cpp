@@ -93,13 +93,15 @@ bool is_token(std::string_view name) {
   return name.find_first_not_of("abcdefghijklmnopqrstuvwxyz0123456789-_.!#$%&'*+^`|~") == std::string_view::npos;
 }
 
-bool matches_etag(std::string_view candidates, std::string_view etag, bool accepts_weak) {
+bucket::EtagList parse_etag_list(std::string_view candidates, bool accepts_weak) {
+  bucket::EtagList list;
   while (!candidates.empty()) {
     std::string_view candidate = trim_spaces(take_token(candidates, ','));
     if (accepts_weak && candidate.starts_with("W/")) candidate.remove_prefix(2);
-    if (candidate == "*" || strip_quotes(candidate) == etag) return true;
+    list.matches_any |= candidate == "*";
+    if (!candidate.empty()) list.etags.emplace_back(strip_quotes(candidate));
   }
-  return false;
+  return list;
 }
 
 void set_header(HttpResponse& response, std::string_view name, std::string_view value) {
@@ -184,31 +186,18 @@ S3Result<bucket::Condition> parse_write_condition(const S3Request& request) {
   return condition;
 }
 
-ReadCondition evaluate_read_condition(const S3Request& request, std::string_view header_prefix,
-                                      const bucket::ObjectInfo& info) {
-  std::optional<std::string_view> if_match, if_none_match;
-  std::optional<std::int64_t> modified_since, unmodified_since;
+bucket::ReadConditions parse_read_conditions(const S3Request& request, std::string_view header_prefix) {
+  bucket::ReadConditions conditions;
   request.visit_headers([&](const HttpHeader& header) {
     if (!header.name.starts_with(header_prefix)) return;
     const std::string_view name = std::string_view(header.name).substr(header_prefix.size());
-    if (name == "if-match") if_match = header.value;
-    if (name == "if-none-match") if_none_match = header.value;
-    if (name == "if-modified-since") modified_since = parse_http_date(header.value);
-    if (name == "if-unmodified-since") unmodified_since = parse_http_date(header.value);
+    if (name == "if-match") conditions.if_match = parse_etag_list(header.value, /*accepts_weak=*/false);
+    if (name == "if-none-match") conditions.if_none_match = parse_etag_list(header.value, /*accepts_weak=*/true);
+    if (name == "if-modified-since") conditions.modified_since = parse_http_date(header.value);
+    if (name == "if-unmodified-since") conditions.unmodified_since = parse_http_date(header.value);
+    if (name == "if-range" && header_prefix.empty()) conditions.range_etag = strip_quotes(header.value);
   });
-  const auto modified_seconds = static_cast<std::int64_t>(info.modified_unix_ms / 1000);
-  const auto published_seconds = std::max(modified_seconds, static_cast<std::int64_t>(info.published_unix_ms / 1000));
-  // A date during the upload belongs to an earlier object, unless it is this one's Last-Modified.
-  const auto is_modified_since = [&](std::int64_t seconds) {
-    return seconds != modified_seconds && seconds < published_seconds;
-  };
-  const std::string& etag = info.attributes.etag;
-  if (if_match ? !matches_etag(*if_match, etag, false) : unmodified_since && is_modified_since(*unmodified_since)) {
-    return ReadCondition::failed;
-  }
-  const bool is_unchanged =
-      if_none_match ? matches_etag(*if_none_match, etag, true) : modified_since && !is_modified_since(*modified_since);
-  return is_unchanged ? ReadCondition::not_modified : ReadCondition::met;
+  return conditions;
 }
 
 std::optional<bucket::ByteRange> parse_range(std::string_view text) {

@@ -18,11 +18,9 @@ bool bypasses_governance(const S3Request& request);
 // Returns the If-Match and If-None-Match of a write.
 S3Result<bucket::Condition> parse_write_condition(const S3Request& request);
 
-enum class ReadCondition : std::uint8_t { met, not_modified, failed };
-// Evaluates if-match, if-none-match, if-modified-since and if-unmodified-since, each with `header_prefix`, in the order
-// of RFC 9110, section 13.2.2.
-ReadCondition evaluate_read_condition(const S3Request& request, std::string_view header_prefix,
-                                      const bucket::ObjectInfo& info);
+// Returns if-match, if-none-match, if-modified-since and if-unmodified-since, each with `header_prefix`. Without one,
+// it also returns if-range.
+bucket::ReadConditions parse_read_conditions(const S3Request& request, std::string_view header_prefix = "");
 
 // Returns nullopt unless `text` is one valid byte range. S3 answers other Range headers with the whole object.
 std::optional<bucket::ByteRange> parse_range(std::string_view text);

@@ -45,7 +45,8 @@ Task<S3Result<bucket::ListReply>> list_entries(BucketHandle& bucket, bucket::Lis
     // After a full page, one further entry shows that it is truncated.
     const bool is_full = page.entries.size() == page_size;
     command.max_count = is_full ? 1 : page_size - page.entries.size();
-    FHV_TRY_VALUE(co_return, result, co_await bucket.execute(command));
+    const bucket::Billing billing{.omits_bytes = is_full};
+    FHV_TRY_VALUE(co_return, result, co_await bucket.execute(command, {}, Step::boundary, billing));
     bucket::ListReply& reply = result.reply;
     page.is_truncated = is_full ? !reply.entries.empty() : reply.is_truncated;
     if (page.entries.empty()) {

@@ -9,12 +9,14 @@
 namespace fhv::s3 {
 namespace {
 
+using bucket::ReadVerdict;
 using ObjectResult = bucket::ClientResult<bucket::ObjectReply>;
 
 S3Result<bucket::GetObject> parse_get_command(const S3Request& request) {
   bucket::GetObject command{.key = request.key, .includes_data = request.http->method == "GET"};
   FHV_TRY_VALUE(return, version, parse_version_id(request.find_parameter("versionId")));
   command.version = version;
+  command.conditions = parse_read_conditions(request);
   if (const auto range = request.find_header("range")) command.range = parse_range(*range);
   if (!request.find_parameter("partNumber")) return command;
   if (command.range) return make_s3_error(kInvalidRequest, "A request cannot have both Range and partNumber.");
@@ -38,12 +40,13 @@ Task<S3Result<ObjectResult>> fetch_object(Context& context, bucket::GetObject co
   const std::shared_ptr<const ObjectCache::Entry> cached = cache.find_entry(name);
   if (cached) command.cached_version = bucket::get_content_version(cached->volume, cached->info);
   const bool selects_all_data = command.includes_data && !command.range && command.part_number == 0;
-  if (cached && selects_all_data) {
+  if (cached && selects_all_data && evaluate_conditions(command.conditions, cached->info) == ReadVerdict::met) {
     FHV_TRY_VALUE(co_return, is_current, co_await context.bucket.check_version(command.key, *cached));
     if (is_current) co_return make_cached_result(*cached, {.info = cached->info, .selection = {0, cached->info.size}});
   }
   S3Result<ObjectResult> object = co_await open_object(context.bucket, std::move(command));
   if (object && cached && object->reply.is_cached) co_return make_cached_result(*cached, std::move(object->reply));
+  if (object && object->reply.verdict != ReadVerdict::met) co_return object;
   // A stranger must not evict what the owner reads.
   if (cached && selects_all_data && (object || !object.error().has_kind(kAccessDenied))) cache.erase_entry(name);
   if (object && object->reply.info.blob != 0 && object->data.size() == object->reply.info.size) {
@@ -51,12 +54,6 @@ Task<S3Result<ObjectResult>> fetch_object(Context& context, bucket::GetObject co
                       {context.bucket.get_volume()->get_configuration().volume, object->reply.info, object->data});
   }
   co_return object;
-}
-
-// RFC 9110, section 13.1.5. Two versions can share a date, so only the ETag is a strong validator.
-bool is_range_outdated(const S3Request& request, const bucket::ObjectInfo& info) {
-  const auto validator = request.find_header("if-range");
-  return validator && strip_quotes(*validator) != info.attributes.etag;
 }
 
 // A requester who lacks the permission for one of these gets the object without it.
@@ -128,25 +125,24 @@ Task<S3Status> send_object(Context& context, std::optional<int> page_status) {
   // Otherwise a link could present anyone's public file as a page.
   if (context.authentication.key.is_anonymous() && std::ranges::any_of(context.request.query, is_override))
     co_return make_s3_error(kInvalidRequest, "The response-* parameters need a signature.");
+  if (page_status == 200) command.conditions.redirect_header = kRedirectHeader;
   auto object = co_await fetch_object(context, command);
-  if (object && command.range && is_range_outdated(context.request, object->reply.info)) {
+  if (object && command.range && is_range_outdated(command.conditions, object->reply.info)) {
     command.range.reset();
-    object = co_await fetch_object(context, command);
+    if (!object->reply.is_range_ignored) object = co_await fetch_object(context, command);
   }
   if (!object) co_return std::unexpected(std::move(object.error()));
 
   const bucket::ObjectInfo& info = object->reply.info;
-  if (page_status == 200) {
+  const ReadVerdict verdict = get_read_verdict(command, object->reply);
+  if (verdict == ReadVerdict::redirected) {
     const auto redirect = std::ranges::find(info.attributes.headers, kRedirectHeader, &bucket::Header::name);
-    if (redirect != info.attributes.headers.end()) {
-      HttpResponse response = context.create_response(301);
-      response.headers.push_back({"Location", redirect->value});
-      co_return co_await context.send_response(std::move(response));
-    }
+    HttpResponse response = context.create_response(301);
+    response.headers.push_back({"Location", redirect->value});
+    co_return co_await context.send_response(std::move(response));
   }
-  const ReadCondition condition = evaluate_read_condition(context.request, "", info);
-  if (condition == ReadCondition::failed) co_return translate_outcome(bucket::Outcome::precondition_failed, "");
-  if (condition == ReadCondition::not_modified) {
+  if (verdict == ReadVerdict::failed) co_return translate_outcome(bucket::Outcome::precondition_failed, "");
+  if (verdict == ReadVerdict::not_modified) {
     HttpResponse response = context.create_response(304);
     add_object_headers(response, context.request, info);
     co_return co_await context.send_response(std::move(response));

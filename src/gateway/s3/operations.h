@@ -145,8 +145,9 @@ Task<S3Status> abort_upload(Context& context);
 std::string format_upload_id(const BucketHandle& bucket, bucket::BlobId upload);
 // Returns 0 for a malformed id.
 bucket::BlobId parse_upload_id(std::string_view upload_id);
-// Lists a page of the upload that the request's uploadId names.
-Task<S3Result<bucket::PartsReply>> fetch_parts(Context& context, std::uint32_t after, std::uint32_t max_count);
+// Lists a page of the upload that the request's uploadId names. By default that only prepares the request's command.
+Task<S3Result<bucket::PartsReply>> fetch_parts(Context& context, std::uint32_t after, std::uint32_t max_count,
+                                               bucket::Billing billing = bucket::kUnbilled);
 inline bucket::BlobId get_request_upload(const Context& context) {
   return parse_upload_id(context.request.find_parameter("uploadId").value_or(""));
 }

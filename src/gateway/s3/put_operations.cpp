@@ -89,12 +89,13 @@ S3Result<bucket::GetObject> prepare_source(const Context& context, const ObjectA
       .request = &context.request,
       .permissions = {{version ? "GetObjectVersion" : "GetObject", address.key, address.version_id}},
       .owner_header = "x-amz-source-expected-bucket-owner"};
-  return bucket::GetObject{.key = address.key, .version = version};
+  return bucket::GetObject{.key = address.key,
+                           .version = version,
+                           .conditions = parse_read_conditions(context.request, "x-amz-copy-source-")};
 }
 
 // `source_bucket` has the request's own key, so a copy reads nothing that a get could not.
-Task<S3Result<ObjectResult>> open_copy_source(Context& context, BucketHandle& source_bucket,
-                                              bucket::GetObject command) {
+Task<S3Result<ObjectResult>> open_copy_source(BucketHandle& source_bucket, bucket::GetObject command) {
   const bucket::RecordCopy record{command.key};
   auto recorded = co_await source_bucket.execute(record);
   // That is a write, which a stranger may make only once its read is permitted.
@@ -102,14 +103,16 @@ Task<S3Result<ObjectResult>> open_copy_source(Context& context, BucketHandle& so
     recorded = co_await source_bucket.execute(record);
   // A source must stay readable on a full node.
   if (!recorded && recorded.error().has_kind(kSlowDown)) co_return std::unexpected(std::move(recorded.error()));
-  S3Result<ObjectResult> opened = co_await open_object(source_bucket, std::move(command));
+  // The target counts the request. A stranger's is also one of the source's tenant.
+  source_bucket.edit_bill().is_request_counted |= source_bucket.get_access().is_owner();
+  S3Result<ObjectResult> opened = co_await open_object(source_bucket, command);
   if (!opened) {
     // The headers of a delete marker would describe the target.
     const ErrorKind kind = opened.error().has_kind(kMethodNotAllowed) ? kInvalidRequest : opened.error().kind;
     co_return make_s3_error(kind, "{}", opened.error().message);
   }
   ObjectResult& source = *opened;
-  if (evaluate_read_condition(context.request, "x-amz-copy-source-", source.reply.info) != ReadCondition::met) {
+  if (get_read_verdict(command, source.reply) != bucket::ReadVerdict::met) {
     co_return translate_outcome(bucket::Outcome::precondition_failed, "");
   }
   if (source.reply.selection.length > bucket::kMaxBlobSize) {
@@ -208,7 +211,7 @@ Task<S3Status> copy_object(Context& context) {
   std::optional<bucket::ObjectInfo> previous_source;
   TaskScope keepalive_scope;
   for (int attempt = 0; attempt < kMaxCopyAttempts; ++attempt) {
-    FHV_TRY_VALUE(co_return, source, co_await open_copy_source(context, source_bucket, source_command));
+    FHV_TRY_VALUE(co_return, source, co_await open_copy_source(source_bucket, source_command));
     const bucket::ObjectInfo& info = source.reply.info;
     // A named version is restored over whatever is current. A write can still replace it, if it is the null version.
     const bool must_be_current = !address.version_id || source_bucket.get_settings().versioning.status ==
@@ -249,7 +252,7 @@ Task<S3Status> copy_part(Context& context) {
   BucketHandle source_bucket(context.gateway, context.authentication.key, address.bucket);
   FHV_TRY_VALUE(co_return, source_command, prepare_source(context, address, source_bucket));
   source_command.range = range;
-  FHV_TRY_VALUE(co_return, source, co_await open_copy_source(context, source_bucket, source_command));
+  FHV_TRY_VALUE(co_return, source, co_await open_copy_source(source_bucket, source_command));
   if (range && *range->last >= source.reply.info.size) {
     co_return make_s3_error(kInvalidArgument, "The range '{}' is outside the source's {} bytes.", *range_text,
                             source.reply.info.size);

@@ -95,6 +95,7 @@ ObjectReader::ObjectReader(BucketHandle& bucket, const std::string& key,
       length > kSmallChunkSize && length > pipeline_.reserve_chunk()) {
     unread_ = Bytes::copy_from(unread_.view().substr(0, kSmallChunkSize));
     remainder_.push_front({offset + kSmallChunkSize, length - kSmallChunkSize});
+    is_first_segment_billed_ = true;
   }
   if (!remainder_.empty() && bucket::has_blob_record(info_)) scope_.spawn(bucket_.renew_reader_lease(info_.blob, key_));
 }
@@ -105,9 +106,12 @@ Task<S3Result<Bytes>> ObjectReader::read_chunk(std::size_t max_length) {
     const auto length = std::min<std::uint64_t>(segment.length, pipeline_.reserve_chunk(unread_.empty() ? 0 : 1));
     if (length == 0) break;
     const bucket::Segment chunk{segment.offset, length};
-    pipeline_.start_command(bucket::has_blob_record(info_) ? fetch_chunk(chunk) : fetch_range(chunk));
+    const bucket::Billing billing{.omits_bytes = is_first_segment_billed_};
+    pipeline_.start_command(bucket::has_blob_record(info_) ? fetch_chunk(chunk, billing) : fetch_range(chunk, billing));
     segment = {segment.offset + length, segment.length - length};
-    if (segment.length == 0) remainder_.pop_front();
+    if (segment.length != 0) continue;
+    remainder_.pop_front();
+    is_first_segment_billed_ = false;
   }
   if (unread_.empty() && !pipeline_.is_empty()) {
     FHV_TRY_VALUE(co_return, chunk, co_await pipeline_.take_result());
@@ -117,17 +121,17 @@ Task<S3Result<Bytes>> ObjectReader::read_chunk(std::size_t max_length) {
   co_return std::exchange(unread_, unread_.slice(max_length)).slice(0, max_length);
 }
 
-Task<S3Result<Bytes>> ObjectReader::fetch_chunk(bucket::Segment segment) {
+Task<S3Result<Bytes>> ObjectReader::fetch_chunk(bucket::Segment segment, bucket::Billing billing) {
   const bucket::ReadChunk command{info_.blob, segment, key_, info_.published_unix_ms};
-  FHV_TRY_VALUE(co_return, chunk, co_await bucket_.execute(command, {}, Step::continuation));
+  FHV_TRY_VALUE(co_return, chunk, co_await bucket_.execute(command, {}, Step::continuation, billing));
   co_return std::move(chunk.data);
 }
 
 // An object without a blob record is readable only by its key, and only until it is replaced.
-Task<S3Result<Bytes>> ObjectReader::fetch_range(bucket::Segment segment) {
+Task<S3Result<Bytes>> ObjectReader::fetch_range(bucket::Segment segment, bucket::Billing billing) {
   const bucket::ByteRange range{segment.offset, segment.offset + segment.length - 1};
   const bucket::GetObject command{.key = key_, .range = range, .version = info_.get_version_id()};
-  FHV_TRY_VALUE(co_return, object, co_await bucket_.execute(command, {}, Step::continuation));
+  FHV_TRY_VALUE(co_return, object, co_await bucket_.execute(command, {}, Step::continuation, billing));
   const bucket::ObjectInfo& info = object.reply.info;
   if (info.blob != info_.blob || info.modified_unix_ms != info_.modified_unix_ms ||
       info.attributes.etag != info_.attributes.etag)

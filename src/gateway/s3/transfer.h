@@ -38,6 +38,12 @@ class ChunkPipeline {
 // is ending, so the object is then fetched again.
 Task<S3Result<bucket::ClientResult<bucket::ObjectReply>>> open_object(BucketHandle& bucket, bucket::GetObject command);
 
+// An owner of release 0.5 evaluates no condition.
+inline bucket::ReadVerdict get_read_verdict(const bucket::GetObject& command, const bucket::ObjectReply& reply) {
+  return reply.verdict != bucket::ReadVerdict::met ? reply.verdict
+                                                   : evaluate_conditions(command.conditions, reply.info);
+}
+
 // Reads the selection of one GetObject. If the object is replaced meanwhile, it keeps the old version's blob alive.
 class ObjectReader final : public ContentSource {
  public:
@@ -47,14 +53,15 @@ class ObjectReader final : public ContentSource {
   Task<S3Result<Bytes>> read_chunk(std::size_t max_length) override;
 
  private:
-  Task<S3Result<Bytes>> fetch_chunk(bucket::Segment segment);
-  Task<S3Result<Bytes>> fetch_range(bucket::Segment segment);
+  Task<S3Result<Bytes>> fetch_chunk(bucket::Segment segment, bucket::Billing billing);
+  Task<S3Result<Bytes>> fetch_range(bucket::Segment segment, bucket::Billing billing);
 
   BucketHandle& bucket_;
   const std::string& key_;
   const bucket::ObjectInfo& info_;
   Bytes unread_;
   std::deque<bucket::Segment> remainder_;
+  bool is_first_segment_billed_ = false;
   ChunkPipeline pipeline_;
   TaskScope scope_;
 };

@@ -167,7 +167,8 @@ Task<S3Result<bucket::ObjectInfo>> publish_upload(Context& context, std::vector<
 
 // A client that lost the response repeats the request, which succeeds while the upload's object is the current one.
 Task<S3Result<bucket::ObjectInfo>> find_completed_upload(Context& context, std::span<const bucket::Part> parts) {
-  auto object = co_await context.bucket.execute(bucket::GetObject{context.request.key, false});
+  const bucket::GetObject command{context.request.key, false};
+  auto object = co_await context.bucket.execute(command, {}, Step::boundary, bucket::kUnbilled);
   if (!object && !object.error().has_kind(kNoSuchKey)) co_return std::unexpected(std::move(object.error()));
   if (!object || object->reply.info.attributes.etag != compute_upload_etag(parts) ||
       context.request.find_parameter("uploadId") != format_upload_id(context.bucket, object->reply.info.blob)) {
@@ -198,10 +199,11 @@ bucket::BlobId parse_upload_id(std::string_view upload_id) {
   return upload_id.size() == 32 ? parse_unsigned(upload_id.substr(16), 16).value_or(0) : 0;
 }
 
-Task<S3Result<bucket::PartsReply>> fetch_parts(Context& context, std::uint32_t after, std::uint32_t max_count) {
+Task<S3Result<bucket::PartsReply>> fetch_parts(Context& context, std::uint32_t after, std::uint32_t max_count,
+                                               bucket::Billing billing) {
   const bucket::BlobId upload = get_request_upload(context);
-  FHV_TRY_VALUE(co_return, result,
-                co_await context.bucket.execute(bucket::ListParts{context.request.key, upload, after, max_count}));
+  const bucket::ListParts command{context.request.key, upload, after, max_count};
+  FHV_TRY_VALUE(co_return, result, co_await context.bucket.execute(command, {}, Step::boundary, billing));
   if (context.request.find_parameter("uploadId") != format_upload_id(context.bucket, upload)) {
     co_return translate_outcome(bucket::Outcome::no_such_upload, context.request.bucket);
   }
@@ -243,7 +245,7 @@ Task<S3Status> list_parts(Context& context) {
   FHV_TRY_VALUE(co_return, requested_count, context.request.find_number("max-parts"));
   const auto after = std::min<std::uint64_t>(marker.value_or(0), bucket::kMaxPartCount);
   const auto max_count = std::min<std::uint64_t>(requested_count.value_or(bucket::kMaxPageSize), bucket::kMaxPageSize);
-  FHV_TRY_VALUE(co_return, upload, co_await fetch_parts(context, after, max_count));
+  FHV_TRY_VALUE(co_return, upload, co_await fetch_parts(context, after, max_count, {}));
   XmlWriter writer = start_document(context, "ListPartsResult");
   writer.add_text("UploadId", *context.request.find_parameter("uploadId")).add_text("StorageClass", "STANDARD");
   context.add_owner(writer, "Initiator");

@@ -51,8 +51,14 @@ class Site {
     Context context{gateway_, exchange_, request, authentication_, request_id_};
     context.require_permission({"GetObject", request.key});
     context.bucket.edit_access().required_epoch = rules_bucket_.get_settings().epoch;
-    if (status) co_return co_await get_page(context, *status);
-    const bucket::GetObject command{request.key, false};
+    context.bucket.edit_bill() = bill_;
+    S3Status sent = co_await (status ? get_page(context, *status) : find_page(context));
+    bill_ = context.bucket.edit_bill();
+    co_return sent;
+  }
+
+  static Task<S3Status> find_page(Context& context) {
+    const bucket::GetObject command{context.request.key, false};
     FHV_TRY(co_return, co_await context.bucket.execute(command));
     co_return S3Status();
   }
@@ -97,6 +103,7 @@ class Site {
   std::string_view request_id_;
   const Authentication authentication_ = make_anonymous_authentication();
   BucketHandle rules_bucket_{gateway_, authentication_.key, request_.bucket};
+  RequestBill bill_;
 };
 
 }  // namespace

@@ -65,7 +65,7 @@ Task<Result<IoReply>> handle_io(HandlerContext& context, IoMonitor& monitor, IoR
   TenantRequest tenant_request =
       tenant.empty() && !is_suspended
           ? TenantRequest{}
-          : inspect_tenant_request(volume.get_configuration().properties.kind, request, !request.is_from_tenant);
+          : inspect_tenant_request(volume.get_configuration().properties, request, !request.is_from_tenant);
   Result<IoReply> reply;
   if (Status checked = volume.check_generation(request.target.generation); !checked) {
     reply = std::unexpected(std::move(checked.error()));
@@ -92,16 +92,23 @@ Task<Result<IoReply>> handle_io(HandlerContext& context, IoMonitor& monitor, IoR
     const Target target = request.target;
     const HistoryPosition observed = request.observed;
     IoMonitor::Measurement measurement = monitor.start_measurement(volume.get_configuration().properties);
-    if (is_mutation || !file::has_data_shards(volume.get_configuration().properties)) {
+    if (is_mutation && tenant_request.measure_result != nullptr) {
+      const OwnerPipeline::LogObserver bill_mutation = [&](Sequence sequence, const Bytes& result) {
+        context.usage_meter.add_mutation(volume.get_configuration(), pipeline, sequence,
+                                         measure_usage(tenant_request, {result}));
+      };
+      reply = co_await pipeline->execute(std::move(request), &bill_mutation);
+      context.usage_meter.count_committed_mutations(target.volume);
+    } else if (is_mutation || !file::has_data_shards(volume.get_configuration().properties)) {
       reply = co_await pipeline->execute(std::move(request));
     } else if (reply = co_await pipeline->execute(request); !reply && reply.error().code == ErrorCode::unsupported) {
       reply = volume.refuse_in_state("serve");
-      tenant_request.reply_type = TenantRequest::ReplyType::unbilled;  // The data shards count what they send.
+      tenant_request = {};  // The data shards count what they send.
       if (pipeline->is_serving()) reply = co_await volume.get_owner()->get_tree_offload().read_for_client(request);
     }
     if (!reply && file::find_capability_conflict(reply.error())) co_return reply;
     measurement.record_completion(is_mutation, reply ? written_bytes + count_data_bytes(*reply) : 0);
-    if (reply) context.usage_meter.add_usage(tenant, measure_usage(tenant_request, *reply));
+    if (reply && !is_mutation) context.usage_meter.add_usage(tenant, measure_usage(tenant_request, *reply));
     // Not at its arrival: a write can wait for a limit longer than the reports continue.
     if (is_mutation && volume.get_owner() != nullptr) volume.get_owner()->schedule_commit_report();
     if (is_mutation && pipeline->is_active()) volume.get_owner()->get_range_work().notify_change();

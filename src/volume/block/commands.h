@@ -15,6 +15,8 @@ namespace fhv::block {
 
 inline constexpr std::size_t kMaxHolderLength = 255;
 inline constexpr std::uint32_t kMaxExtentCount = 4096;
+// A client divides a longer Zero, which bounds the index changes that one command makes between two checkpoints.
+inline constexpr std::uint64_t kMaxZeroLength = 256 * kMiB;
 inline constexpr std::size_t kMaxListLength = 64;  // Of each list in an Attachment. The oldest entry is dropped.
 inline constexpr std::size_t kMaxAttachmentSize = 32 * kKiB;  // Above that of full lists.
 
@@ -145,6 +147,7 @@ struct Read {
   // The epoch at which the reader opened the disk. It fails with `fenced` if a snapshot has been restored since.
   // Readers of a snapshot omit it.
   std::optional<std::uint64_t> open_epoch;
+  bool is_continued = false;  // A further command has the rest of the client's request, and counts it for the bill.
 };
 
 // Writes IoRequest::data. The result is empty, or the current Attachment if `epoch` was rejected.
@@ -153,6 +156,7 @@ struct Write {
   std::uint64_t offset = 0;
   std::optional<Attachment> attachment;  // For a further shard that may lack `epoch`. It is applied as by Fence.
   std::optional<Generation> known_loss;  // The `unconfirmed_loss` after which the root was last asked, or 0.
+  bool is_continued = false;             // As in Read.
 };
 
 // Deallocates a range, which then reads as zeros. It serves both trim and write-zeroes. The result is that of Write.
@@ -162,6 +166,7 @@ struct Zero {
   std::uint64_t length = 0;
   std::optional<Attachment> attachment;
   std::optional<Generation> known_loss;
+  bool is_continued = false;
 };
 
 // Gives a further shard an attachment that its root has issued. The result is a DiskDescription.

@@ -24,6 +24,7 @@
 #include "base/ids.h"
 #include "ownership/configuration.h"
 #include "volume/bucket/range_commands.h"
+#include "volume/bucket/read_conditions.h"
 #include "volume/bucket/settings_commands.h"
 #include "volume/bucket/tenant_commands.h"
 #include "volume/bucket/versioning.h"
@@ -98,6 +99,11 @@ enum class Outcome : std::uint8_t {
 inline bool is_quota_refusal(Outcome outcome) {
   return outcome == Outcome::quota_exceeded || outcome == Outcome::allowance_exhausted ||
          outcome == Outcome::overhead_exceeded;
+}
+
+// A gateway repeats a command after the other outcomes, or refuses its request.
+inline bool is_billed_outcome(Outcome outcome) {
+  return outcome == Outcome::ok || outcome == Outcome::no_such_object || outcome == Outcome::no_such_version;
 }
 
 struct Header {
@@ -270,6 +276,9 @@ struct ObjectReply {
     std::string digest;  // Empty unless the object has a checksum, and was completed since release 0.5.
   };
   std::vector<PartSummary> parts;
+  // Of GetObject::conditions, which an owner of release 0.5 ignores. No data is returned unless they are met.
+  ReadVerdict verdict = ReadVerdict::met;
+  bool is_range_ignored = false;
 };
 
 // Returns at most the first kChunkSize selected bytes, as inline_data or as attached data. The version can be a
@@ -289,6 +298,7 @@ struct GetObject {
   std::uint32_t skipped_part_count = 0;
   std::uint32_t max_part_count = 0;
   bool is_access_check = false;  // The requester may yet be refused, so it is not billed.
+  ReadConditions conditions;
 };
 
 // Precedes the read of a copy's source. The object that replaces it is then dated after the copy, even if its upload
@@ -777,6 +787,15 @@ struct ListShardBlobs {
   bool lists_pinned = false;  // A range answers as a data shard.
 };
 
+// How a command differs from one that is a client's whole request. Only an operator's credential is trusted with it.
+struct Billing {
+  bool omits_request = false;
+  bool omits_bytes = false;
+  std::uint64_t staged_bytes = 0;  // Received with earlier commands whose results had has_omitted_bytes.
+};
+
+inline constexpr Billing kUnbilled{true, true};
+
 struct Command {
   // The access key on whose behalf the command runs. Absent for an administrator, which PutKey and ListKeys require.
   std::optional<KeyId> key;
@@ -794,10 +813,16 @@ struct Command {
   // From GetSettings, or the default for a bucket that never had a named setting. Any other makes the command fail with
   // `settings_differ`. A command with `key` and without this has the default, since its gateway ignores the settings.
   std::optional<SettingsEpoch> settings_epoch;
+  Billing billing;
 };
 
 template <typename Operation, typename... Candidates>
 constexpr bool kIsOneOf = (std::is_same_v<Operation, Candidates> || ...);
+
+// Each of these counts as one request of the tenant, unless its Billing omits that.
+template <typename Operation>
+constexpr bool kCountsAsRequest = kIsOneOf<Operation, GetObject, PutObject, DeleteObjects, UpdateObject, ListEntries,
+                                           CreateUpload, PutPart, ListParts, CompleteUpload, AbortUpload>;
 
 template <typename Operation>
 concept HasObjectKey = std::is_same_v<decltype(Operation::key), std::string>;
@@ -841,6 +866,7 @@ struct CommandResult {
   bool has_releases = false;            // ListReleases has work. Set by the same commands.
   std::uint64_t missing_bytes = 0;      // With `allowance_exhausted`: what the command would add to the used bytes.
   std::optional<SliceHint> slice_hint;  // With `wrong_range`, from a range that has given slices away.
+  bool has_omitted_bytes = false;       // Billing::omits_bytes has applied. An owner of release 0.5 ignores it.
 };
 
 }  // namespace fhv::bucket

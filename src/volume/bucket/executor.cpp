@@ -95,7 +95,7 @@ Handled<typename Operation::Reply> authorize_and_handle(Bucket& bucket, const Co
 
 template <typename Operation>
 Result<Bytes> execute_operation(Bucket& bucket, const Command& command, Operation& operation) {
-  CommandResult<typename Operation::Reply> result;
+  CommandResult<typename Operation::Reply> result{.has_omitted_bytes = command.billing.omits_bytes};
   auto handled = authorize_and_handle(bucket, command, operation);
   if (handled) {
     result.reply = std::move(*handled);

@@ -342,6 +342,8 @@ Handled<ObjectReply> handle_command(Bucket& bucket, GetObject& command) {
 
   const std::uint64_t extent_object = record->get_extent().object;
   ObjectReply reply{.info = std::move(record->info)};
+  reply.verdict = evaluate_conditions(command.conditions, reply.info);
+  reply.is_range_ignored = command.range && is_range_outdated(command.conditions, reply.info);
   reply.selection = {0, reply.info.size};
   std::vector<Segment> layout{reply.selection};
   if (reply.info.part_count != 0 &&
@@ -354,12 +356,12 @@ Handled<ObjectReply> handle_command(Bucket& bucket, GetObject& command) {
   if (command.part_number > layout.size()) return std::unexpected(Outcome::no_such_part);
   if (command.part_number != 0) {
     reply.selection = locate_part(layout, command.part_number);
-  } else if (command.range) {
+  } else if (command.range && !reply.is_range_ignored) {
     const auto selection = resolve_range(*command.range, reply.info.size);
     reply.is_satisfiable = selection.has_value();
     reply.selection = selection.value_or(Segment{});
   }
-  if (!command.includes_data) return reply;
+  if (!command.includes_data || reply.verdict != ReadVerdict::met) return reply;
   if (reply.info.blob == 0) {
     reply.inline_data = record->inline_data.slice(reply.selection.offset, reply.selection.length);
   } else if (can_use_cache(bucket.get_transaction(), command.cached_version, reply.info)) {
