@@ -3,6 +3,8 @@
 #include "fleet/intent.h"
 #include "fleet/scan.h"
 #include "fleet/volumes.h"
+#include "orchestrator/draining_peers.h"
+#include "protocol/peer_drain.h"
 #include "replication/quarantine.h"
 #include "simulation/drains.h"
 #include "simulation/frozen_retirement.h"
@@ -27,8 +29,13 @@ constexpr Duration kQuietPeriod = 5min;
 // Undoes what the operators left to an operator: intents, detach verbs, and moves that wait for a handoff.
 Task<> run_operator(SimulatedCluster& cluster, Oracle& oracle, Transport& transport) {
   for (Duration interval = 1s;; interval = std::min<Duration>(interval * 2, 30s)) {
-    co_await set_intent(transport, transport.list_nodes(),
-                        {.is_cordoned = false, .is_draining = false, .is_in_maintenance = false});
+    const NodeTable nodes = co_await set_intent(
+        transport, transport.list_nodes(), {.is_cordoned = false, .is_draining = false, .is_in_maintenance = false});
+    // A drain outlasts the erasure of its node, until `fhv rebalance`.
+    for (const NodeView& node : nodes) {
+      if (node.status && is_peer_drained(node.status->intent, node.status->node, nullptr))
+        co_await enable_new_disks(transport, {node.entry.name});
+    }
     for (const auto& [id, history] : oracle.get_volumes()) {
       const Configuration latest = history.get_latest();
       VerbRequest request{.target = get_owner_target(latest), .verb = Verb::handoff};
