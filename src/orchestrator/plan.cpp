@@ -358,7 +358,8 @@ bool Planner::add_unresponsive_report(const VolumeView& volume) {
   const Role unresponsive_role = has_owner_failed ? Role::owner : Role::mirror;
   const Member& survivor = get_other_copy(configuration, unresponsive_role);
   plan_.actions.push_back({configuration.volume, survivor.name,
-                           ReportUnresponsiveRequest{{configuration.volume, survivor.id, configuration.generation}},
+                           ReportUnresponsiveRequest{{configuration.volume, survivor.id, configuration.generation},
+                                                     /*is_from_planner=*/true},
                            fmt::format("report to {} that {} is unresponsive", survivor.name,
                                        get_member(configuration, unresponsive_role).name)});
   return true;

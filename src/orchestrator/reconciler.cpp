@@ -219,7 +219,8 @@ void Reconciler::report_silent_nodes(const std::set<std::string>& node_names) {
         continue;
       actions_.spawn([](Task<Result<VolumeStatus>> call) -> Task<> {
         co_await call;
-      }(transport_.call(partner.name, ReportUnresponsiveRequest{{id, partner.id, configuration.generation}})));
+      }(transport_.call(partner.name, ReportUnresponsiveRequest{{id, partner.id, configuration.generation},
+                                                                /*is_from_planner=*/true})));
     }
   }
 }

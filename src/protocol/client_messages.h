@@ -120,6 +120,7 @@ struct ReportUnresponsiveRequest {
   using Reply = VolumeStatus;
   static bool is_query() { return true; }
   Target target;
+  bool is_from_planner = false;  // No request waits for the failover. Version 0.5 does not tell.
 };
 
 }  // namespace fhv

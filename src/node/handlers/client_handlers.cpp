@@ -206,7 +206,8 @@ Task<Result<VolumeStatus>> handle_report(HandlerContext& context, ReportUnrespon
   const Result<Volume*> volume = find_accessible_volume(context, request.target, identity);
   if (!volume) co_return std::unexpected(volume.error());
   if (is_copy((*volume)->get_role()) && (*volume)->get_configuration().generation == request.target.generation) {
-    (*volume)->suspect_other_copy(/*has_waiting_client=*/true);
+    const bool may_wait = request.is_from_planner && context.node.monitor.is_saturated((*volume)->get_other_copy().id);
+    (*volume)->suspect_other_copy(/*has_waiting_client=*/!may_wait);
     if (MirrorRole* mirror = (*volume)->get_mirror()) mirror->check_owner();
   }
   co_return (*volume)->get_status();

@@ -3,6 +3,11 @@
 #include "node/generations/proposer.h"
 
 namespace fhv {
+namespace {
+
+constexpr Duration kSaturationPollInterval = 1s;
+
+}  // namespace
 
 void CopyWatch::suspect_copy(bool has_waiting_client) {
   has_waiting_client_ |= has_waiting_client;
@@ -38,6 +43,11 @@ void CopyWatch::start_recovery() {
 Task<> CopyWatch::run_queued_recovery() {
   TaskScope revision;
   revision.spawn(revise_verdict());
+  // The silence of a saturated host mostly ends within seconds. A failover that no client waits for would leave the
+  // volume with one current copy, and cost that host a return.
+  const NodeId peer = volume_.get_other_copy().id;
+  while (pending_fault_ == Fault::unresponsive && node_.monitor.is_silent(peer) && node_.monitor.is_saturated(peer))
+    co_await sleep_for(kSaturationPollInterval);
   co_await node_.admission.admit_operation(WorkClass::repair, admitted_recovery_);
   if (pending_fault_ == Fault::none) admitted_recovery_.cancel();
   start_recovery();

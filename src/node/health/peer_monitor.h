@@ -40,6 +40,7 @@ class PeerMonitor {
 
   // These let a peer stay silent for longer, unless the rest of its rack is silent too.
   void record_saturation(NodeId peer);
+  bool is_saturated(NodeId peer) const;
   void record_own_saturation() { own_saturation_end_ = get_time() + kSaturationLifetime; }
 
   // For a peer that has left a call unanswered. Yields once a node answers under its name, with Verdict::boot,
@@ -68,7 +69,6 @@ class PeerMonitor {
   Task<> run_padded_probe(std::string node_name, Future<Result<ProbeReply>> answer);
   Task<> run_shared_probe(std::string node_name, Future<Result<ProbeReply>> answer);
   Check& start_check(const Member& peer, const Member& witness);
-  bool is_saturated(NodeId peer) const;
   Task<> remember_silence(Member peer);
   Task<> run_check(Member peer, const Check& check);
   Task<> wait_for_probe(const Member& peer, const Check& check, Future<Result<ProbeReply>> answer);

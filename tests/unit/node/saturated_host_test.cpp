@@ -62,6 +62,26 @@ TEST_F(SaturatedHost, FailsOverIfItStaysSilent) {
   EXPECT_TRUE(fails_over_within(4s));
 }
 
+TEST_F(SaturatedHost, KeepsItsIdleVolumesThroughASilence) {
+  const VolumeSpec spec{make_spec("idle").properties, "n0", "n1"};
+  ASSERT_TRUE(caller->run_task(create_volume(get_transport(), spec, "test")));
+  const auto get_idle_generation = [&] {
+    return caller->call_node("n0", LocateRequest{.name = "idle"}).value().configuration.generation;
+  };
+  const auto orchestrator = start_orchestrator("orchestrator");
+  cluster->simulator.run_for(10s);
+  saturate_host("n1");
+  freeze_host("n1");
+  EXPECT_TRUE(fails_over_within(4s));
+  cluster->simulator.run_for(6s);
+  cluster->get_host("n1").get_process().resume();
+  cluster->simulator.run_for(1min);
+  EXPECT_EQ(get_idle_generation(), 1);
+  freeze_host("n1");
+  cluster->simulator.run_for(25s);
+  EXPECT_GT(get_idle_generation(), 1);
+}
+
 TEST_F(SaturatedHost, FailsOverAsUsualIfItsRackIsSilentToo) {
   saturate_host("n1");
   for (const NodeEntry& node : get_rack("r1")) freeze_host(node.name);
