@@ -41,8 +41,8 @@ void Proposer::handle_unresponsive_copy() {
   start_recovery();
 }
 
-void Proposer::force_failover(std::string initiator, bool is_planned, bool allows_return) {
-  forced_failover_ = {.initiator = std::move(initiator), .is_planned = is_planned, .allows_return = allows_return};
+void Proposer::force_failover(std::string initiator, bool is_planned, bool allows_return, std::optional<Member> spare) {
+  forced_failover_ = {std::move(initiator), is_planned, allows_return, std::move(spare)};
   start_recovery();
 }
 

@@ -31,8 +31,8 @@ class Proposer {
   void start_recovery();
   // As start_recovery, but does not wait for the other copy to answer.
   void handle_unresponsive_copy();
-  // As start_recovery, but rotates the other copy out even if it answers.
-  void force_failover(std::string initiator, bool is_planned, bool allows_return);
+  // As start_recovery, but rotates the other copy out even if it answers. With `spare`, only that node replaces it.
+  void force_failover(std::string initiator, bool is_planned, bool allows_return, std::optional<Member> spare);
   // As force_failover, for a copy that answers but keeps the volume from serving. It can take its role back.
   void displace_other_copy(std::string_view reason);
   // Called after another member sealed this one. Starts recovery unless that member finishes soon.
@@ -65,6 +65,7 @@ class Proposer {
     std::string initiator;
     bool is_planned = false;
     bool allows_return = false;
+    std::optional<Member> spare;
   };
 
   std::vector<Member> list_other_members() const;

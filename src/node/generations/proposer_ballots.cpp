@@ -208,7 +208,13 @@ Task<std::optional<Configuration>> Proposer::choose_successor(const Round& round
             : current.generation > 0 && !can_witness_become_mirror(node_, current, round.witness_reply);
     std::vector<PeerDrain> witness_drains;
     if (round.witness_reply) witness_drains = round.witness_reply->requested_drains;
-    if (needs_spare) {
+    if (is_forced && forced_failover_->spare) {
+      input.spare = forced_failover_->spare;
+      if (!co_await reserve_role(volume_, *input.spare)) {
+        forced_failover_.reset();  // The next ballot keeps both copies.
+        co_return std::nullopt;
+      }
+    } else if (needs_spare) {
       input.spare = co_await find_spare(node_, current, !input.witness, std::move(witness_drains));
       if (input.spare && !co_await reserve_role(volume_, *input.spare)) co_return std::nullopt;
     } else if (!is_incomplete && !is_forced && current.generation > 0 &&
@@ -218,7 +224,10 @@ Task<std::optional<Configuration>> Proposer::choose_successor(const Round& round
   }
   input.can_store_loss_record = can_store_loss_record(input.spare);
   std::optional<Configuration> successor = draft_recovery_successor(volume_.get_record(), input);
-  if (!successor) co_return std::nullopt;
+  if (!successor) {
+    if (is_forced) forced_failover_.reset();  // The base holder has failed, so the next ballot keeps both copies.
+    co_return std::nullopt;
+  }
   if (!input.other_copy && !successor->is_deleted) {
     const Member replacement = successor->owner.id == node_.self.id ? successor->mirror : successor->owner;
     Topology(node_.transport.list_nodes(), current, {replacement.name})

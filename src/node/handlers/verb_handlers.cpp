@@ -2,6 +2,7 @@
 
 #include "base/try.h"
 #include "node/generations/lost_tail.h"
+#include "node/generations/planned_failover.h"
 #include "node/generations/proposer.h"
 #include "node/generations/spare.h"
 #include "node/handlers/handlers.h"
@@ -9,10 +10,7 @@
 #include "node/roles/owner_role.h"
 #include "ownership/shards.h"
 #include "ownership/successor.h"
-#include "placement/placement.h"
 #include "placement/topology.h"
-#include "protocol/peer_drain.h"
-#include "protocol/space_messages.h"
 
 namespace fhv {
 namespace {
@@ -201,35 +199,6 @@ Task<Result<VolumeStatus>> await_verb(Volume& volume, const VerbRequest& request
   co_return volume.get_status();
 }
 
-// Like the ballot, it skips the nodes whose drain the witness stores.
-Task<bool> has_spare(NodeContext& node, Configuration configuration) {
-  const Result<NodeStatus> witness =
-      co_await node.transport.call(configuration.witness.name, GetNodeRequest{}, {.timeout = kPeerTimeout});
-  if (!witness) co_return false;
-  co_return (co_await find_spare(node, configuration, false, list_requested_drains(witness->intent))).has_value();
-}
-
-// The copy of a slow node is rebuilt at once, so its witness must have room for all of it.
-Task<bool> reserve_copy_on_witness(Volume& volume) {
-  const VolumeId id = volume.get_configuration().volume;
-  const std::string witness_name = volume.get_configuration().witness.name;
-  const std::uint64_t byte_count = volume.get_copy().allocated_bytes;
-  const auto reserve = [&, &node = volume.get_node()](std::uint64_t target_bytes, bool is_dry_run) {
-    const ReserveSpaceRequest request{{{id, target_bytes}}, is_dry_run};
-    return node.transport.call(witness_name, request, {.timeout = kPeerTimeout});
-  };
-  // Even a brief reservation beyond the free bytes would fail the writes of that node's tenants.
-  for (const bool is_dry_run : {true, false}) {
-    const Result<NodeSpace> space = co_await reserve(byte_count, is_dry_run);
-    if (space && static_cast<double>(byte_count) + (1 - kMaxPlacedFill) * static_cast<double>(space->capacity_bytes) <=
-                     static_cast<double>(space->free_bytes))
-      continue;
-    if (!is_dry_run) std::ignore = reserve(0, false);
-    co_return false;
-  }
-  co_return true;
-}
-
 Task<Result<VolumeStatus>> run_failover(Volume& volume, const VerbRequest& request) {
   NodeContext& node = volume.get_node();
   const auto can_take_over = [&] {
@@ -241,10 +210,9 @@ Task<Result<VolumeStatus>> run_failover(Volume& volume, const VerbRequest& reque
   const Member witness = volume.get_configuration().witness;
   const Result<ProbeReply> probe =
       co_await node.transport.call(witness.name, ProbeRequest{}, {.timeout = kPeerTimeout});
-  // Otherwise two nodes in maintenance would rotate each other in without end.
-  bool lacks_new_mirror = request.is_planned && probe && !probe->can_host_copy;
-  if (request.is_copy_slow && probe && !lacks_new_mirror) lacks_new_mirror = !co_await reserve_copy_on_witness(volume);
-  if (lacks_new_mirror) lacks_new_mirror = !co_await has_spare(node, volume.get_configuration());
+  std::optional<Member> new_mirror = witness;
+  if (request.is_planned && probe)
+    new_mirror = co_await choose_planned_mirror(volume, probe->can_host_copy, request.is_copy_slow);
   if (Status checked = volume.check_generation(request.target.generation); !checked)
     co_return std::unexpected(checked.error());
   if (!can_take_over()) co_return volume.refuse_in_state("fail over");
@@ -252,11 +220,11 @@ Task<Result<VolumeStatus>> run_failover(Volume& volume, const VerbRequest& reque
     co_return volume.refuse(ErrorCode::wrong_state, "witness {} of volume '{}' did not answer", witness.name,
                             volume.get_name());
   }
-  if (lacks_new_mirror) {
+  if (!new_mirror) {
     co_return volume.refuse(ErrorCode::wrong_state, "no node can host a new mirror of volume '{}'", volume.get_name());
   }
   volume.get_proposer()->force_failover(request.initiator, request.is_planned && !request.is_copy_slow,
-                                        request.is_planned);
+                                        request.is_planned, new_mirror == witness ? std::nullopt : new_mirror);
   co_return co_await await_verb(volume, request, {});
 }
 

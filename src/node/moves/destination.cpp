@@ -203,6 +203,7 @@ void Destination::record_subscription(const SubscribeRequest& request, const Res
   if (!reply) return;
   job_.total_bytes = reply->allocated_bytes;
   limits_.handle_subscription_reply(*reply);
+  if (request.move.plan.is_repair) role_return_.check_space(job_);
   errors_.expire_error(job_, volume_.get_copy(), get_time(),
                        [&](Instant time) { return node_.transfers.has_progressed_since(time); });
   if (machine_.handle_subscription_reply(request.stream_action, reply->has_new_stream)) start_transfer();

@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "io/timeouts.h"
+#include "placement/placement.h"
 #include "placement/topology.h"
 #include "replication/copy.h"
 
@@ -36,6 +37,20 @@ Task<bool> is_replacement_complete(Volume& volume) {
 void RoleReturn::reset() {
   has_failed_ = has_started_ = is_overloaded_ = false;
   stalled_count_ = 0;
+  deferral_time_.reset();
+}
+
+// The return of a volume that has two complete copies is no reason to use the headroom.
+void RoleReturn::check_space(TransferJob& job) {
+  if (!is_displaced(volume_.get_configuration(), node_.self.id)) return;
+  const std::uint64_t growth_bytes = job.total_bytes - std::min(job.total_bytes, volume_.get_copy().allocated_bytes);
+  const StoreUsage usage = node_.store.get_usage(volume_.get_configuration().volume);
+  const double headroom_bytes = (1 - kMaxPlacedFill) * static_cast<double>(usage.capacity_bytes);
+  job.min_free_bytes = job.is_repair() || growth_bytes == 0 ? 0 : static_cast<std::uint64_t>(headroom_bytes);
+  // The stream's start, and with it the transfer's, precedes the reply that states the size.
+  if (job.is_running && growth_bytes + *job.min_free_bytes > usage.free_bytes) job.is_deferred = true;
+  deferral_time_ = job.is_deferred ? std::optional(deferral_time_.value_or(get_time())) : std::nullopt;
+  has_failed_ |= deferral_time_ && get_time() > *deferral_time_ + kReturnSpaceTimeout;
 }
 
 void RoleReturn::record_transfer_failure(const Error& error, Duration idle_time) {

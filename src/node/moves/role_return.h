@@ -22,6 +22,8 @@ class RoleReturn {
 
   // For a call to the owner. Yields false if the node is displaced, and `round_trip` shows that it cannot serve yet.
   Task<bool> check_round_trip(Duration round_trip);
+  // For each subscription of a repair. Defers a return whose growth does not fit, which would otherwise fill the node.
+  void check_space(TransferJob& job);
   void record_transfer_failure(const Error& error, Duration idle_time);
   // True if a return has failed for lack of space during the current displacement.
   bool has_failed() const { return has_failed_; }
@@ -38,8 +40,9 @@ class RoleReturn {
   NodeContext& node_;
   bool has_failed_ = false;
   bool has_started_ = false;
-  bool is_overloaded_ = false;  // By the last round trip.
-  int stalled_count_ = 0;       // The returns of the current displacement that ended while the disk stalled.
+  bool is_overloaded_ = false;            // By the last round trip.
+  std::optional<Instant> deferral_time_;  // Since when the return has waited for space.
+  int stalled_count_ = 0;                 // The returns of the current displacement that ended while the disk stalled.
 };
 
 }  // namespace fhv

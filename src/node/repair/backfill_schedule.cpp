@@ -78,6 +78,12 @@ Task<bool> BackfillSchedule::is_mirror_being_replaced() const {
 
 Task<> BackfillSchedule::wait_for_start() {
   NodeContext& node = volume_.get_node();
+  // The failover of a slow node has reserved the copy's space. That node is not awaited even if its mark ends, since
+  // it takes only a few roles back at a time.
+  const std::optional<Displacement>& displacement = volume_.get_configuration().displacement;
+  if (displacement && !displacement->is_planned &&
+      node.store.get_ledger().get_reservation(volume_.get_configuration().volume) > 0)
+    end_grace();
   std::optional<std::vector<std::string>> neighbour_names;
   for (Backoff backoff(kProbeInterval, kMaxProbeInterval); const Member* displaced = find_awaited_node();) {
     Instant check_time = get_grace_end();

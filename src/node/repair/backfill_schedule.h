@@ -19,7 +19,8 @@ class BackfillSchedule {
 
   // To be called before the volume installs `next`.
   void observe_successor(const Configuration& next);
-  // For a backfill that the other copy's damage needs. Nothing delays it during the current displacement.
+  // For a backfill that the other copy's damage needs, or that follows a slow mark. Nothing delays it during the
+  // current displacement.
   void end_grace();
 
   Task<> wait_for_start();

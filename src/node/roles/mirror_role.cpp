@@ -4,6 +4,7 @@
 #include "io/timeouts.h"
 #include "node/generations/lost_tail.h"
 #include "node/generations/proposer.h"
+#include "placement/topology.h"
 #include "replication/copy.h"
 
 namespace fhv {
@@ -19,7 +20,9 @@ bool lacks_old_data(const CopyState& copy) { return !copy.gaps.empty() && copy.g
 }  // namespace
 
 void MirrorRole::start() {
-  if (volume_.get_configuration().generation > 0) volume_.spawn(run_owner_watch());
+  if (volume_.get_configuration().generation == 0) return;
+  volume_.spawn(run_owner_watch());
+  if (!volume_.is_complete()) volume_.spawn(run_merge_watch());
 }
 
 Result<ReplicateReply> MirrorRole::handle_start(const StartGenerationRequest& request) {
@@ -75,6 +78,33 @@ Task<> MirrorRole::run_owner_watch() {
     if (is_started_ || !volume_.is_active_copy()) co_return;
     volume_.suspect_other_copy(/*has_waiting_client=*/false);
     check_owner();
+  }
+}
+
+// An owner that merges this copy's writes (R12) serves nothing meanwhile, and can be on a slow host. The copy that it
+// has replaced lacks only a tail, so it takes over again if it returns first.
+Task<> MirrorRole::run_merge_watch() {
+  const Configuration& configuration = volume_.get_configuration();
+  const auto lacks_commits = [&](const ExchangeReply& reply) {
+    return reply.copy.complete_through < configuration.committed_sequence;
+  };
+  const auto is_on_own_host = [&](const Member& source) {
+    return Topology(node_.transport.list_nodes(), configuration, {source.name})
+        .is_same_host(source.name, node_.self.name);
+  };
+  const auto is_waiting = [&] { return !is_started_ && volume_.is_active_copy(); };
+  for (co_await sleep_for(kOwnerCheckInterval); is_waiting(); co_await sleep_for(kOwnerCheckInterval)) {
+    for (const Member& source : configuration.backfill_sources) {
+      const Future<Result<ProbeReply>> probe = node_.monitor.share_probe(source.name);
+      co_await probe.wait_until(Instant::max());
+      if (!probe.get_value() || !probe.get_value()->can_host_copy) continue;
+      const Result<ExchangeReply> holder = co_await volume_.get_peers().notify_peer(source);
+      if (!holder || lacks_commits(*holder) || is_on_own_host(source)) continue;
+      const Result<ExchangeReply> owner = co_await volume_.get_peers().notify_peer(configuration.owner);
+      if (owner && lacks_commits(*owner) && is_waiting())
+        co_return volume_.get_proposer()->displace_other_copy(
+            fmt::format("{} has the writes that it lacks", source.name));
+    }
   }
 }
 

@@ -36,6 +36,7 @@ class MirrorRole {
  private:
   ReplicateReply make_reply(const std::optional<CreditRequest>& credit);
   Task<> run_owner_watch();
+  Task<> run_merge_watch();
   Task<> run_owner_check();
   Task<> fill_copy();
   Task<bool> is_stall_lasting() const;

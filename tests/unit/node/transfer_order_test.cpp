@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "protocol/peer_messages.h"
 #include "volume_fixture.h"
 
 namespace fhv {
@@ -91,10 +92,40 @@ class Rebuild : public VolumeFixture {
   // The witness is then the only node that could take a copy.
   void limit_witness(std::uint64_t capacity_bytes) {
     for (const char* name : {"n3", "n4", "n5"}) set_node_intent(name, {.is_cordoned = true});
-    stop_node("n2");
-    cluster->get_host("n2").store_options.capacity_bytes = capacity_bytes;
-    start_node("n2");
+    set_capacity("n2", capacity_bytes);
     run_for(10s);
+  }
+
+  void set_capacity(const std::string& name, std::uint64_t capacity_bytes) {
+    stop_node(name);
+    cluster->get_host(name).store_options.capacity_bytes = capacity_bytes;
+    start_node(name);
+  }
+
+  // The slow n1 then needs 80 s for its merge.
+  void crash_owner_during_backfill() {
+    filter.is_rejected = [](const ReceivedCall& call) {
+      return call.method == std::to_underlying(Method::split_changes);
+    };
+    mark_mirror();
+    run_for(3s);
+    cluster->network.set_link_rate("n1", 100'000);
+    data_size = 8 * kMiB;
+    ASSERT_TRUE(write_data());
+    stop_node("n0");
+    filter.is_rejected = {};
+    ASSERT_FALSE(has_expected_data());
+    ASSERT_EQ(get_configuration().owner.name, "n1");
+  }
+
+  void expect_spare_after(const SetIntentRequest& intent) {
+    set_capacity("n2", kDataSize * 21 / 20);
+    run_for(10s);
+    set_node_intent("n1", intent);
+    run_for(3s);
+    const Configuration configuration = get_configuration();
+    EXPECT_EQ(configuration.witness.name, "n2");
+    EXPECT_NE(configuration.mirror.name, "n1");
   }
 
   std::uint64_t get_stored_bytes(const std::string& name) {
@@ -114,6 +145,100 @@ TEST_F(Rebuild, SlowNodeKeepsACopyThatFitsNowhereElse) {
   mark_mirror();
   run_for(2min);
   EXPECT_EQ(format_members(), "n0 n1 n2");
+}
+
+TEST_F(Rebuild, SlowMarkPassesOverAWitnessThatLacksRoom) {
+  expect_spare_after({.slow_cause = SlowCause::link});
+  EXPECT_EQ(get_view().complete_copies.size(), 2);
+}
+
+TEST_F(Rebuild, MaintenancePassesOverAWitnessThatLacksRoom) {
+  expect_spare_after({.is_in_maintenance = true});
+  set_node_intent("n1", {.is_in_maintenance = false});
+  run_for(10s);
+  EXPECT_EQ(format_members(), "n0 n1 n2");
+}
+
+TEST_F(Rebuild, MaintenanceUsesAWitnessThatLacksRoomIfNoSpareExists) {
+  limit_witness(kDataSize * 21 / 20);
+  set_node_intent("n1", {.is_in_maintenance = true});
+  run_for(3s);
+  EXPECT_EQ(format_members(), "n0 n2 n1");
+}
+
+TEST_F(Rebuild, SlowNodeKeepsItsCopyIfTheSpareFails) {
+  set_capacity("n2", kDataSize * 21 / 20);
+  run_for(10s);
+  const Generation generation = get_configuration().generation;
+  int exchange_count = 0;
+  // The first spare fails only during the ballot.
+  filter.is_rejected = [&](const ReceivedCall& call) {
+    return call.method == std::to_underlying(Method::exchange) && call.server_name > "n2" && ++exchange_count > 1;
+  };
+  mark_mirror();
+  run_for(30s);
+  filter.is_rejected = {};
+  EXPECT_EQ(format_members(), "n0 n1 n2");
+  EXPECT_EQ(get_configuration().generation, generation + 1);
+  EXPECT_TRUE(write_data());
+}
+
+TEST_F(Rebuild, ContinuesAfterTheEndOfASlowMark) {
+  data_size = 8 * kMiB;
+  ASSERT_TRUE(write_data());
+  cluster->network.set_link_rate("n2", kMiB);
+  mark_mirror();
+  run_for(3s);
+  filter.is_rejected = [](const ReceivedCall& call) { return call.method == std::to_underlying(Method::subscribe); };
+  set_node_intent("n1", {.slow_cause = SlowCause::none});
+  run_for(15s);
+  EXPECT_EQ(get_view().complete_copies.size(), 2);
+}
+
+TEST_F(Rebuild, FormerOwnerTakesOverFromASlowNodeThatMerges) {
+  crash_owner_during_backfill();
+  start_node("n0");
+  EXPECT_TRUE(has_expected_data());
+  run_for(10s);
+  EXPECT_EQ(format_members(), "n0 n2 n1");
+  expect_redundant_data();
+}
+
+TEST_F(Rebuild, MergeContinuesIfTheFormerOwnerFailsAgain) {
+  // A spare becomes the mirror, so the witness outlasts the former owner.
+  set_capacity("n2", kDataSize * 21 / 20);
+  run_for(10s);
+  crash_owner_during_backfill();
+  bool has_ballot_begun = false;
+  filter.is_rejected = [&](const ReceivedCall& call) {
+    if (call.method != std::to_underlying(Method::exchange)) return false;
+    has_ballot_begun |= decode<ExchangeRequest>(call.body).value().action == Action::prepare;
+    return has_ballot_begun && call.server_name == "n0";
+  };
+  start_node("n0");
+  run_for(3min);
+  EXPECT_TRUE(has_ballot_begun);
+  EXPECT_EQ(get_view().complete_copies.size(), 2);
+  filter.is_rejected = {};
+  run_for(20s);
+  EXPECT_FALSE(has_copy_on(get_configuration(), "n1"));
+  expect_redundant_data();
+}
+
+TEST_F(Rebuild, ReturnDoesNotFillANodeThatLacksRoom) {
+  stop_node("n1");
+  data_size = 8 * kMiB;
+  ASSERT_TRUE(write_data());
+  cluster->get_host("n1").store_options.capacity_bytes = 6 * kMiB;
+  start_node("n1");
+  std::uint64_t max_stored_bytes = 0;
+  for (int count = 0; count < 600; ++count) {
+    run_for(100ms);
+    max_stored_bytes = std::max(max_stored_bytes, get_stored_bytes("n1"));
+  }
+  EXPECT_LT(max_stored_bytes, kMiB);
+  EXPECT_FALSE(get_configuration().displacement);
+  expect_redundant_data();
 }
 
 TEST_F(Rebuild, DoesNotFillAWitnessThatLacksRoom) {
