@@ -18,16 +18,26 @@ reply until they are complete.
 
 ## The marks are lost
 
-QEMU frees the dirty log unread when the socket closes. The next gateway marks every page. If none connects before the migration ends, the
-bug remains. These options were examined, and none was built:
+QEMU frees the dirty log unread when the socket closes. The next gateway marks every page, but the migration can end before
+one connects. Only the last of these options was built:
 
-| option | why not |
+| option | outcome |
 |---|---|
 | Mark every page at `SIGTERM` | QEMU discards those marks too, and a crash runs no code |
 | Complete a read only once QEMU has cleared its marks | QEMU reads the log once in each pass, so every read of a migrating guest would take seconds or minutes |
 | Repeat the reads on the destination | Their descriptors have been reused, and the guest may have changed the buffers |
+| Make QEMU read the log, or refuse the migration | No back-end message does either. A migration blocker ends with the connection, and `virtio_load` checks only indexes that the guest sees too |
+| Keep the socket open in a child process until QEMU has read the marks | Chosen. It covers a crash and `SIGTERM`, and costs nothing outside migrations |
 
-The fix belongs in `vhost_user_async_close`, which clears `started` before the log is read.
+The child must not leave QEMU waiting, which holds its global lock during a request. It closes the socket at a message that it cannot answer, such as the
+end of the logging. The exception is `GET_VRING_BASE`, since QEMU reads the log only after it. The child knows no queue's position, so it replies with
+zeros. `vhost_user_read_header` fails without closing the socket, and `vhost_virtqueue_stop` takes the position from the used ring. Zeros for every
+request were the first idea, but a failure while QEMU starts its logging aborts it. The gateway receives each header into shared memory, so the child also knows a
+`GET_VRING_BASE` that was in progress.
+
+The guest's requests wait for up to one pass, or until the migration ends if another device keeps marking the same pages. The loss remains if the child is
+killed too, or if the gateway dies within its handling of another message. That fix belongs in `vhost_user_async_close`, which clears `started` before the log
+is read, in 7.2 as in QEMU's current branch.
 
 In 1 of 12 runs of the script, the guest's kernel panicked on the destination with a corrupt timer list, which the gateway never writes. QEMU
 before 9.0 can miss an emulated CPU's stores after a pass (its commit 03bfc2188f06), and the extra pass exposes that. This cause was not confirmed.

@@ -1,9 +1,12 @@
 """The vhost-user-blk gateway, with a front end that the test controls. test_qemu_guest.py has real guests."""
 
+import fcntl
 import mmap
 import os
 import re
+import select
 import struct
+import termios
 from pathlib import Path
 
 import pytest
@@ -170,6 +173,40 @@ def test_migration_learns_every_changed_page(cluster):
     guest.wait_for_completions()
     guest.exchange_message(vhost.GET_QUEUE_BASE, bytes(8))
     assert list_dirty_pages(log) == expected_pages
+
+
+@pytest.mark.parametrize("event", ["pass", "cancellation", "stop", "unanswered_stop"])
+@pytest.mark.parametrize("end_gateway", [VhostGateway.kill, VhostGateway.stop], ids=["kill", "terminate"])
+def test_socket_outlasts_the_gateway_until_the_dirty_log_is_read(cluster, end_gateway, event):
+    def has_hung_up(timeout_ms):
+        poller = select.poll()
+        poller.register(guest.socket, select.POLLRDHUP)
+        return bool(poller.poll(timeout_ms))
+
+    gateway, guest = start_gateway(cluster, "--retry-timeout", "60s")
+    log = send_dirty_log(guest)
+    guest.send_message(vhost.SET_FEATURES, struct.pack("Q", vhost.LOG_ALL))
+    guest.exchange_message(vhost.GET_FEATURES)
+    guest.read_sectors(0, BLOCK)
+    if event == "unanswered_stop":
+        send_verb(cluster, "detach")
+        guest.submit_request(1, READ, 0, bytes(BLOCK))
+        guest.submit_request(2, vhost.GET_ID, 0, bytes(20))
+        guest.wait_for_completions(pending_count=1)
+        guest.send_message(vhost.GET_QUEUE_BASE, bytes(8))
+        wait_until(lambda: fcntl.ioctl(guest.socket, termios.TIOCOUTQ, bytes(4)) == bytes(4), "the message's receipt")
+    end_gateway(gateway)
+    guest.send_message(vhost.SET_QUEUE_CALL, bytes(8), [guest.call])
+    if event == "stop":
+        guest.send_message(vhost.GET_QUEUE_BASE, bytes(8))
+    if event.endswith("stop"):
+        assert guest.socket.recv(12) == bytes(12)
+    assert not has_hung_up(200)
+    if event == "cancellation":
+        guest.send_message(vhost.SET_FEATURES, bytes(8))
+    else:
+        log[:] = bytes(len(log))
+    assert has_hung_up(60_000)
 
 
 def test_gateway_that_restarts_during_a_migration_marks_every_page(cluster):

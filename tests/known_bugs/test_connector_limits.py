@@ -1,86 +1,14 @@
 """Limits of `fhv map` and of the vhost gateway that come from Linux and from QEMU."""
 
 import json
-import os
-import socket
 
 import pytest
 
 from harness import vhost, wait_until
 from harness.client_host import ClientHost
-from harness.guest import Guest, fetch_recent_kernel, format_shared_memory_arguments
+from harness.guest import fetch_recent_kernel
 from harness.nbd_client import connect_export
 from known_bugs.expectations import expect_equal, parametrize_trigger
-
-MIB = 1 << 20
-BALLAST_SIZE = 128 * MIB  # QEMU sends it after the main memory.
-# dd reads both halves of the disk into one buffer, and waits for the FIFO after each.
-READER_SCRIPT = """
-mkfifo /tmp/fifo
-dd if=/dev/vda of=/tmp/fifo bs=1M count=2 iflag=direct status=none &
-exec 3</tmp/fifo
-read_blocks() { dd bs=64k count=$1 iflag=fullblock status=none <&3; }
-read_blocks 1 >/dev/null
-echo first read complete
-read -r line
-read_blocks 16 >/dev/null
-echo second read complete
-read -r line
-echo "wrong bytes=$(read_blocks 15 | tr -d B | wc -c) end"
-read -r line
-"""
-
-
-def execute_qmp(path, command, **arguments):
-    with socket.socket(socket.AF_UNIX) as monitor, monitor.makefile() as lines:
-        monitor.connect(str(path))
-        for request in ({"execute": "qmp_capabilities"}, {"execute": command, "arguments": arguments}):
-            monitor.sendall(json.dumps(request).encode())
-            reply = next(reply for reply in map(json.loads, lines) if {"return", "error"} & reply.keys())
-        return reply["return"]
-
-
-@parametrize_trigger("QEMU discards the dirty log when the socket closes, and only a new gateway can mark it again")
-def test_read_survives_a_migration_that_ends_without_the_gateway(cluster, has_trigger):
-    def start_guest(name, *arguments):
-        (ballast_path := cluster.root / f"{name}.ballast").write_bytes(os.urandom(BALLAST_SIZE))
-        return Guest(cluster.root, READER_SCRIPT, arguments=[
-            *format_shared_memory_arguments(256), "-qmp", f"unix:{cluster.root}/{name}.qmp,server=on,wait=off",
-            "-chardev", f"socket,id=disk,path={gateways[name].add_export('disk')},reconnect=1",
-            "-device", "vhost-user-blk-pci,chardev=disk", "-device", "ivshmem-plain,memdev=ballast,master=on",
-            "-object", f"memory-backend-file,id=ballast,size={BALLAST_SIZE},mem-path={ballast_path},share=on",
-            *arguments])
-
-    def set_bandwidth(bandwidth):
-        execute_qmp(monitor, "migrate-set-parameters", **{"max-bandwidth": bandwidth})
-
-    cluster.create_volume("disk", size="2M")
-    connect_export(cluster.start_gateway("nbd"), "disk").pwrite(b"A" * MIB + b"B" * MIB, 0)
-    gateways = {name: vhost.VhostGateway(cluster, "--retry-timeout", "60s", name=name).start() for name in ("h1", "h2")}
-    monitor, migration_path = cluster.root / "h1.qmp", cluster.root / "migration"
-    with start_guest("h1") as source, start_guest("h2", "-incoming", f"unix:{migration_path}") as destination:
-        source.wait_for_output("first read complete")
-        wait_until(migration_path.exists, "the incoming QEMU to listen")
-        set_bandwidth(16 * MIB)
-        execute_qmp(monitor, "migrate", uri=f"unix:{migration_path}")
-        wait_until(lambda: 0 < execute_qmp(monitor, "query-migrate").get("ram", {}).get("remaining", 0) < BALLAST_SIZE,
-                   "the main memory to be sent", 120)
-        set_bandwidth(MIB // 4)
-        source.send_line("")
-        source.wait_for_output("second read complete")
-        if not has_trigger:
-            execute_qmp(monitor, "stop")  # This collects the marks.
-        gateways["h1"].kill()
-        if has_trigger:
-            source.wait_for_output("qemu-system")  # It reports the close.
-            execute_qmp(monitor, "stop")  # QEMU 7.2 can miss an emulated CPU's stores after a pass.
-        set_bandwidth(1000 * MIB)
-        wait_until(lambda: execute_qmp(cluster.root / "h2.qmp", "query-status")["status"] == "paused", "the migration",
-                   120)
-        execute_qmp(cluster.root / "h2.qmp", "cont")
-        destination.send_line("")
-        destination.wait_for_output(" end")
-        expect_equal(destination.read_output().split("wrong bytes=")[1].split()[0], "0")
 
 
 @parametrize_trigger("the id of a write is recorded on its host, since the guest's memory has no room for it")

@@ -1,5 +1,6 @@
 #include "gateway/vhost/control_channel.h"
 
+#include <sys/mman.h>
 #include <sys/socket.h>
 
 #include <array>
@@ -9,16 +10,9 @@
 namespace fhv::vhost {
 namespace {
 
-constexpr std::uint32_t kVersion = 1, kVersionMask = 3, kIsReply = 4, kNeedsReply = 8;
 constexpr std::uint32_t kConfigurationChange = 2;
 constexpr std::size_t kMaxPayloadSize = 4 * kKiB;
 constexpr std::size_t kMaxDescriptorCount = 8;
-
-struct Header {
-  std::uint32_t type = 0;
-  std::uint32_t flags = 0;
-  std::uint32_t size = 0;
-};
 
 struct AncillaryData {
   alignas(cmsghdr) std::array<char, CMSG_SPACE(kMaxDescriptorCount * sizeof(int))> bytes{};
@@ -38,7 +32,9 @@ void adopt_descriptors(msghdr& message, std::vector<UniqueDescriptor>& descripto
 }  // namespace
 
 Status send_message(int socket, std::uint32_t type, bool is_reply, const ControlReply& body) {
-  const Header header{type, kVersion | (is_reply ? kIsReply : 0), static_cast<std::uint32_t>(body.payload.size())};
+  const MessageHeader header{static_cast<MessageType>(type),
+                             MessageHeader::kVersion | (is_reply ? MessageHeader::kIsReply : 0),
+                             static_cast<std::uint32_t>(body.payload.size())};
   std::string bytes = make_reply(header).payload + body.payload;
   iovec vector{bytes.data(), bytes.size()};
   msghdr message{.msg_iov = &vector, .msg_iovlen = 1};
@@ -51,13 +47,21 @@ Status send_message(int socket, std::uint32_t type, bool is_reply, const Control
     std::memcpy(CMSG_DATA(item), &descriptor, sizeof descriptor);
   }
   if (::sendmsg(socket, &message, MSG_DONTWAIT | MSG_NOSIGNAL) == std::ssize(bytes)) return {};
-  return make_system_error(errno, fmt::format("send vhost-user message {}", header.type));
+  return make_system_error(errno, fmt::format("send vhost-user message {}", type));
 }
 
 Result<UniqueDescriptor> ControlMessage::take_descriptor() {
   if (descriptors.size() == 1) return std::move(descriptors[0]);
   return make_error(ErrorCode::invalid_argument, "message {} has {} descriptors; expected 1", std::to_underlying(type),
                     descriptors.size());
+}
+
+Result<std::unique_ptr<ControlChannel>> ControlChannel::create_channel(UniqueDescriptor socket) {
+  void* const page = ::mmap(nullptr, sizeof(MessageHeader), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+  if (page == MAP_FAILED) return make_system_error(errno, "map shared memory");
+  const auto unmap_header = [](MessageHeader* header) { ::munmap(header, sizeof *header); };
+  return std::unique_ptr<ControlChannel>(
+      new ControlChannel(std::move(socket), {static_cast<MessageHeader*>(page), unmap_header}));
 }
 
 Task<Result<std::size_t>> ControlChannel::receive_bytes(std::span<char> output,
@@ -87,21 +91,23 @@ Task<Result<std::size_t>> ControlChannel::receive_bytes(std::span<char> output,
 }
 
 Task<Result<std::optional<ControlMessage>>> ControlChannel::receive_message() {
+  MessageHeader& header = *header_ = {};
   co_await sleep_for(0s);  // A front end that never pauses must not stop the thread's other disks.
-  Header header;
   ControlMessage message;
   FHV_TRY_VALUE(co_return, header_size,
                 co_await receive_bytes({reinterpret_cast<char*>(&header), sizeof header}, message.descriptors));
   if (header_size == 0) co_return std::nullopt;
-  if (header_size < sizeof header || (header.flags & kVersionMask) != kVersion || header.size > kMaxPayloadSize) {
+  if (header_size < sizeof header || (header.flags & MessageHeader::kVersionMask) != MessageHeader::kVersion ||
+      header.size > kMaxPayloadSize) {
     co_return make_error(ErrorCode::invalid_argument, "not a vhost-user header: type {}, flags {:#x}, size {}",
-                         header.type, header.flags, header.size);
+                         std::to_underlying(header.type), header.flags, header.size);
   }
-  message.type = static_cast<MessageType>(header.type);
-  message.needs_acknowledgement = (header.flags & kNeedsReply) != 0;
+  message.type = header.type;
+  message.needs_acknowledgement = (header.flags & MessageHeader::kNeedsReply) != 0;
   message.payload.resize(header.size);
   FHV_TRY_VALUE(co_return, payload_size, co_await receive_bytes(message.payload, message.descriptors));
-  if (payload_size < header.size) co_return make_error(ErrorCode::io_error, "message {} is truncated", header.type);
+  if (payload_size < header.size)
+    co_return make_error(ErrorCode::io_error, "message {} is truncated", std::to_underlying(header.type));
   co_return message;
 }
 

@@ -3,6 +3,7 @@
 // The messages of the vhost-user protocol (docs/interop/vhost-user.rst of QEMU), in the machine's byte order.
 
 #include <cstring>
+#include <memory>
 #include <string>
 #include <vector>
 
@@ -32,6 +33,14 @@ enum class MessageType : std::uint32_t {
   set_back_end_channel = 21,
   get_configuration = 24,
   set_configuration = 25,
+};
+
+struct MessageHeader {
+  static constexpr std::uint32_t kVersion = 1, kVersionMask = 3, kIsReply = 4, kNeedsReply = 8;
+
+  MessageType type{};
+  std::uint32_t flags = 0;
+  std::uint32_t size = 0;
 };
 
 struct ControlMessage {
@@ -68,7 +77,12 @@ ControlReply make_reply(const T& value) {
 class ControlChannel {
  public:
   // `socket` is a non-blocking Unix socket.
-  explicit ControlChannel(UniqueDescriptor socket) : socket_(std::move(socket)) {}
+  static Result<std::unique_ptr<ControlChannel>> create_channel(UniqueDescriptor socket);
+
+  int get_descriptor() const { return socket_.get(); }
+  // Of the last message, until the next call of receive_message, and otherwise zeros. A child process sees the current
+  // one, wherever this process was killed.
+  MessageHeader get_unfinished_header() const { return *header_; }
 
   // Yields none if the front end has closed the socket between two messages.
   Task<Result<std::optional<ControlMessage>>> receive_message();
@@ -76,10 +90,14 @@ class ControlChannel {
   Status send_reply(MessageType type, const ControlReply& reply);
 
  private:
+  ControlChannel(UniqueDescriptor socket, std::shared_ptr<MessageHeader> header)
+      : socket_(std::move(socket)), header_(std::move(header)) {}
+
   // Yields the number of bytes received, which is less than the size of `output` only at the end of the stream.
   Task<Result<std::size_t>> receive_bytes(std::span<char> output, std::vector<UniqueDescriptor>& descriptors);
 
   WatchedDescriptor socket_;
+  const std::shared_ptr<MessageHeader> header_;
 };
 
 // Fails instead of waiting if the socket is full.

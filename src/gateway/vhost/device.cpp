@@ -13,6 +13,7 @@
 #include "base/try.h"
 #include "gateway/vhost/control_channel.h"
 #include "gateway/vhost/queue_server.h"
+#include "gateway/vhost/socket_holder.h"
 
 namespace fhv::vhost {
 namespace {
@@ -61,8 +62,8 @@ Result<UniqueDescriptor> take_event_descriptor(ControlMessage& message) {
 
 class Device {
  public:
-  Device(nbd::DiskAccess& disk, UniqueDescriptor socket, std::string journal_prefix)
-      : channel_(std::move(socket)), journal_prefix_(std::move(journal_prefix)), resources_{disk} {}
+  Device(nbd::DiskAccess& disk, ControlChannel& channel, std::string journal_prefix)
+      : channel_(channel), journal_prefix_(std::move(journal_prefix)), resources_{disk} {}
 
   // Succeeds if the front end has closed the socket with no request in progress, and so will not reconnect.
   Task<Status> serve_front_end() {
@@ -160,6 +161,7 @@ class Device {
     FHV_TRY_VALUE(return, features, message.parse_payload<std::uint64_t>());
     features_ = features;
     resources_.memory.set_logging(is_logging());
+    if (!is_logging()) socket_holder_.release_socket();
     // QEMU also starts the queues of a guest that has migrated, and then still logs. It has discarded the marks of the
     // previous connection without reading them.
     if (!is_logging() || !has_started_queue_) resources_.may_have_migrated = has_lost_marks_ = is_logging();
@@ -178,6 +180,7 @@ class Device {
       const std::size_t offset = sizeof(std::uint64_t) + regions.size() * sizeof(RegionDescription);
       FHV_TRY_VALUE(return, region, message.parse_payload<RegionDescription>(offset));
       FHV_TRY_VALUE(return, mapping, SharedMapping::map_file(file.get(), region.file_offset, region.size));
+      mapping.exclude_from_children();  // A SocketHolder would keep the memory of other guests after their exit.
       regions.push_back({region.guest_address, region.front_end_address, std::move(mapping)});
     }
     resources_.memory.set_regions(std::move(regions));
@@ -191,6 +194,10 @@ class Device {
     FHV_TRY_VALUE(return, range, message.parse_payload<FileRange>());
     FHV_TRY_VALUE(return, file, message.take_descriptor());
     FHV_TRY_VALUE(return, mapping, SharedMapping::map_file(file.get(), range.offset, range.size));
+    Result<SocketHolder> holder = SocketHolder::start_process(channel_, mapping.get_bytes());
+    if (!holder)
+      log_message(LogLevel::warning, "{}; cancel the migration if this gateway ends", holder.error().message);
+    std::exchange(socket_holder_, std::move(holder).value_or(SocketHolder())).release_socket();
     resources_.memory.set_dirty_log(std::move(mapping));
     if (std::exchange(has_lost_marks_, false)) resources_.memory.mark_all_dirty();
     resources_.changed.notify_all();
@@ -288,7 +295,8 @@ class Device {
     }
   }
 
-  ControlChannel channel_;
+  ControlChannel& channel_;
+  SocketHolder socket_holder_;
   const std::string journal_prefix_;
   UniqueDescriptor back_end_channel_;
   Instant last_message_time_ = Instant::max();  // The maximum during a message.
@@ -304,7 +312,8 @@ Task<Status> run_device(nbd::DiskAccess& disk, const Stream& stream, std::string
   // The stream cannot receive descriptors, and keeps its own registration for the fencing of closed connections.
   UniqueDescriptor socket(::fcntl(stream.get_descriptor(), F_DUPFD_CLOEXEC, 0));
   if (!socket) co_return make_system_error(errno, "duplicate a vhost-user socket");
-  Device device(disk, std::move(socket), std::move(journal_prefix));
+  FHV_TRY_VALUE(co_return, channel, ControlChannel::create_channel(std::move(socket)));
+  Device device(disk, *channel, std::move(journal_prefix));
   co_return co_await device.serve_front_end();
 }
 

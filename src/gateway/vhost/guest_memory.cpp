@@ -70,6 +70,15 @@ void GuestMemory::mark_dirty(GuestRange range) {
     std::atomic_ref(log[page / 8]).fetch_or(static_cast<char>(1U << page % 8));
 }
 
-void GuestMemory::mark_all_dirty() { std::ranges::fill(dirty_log_.get_bytes(), '\xff'); }
+// QEMU never clears a mark between the regions, for which a SocketHolder would wait.
+void GuestMemory::mark_all_dirty() {
+  const std::span<char> log = dirty_log_.get_bytes();
+  for (const MemoryRegion& region : regions_) {
+    const std::uint64_t last_address = region.guest_address + region.mapping.get_bytes().size() - 1;
+    const std::uint64_t end = std::min<std::uint64_t>(last_address / kLogPageSize / 8 + 1, log.size());
+    const std::uint64_t start = std::min(region.guest_address / kLogPageSize / 8, end);
+    std::ranges::fill(log.subspan(start, end - start), '\xff');
+  }
+}
 
 }  // namespace fhv::vhost

@@ -64,6 +64,10 @@ Result<SharedMapping> SharedMapping::map_file(int descriptor, std::uint64_t offs
   return result;
 }
 
+void SharedMapping::exclude_from_children() const {
+  ::madvise(state_->pages.data(), state_->pages.size(), MADV_DONTFORK);
+}
+
 SharedMapping::State::~State() {
   State** link = &first_mapping;
   while (*link != this) link = &(*link)->next;

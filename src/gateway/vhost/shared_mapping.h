@@ -18,6 +18,7 @@ class SharedMapping {
   bool is_lost() const { return state_ && state_->is_lost; }
   // The same for every mapping of the file.
   std::uint64_t get_inode_number() const { return state_->inode_number; }
+  void exclude_from_children() const;
 
   struct State {
     std::span<char> pages;
