@@ -95,4 +95,9 @@ and makes no further system call.
 ## What remains
 
 A gateway cannot tell a proxy from a client, so `--proxied` is the operator's statement. Without it, a close counts from when the
-proxy passes it on.
+proxy passes it on. `test_late_write_behind_a_proxy_overwrites_nothing` in `tests/known_bugs/test_nbd_limits.py` shows the loss.
+
+No default can fix it. Take a write that arrives after another connection's write of its range. Its client may be running and have sent it just now, or
+may have closed long ago behind a proxy. The gateway receives the same bytes and acknowledgements in both cases, since NBD has no message that a
+client must answer. It must therefore treat both alike: execute the write, which is the loss, or refuse it, which is `--proxied`. As a default, that would fail the
+valid overlapping writes of every TCP client that does not reconnect, as it did in all five fio runs with several connections above.

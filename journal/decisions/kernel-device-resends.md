@@ -46,8 +46,30 @@ writes into it even without a scheduler.
 A server of 0.5 leaves the file as it is, and leaves no trace in the kernel but the cookie's count of transmissions. The kernel transmits a request once on
 each connection, so a record counts the later connections. If the cookie's count has grown by more, the record is ambiguous.
 
-Two inexact cases remain, both from the driver's design and neither reproduced. A signal that interrupts a transmission before its first byte also
-increases the count, and the resend then fails. If a server of this release dies before a resend and one of 0.5 follows, the bound is one too high.
+A signal that interrupts a transmission before its first byte also increases the count, and the resend then fails. That was not reproduced.
+
+The bound is too high if a server with the journal dies before the resend, and one of 0.5 follows. So a record also counts the resends that
+servers have recorded, and any further transmission makes the request a possible resend ([nbd-resends.md](nbd-resends.md)).
+
+| option | outcome |
+|---|---|
+| Fail every write with an unrecorded transmission | Two crashes in succession would abort ext4's journal without any rollback |
+| Leave a value in `io_timeout` that 0.5 overwrites | Reading a queue's attribute can wait for a change of the scheduler, and that for the resend |
+| Send the recorded id, and then compare the range with the data | Chosen. It fails only a write that would be dropped or repeated |
+
+## A crash during a resize
+
+Linux 6.12 waits for the requests in progress with the generic netlink mutex and the device's `config_lock`. A new socket, a disconnection and
+every ioctl need one of those, and `nbd_xmit_timeout` ends no request while the socket's cookie is unchanged. These options were examined in
+`drivers/block/nbd.c` of 6.12.124, and none was built:
+
+| option | why not |
+|---|---|
+| `NBD_ATTR_TIMEOUT` during the resize | The kernel then requeues and fails the requests, which releases the locks. It cannot tell a dead socket from a slow disk, so the timeout must be `--retry-timeout`. Generic netlink would block for that long, and the file system would then get `EIO` |
+| A second, spare connection | With two, every expired timer kills a socket, so a request of 3 s would |
+| Drain the queue through a write to sysfs first | That freeze ends before the resize begins, and new requests enter in between |
+| Keep that freeze pending with one unanswered request, which a child answers after it has started the resize | It narrows the window. A request that has entered the queue but has not been sent is invisible to the server, and reopens it |
+| A child that keeps the socket and fails the requests | It needs their cookies and the position in the stream, and one wrong cookie ends the connection |
 
 ## Whether the kernel has the reply
 

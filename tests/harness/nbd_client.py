@@ -29,6 +29,13 @@ def connect_raw_export(gateway, volume_name):
     return run_raw_handshake(socket.create_connection((gateway.host, gateway.port), 60), volume_name)
 
 
+def connect_unix_socket(gateway):
+    client = socket.socket(socket.AF_UNIX)
+    client.settimeout(60)
+    client.connect(str(gateway.path))
+    return client
+
+
 def run_raw_handshake(client, volume_name):
     client.sendall(struct.pack(">I8sII", 3, b"IHAVEOPT", 1, len(volume_name)) + volume_name.encode())
     with client.makefile("rb") as reader:

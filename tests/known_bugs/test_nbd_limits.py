@@ -1,34 +1,12 @@
-"""What NBD's reconnections make impossible for plain export names (docs/reference/block.md)."""
+"""What NBD's reconnections make impossible for plain export names and for proxies (docs/reference/block.md)."""
 
-import contextlib
-import subprocess
+import socket
 
 from harness.gateway import UnixGateway
+from harness.nbd_client import (connect_export, connect_raw_export, connect_unix_socket, encode_write_request,
+                                run_raw_handshake)
+from harness.qemu_client import start_qemu_client
 from known_bugs.expectations import expect_equal, parametrize_trigger
-
-PROMPT = b"qemu-io> "
-
-
-@contextlib.contextmanager
-def start_qemu_client(server_options, *arguments):
-    """Yields a function that runs a command of qemu-io on "disk", and returns whether it has succeeded."""
-    def read_output():
-        output = b""
-        while not output.endswith(PROMPT):
-            assert (data := process.stdout.read(65536)), f"qemu-io exited: {output}"
-            output += data
-        return output
-
-    def run_command(command):
-        process.stdin.write(f"{command}\n".encode())
-        return b"failed" not in read_output()
-
-    options = f"driver=nbd,{server_options},export=disk,reconnect-delay=120"
-    with subprocess.Popen(["qemu-io", *arguments, "--image-opts", options], bufsize=0, stdin=subprocess.PIPE,
-                          stdout=subprocess.PIPE, stderr=subprocess.STDOUT) as process:
-        read_output()
-        yield run_command
-        process.communicate()
 
 
 def restart_gateway(gateway):
@@ -63,3 +41,39 @@ def test_process_reads_the_next_disk_of_a_name_that_it_has_closed(cluster, has_t
         assert run_command(f"open -r driver=nbd,{server_options},export=disk")
         is_readable = run_command("read 0 4k")
     expect_equal(is_readable, True)
+
+
+@parametrize_trigger("only --proxied tells the gateway that an open connection proves nothing")
+def test_late_write_behind_a_proxy_overwrites_nothing(cluster, has_trigger):
+    cluster.create_volume("disk", size="16M")
+    gateway = cluster.start_gateway("nbd", *([] if has_trigger else ["--proxied"]))
+    other = connect_export(cluster.start_gateway("nbd"), "disk")
+    client, proxy_input = socket.socketpair()
+    with connect_raw_export(gateway, "disk") as proxy_output, proxy_input:
+        with client:
+            client.sendall(encode_write_request(1, 0, b"old"))
+        other.pwrite(b"new", 0)
+        proxy_output.sendall(proxy_input.recv(4096))
+        proxy_output.makefile("rb").read(16)
+    expect_equal(bytes(other.pread(3, 0)), b"new")
+
+
+@parametrize_trigger("a TCP client has no identity by which a gateway could find its earlier writes")
+def test_resend_over_tcp_overwrites_nothing(cluster, has_trigger):
+    def connect_client():
+        if has_trigger:
+            return connect_raw_export(gateway, "disk")
+        return run_raw_handshake(connect_unix_socket(gateway), "disk")
+
+    cluster.create_volume("disk", size="16M")
+    gateway = cluster.start_gateway("nbd") if has_trigger else UnixGateway(cluster).start()
+    other = connect_export(cluster.start_gateway("nbd"), "disk")
+    with connect_client() as client:
+        client.sendall(encode_write_request(1, 0, b"old"))
+        client.recv(1, socket.MSG_PEEK)
+        other.pwrite(b"new", 0)
+        restart_gateway(gateway)
+    with connect_client() as client:
+        client.sendall(encode_write_request(1, 0, b"old"))
+        client.makefile("rb").read(16)
+    expect_equal(bytes(other.pread(3, 0)), b"new")

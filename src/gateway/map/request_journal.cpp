@@ -29,6 +29,7 @@ struct Record {
   Instant earliest_failure_time = Instant::max();
   std::uint64_t reply_end = 0;               // 0 without a reply on the current connection.
   std::uint32_t later_connection_count = 0;  // The kernel transmits the request at most once on each.
+  std::uint32_t resend_count = 0;            // Of the transmissions that servers with this journal have received.
 };
 
 // The kernel's cookie has a count of transmissions in its upper 32 bits, then the queue's index 0, and a 16-bit tag.
@@ -106,7 +107,10 @@ std::vector<RequestJournal::Part> RequestJournal::take_inherited_parts(const nbd
     // The volume may have dropped the result.
     record.is_ambiguous |= Scheduler::get_current().get_wall_time() - record.start_time > kMutationOutcomeTimeout;
     record.earliest_failure_time = Instant::max();
-    parts.push_back({slot, record.offset, record.length});
+    // One that no server has recorded went to a server that was killed first, or again to one without this journal.
+    const bool is_certain = later_transmission_count == ++record.resend_count;
+    parts.push_back(
+        {slot, record.offset, record.length, is_certain ? nbd::Repetition::none : nbd::Repetition::possible});
     return true;
   });
   std::ranges::sort(parts, {}, &Part::offset);

@@ -10,7 +10,7 @@
 #include <memory>
 #include <span>
 
-#include "client/block_client.h"
+#include "gateway/nbd/modification.h"
 #include "gateway/nbd/request.h"
 
 namespace fhv::map {
@@ -23,6 +23,7 @@ class RequestJournal {
     Slot slot = 0;
     std::uint64_t offset = 0;
     std::uint64_t length = 0;
+    nbd::Repetition repetition = nbd::Repetition::none;
   };
 
   // Discards the content of the file unless it belongs to the device `device_id`.

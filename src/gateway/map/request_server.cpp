@@ -85,7 +85,8 @@ class RequestServer {
       std::optional<Bytes> data;
       if (request.type == nbd::CommandType::write)
         data = request.payload.slice(part.offset - request.offset, part.length);
-      const Status status = co_await disk_.modify_range(part.offset, part.length, std::move(data), id);
+      const Status status =
+          co_await disk_.modify_range({part.offset, part.length, std::move(data), id, part.repetition});
       if (!status) handle_disk_failure(status.error(), deadline);
       FHV_TRY(co_return, status);
     }

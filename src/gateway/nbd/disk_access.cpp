@@ -84,15 +84,12 @@ Task<Result<Bytes>> DiskAccess::read_range(std::uint64_t offset, std::uint64_t l
   co_return co_await source->negotiation.disk->read_range(offset, length);
 }
 
-Task<Status> DiskAccess::modify_range(std::uint64_t offset, std::uint64_t length, std::optional<Bytes> data,
-                                      std::optional<block::ModificationId> id) {
+Task<Status> DiskAccess::modify_range(Modification modification) {
   if (!current_ || current_->has_failed_write) FHV_TRY(co_return, co_await open_export());
   if (is_read_only()) co_return make_error(ErrorCode::permission_denied, "the export is read-only");
-  FHV_TRY(co_return, check_access(offset, length));
+  FHV_TRY(co_return, check_access(modification.offset, modification.length));
   const std::shared_ptr<Export> target = current_;
-  block::DiskClient& disk = *target->negotiation.disk;
-  const Status status =
-      co_await (data ? disk.write_range(offset, std::move(*data), id) : disk.zero_range(offset, length, id));
+  const Status status = co_await execute_modification(*target->negotiation.disk, std::move(modification));
   // A fenced connection writes nothing more, and neither would its successor.
   if (!status && status.error().code != ErrorCode::fenced) target->has_failed_write = true;
   co_return status;

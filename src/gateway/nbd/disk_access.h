@@ -1,6 +1,7 @@
 #pragma once
 
 #include "gateway/nbd/export_selection.h"
+#include "gateway/nbd/modification.h"
 
 namespace fhv::nbd {
 
@@ -38,9 +39,8 @@ class DiskAccess {
 
   // Both open the export if necessary.
   Task<Result<Bytes>> read_range(std::uint64_t offset, std::uint64_t length);
-  // Writes zeros unless there is `data`. After a failure, the write never overwrites a later one.
-  Task<Status> modify_range(std::uint64_t offset, std::uint64_t length, std::optional<Bytes> data,
-                            std::optional<block::ModificationId> id = {});
+  // As in execute_modification. After a failure, the write never overwrites a later one.
+  Task<Status> modify_range(Modification modification);
 
  private:
   struct Export {

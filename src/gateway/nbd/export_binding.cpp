@@ -67,8 +67,14 @@ void ExportBinding::store_connection_count(std::size_t connection_count) const {
   if (error) log_message(LogLevel::warning, "cannot update {}: {}", path_.string(), error.message());
 }
 
+std::string ExportBinding::format_journal_path() const {
+  return path_.empty() ? "" : fmt::format("{}_{:016x}.writes", path_.string(), id_.value);
+}
+
 void ExportBinding::remove_link() const {
-  if (!path_.empty()) ::unlink(path_.c_str());
+  if (path_.empty()) return;
+  ::unlink(format_journal_path().c_str());
+  ::unlink(path_.c_str());
 }
 
 }  // namespace fhv::nbd

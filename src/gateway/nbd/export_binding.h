@@ -28,6 +28,9 @@ class ExportBinding {
   std::size_t get_inherited_count() const { return inherited_count_; }
   // Stores how many connections the process has not closed. Calls for one link must not overlap.
   void store_connection_count(std::size_t connection_count) const;
+  // Returns the path of the process's ResendJournal, or an empty one if there is no link.
+  std::string format_journal_path() const;
+  // Removes that journal too.
   void remove_link() const;
 
  private:

@@ -1,8 +1,10 @@
+#include <linux/sockios.h>
 #include <poll.h>
+#include <sys/ioctl.h>
 
 #include "base/log.h"
 #include "base/try.h"
-#include "gateway/nbd/request.h"
+#include "gateway/nbd/resend_journal.h"
 #include "gateway/nbd/session.h"
 
 namespace fhv::nbd {
@@ -17,6 +19,7 @@ constexpr std::size_t kThreadBudget = 256 * kMiB;
 constexpr std::size_t kRequestOverhead = kKiB;  // Charged per request, which bounds their number.
 constexpr std::size_t kMaxRequestCount = 512;
 constexpr Duration kStallTimeout = 60s;
+constexpr Duration kReplyPollInterval = 100ms;
 
 ErrorValue get_error_value(ErrorCode code) {
   switch (code) {
@@ -54,10 +57,15 @@ class Transmission {
         reader_(reader),
         negotiation_(negotiation),
         writer_(*negotiation.reply_writer),
+        journal_(negotiation.writer_connection->get_resend_journal()),
         volume_buffered_bytes_(share_volume_counter(context, negotiation_.disk->get_volume_id())) {}
   Transmission(const Transmission&) = delete;
   Transmission& operator=(const Transmission&) = delete;
-  ~Transmission() { release_buffer(buffered_bytes_); }
+  ~Transmission() {
+    scope_.cancel();
+    journal_->end_connection(get_connection_id());
+    release_buffer(buffered_bytes_);
+  }
 
   // Returning cancels the requests in progress, which fences those that may still be in the network (R11).
   Task<Status> serve_requests() {
@@ -66,9 +74,28 @@ class Transmission {
   }
 
  private:
+  ConnectionId get_connection_id() const { return negotiation_.connection->id; }
+
+  // A Unix socket counts its output until the peer has read or discarded it, and a peer that discards it has hung up.
+  bool has_client_read_replies() const {
+    int unread_size = 0;
+    return writer_.get_backlog_size() == 0 && ::ioctl(stream_.get_descriptor(), SIOCOUTQ, &unread_size) == 0 &&
+           unread_size == 0 && !has_socket_event(stream_, POLLRDHUP);
+  }
+
+  // A record that outlasts its connection can make an equal write fail, so it ends as early as is cheap.
+  Task<> end_answered_records() {
+    do {
+      co_await sleep_for(kReplyPollInterval);
+    } while (!has_client_read_replies());
+    journal_->end_answered_records(get_connection_id());
+    has_answered_records_ = false;
+  }
+
   Task<> run_receiver() {
     const Status status = co_await receive_requests();
     if (status) co_await wait_for_replies();
+    if (status) journal_->end_answered_records(get_connection_id());
     outcome_.set_value(status);
   }
 
@@ -166,9 +193,16 @@ class Transmission {
     const RequestCounter counter(request_count_);
     const Instant start_time = get_time();
     Status status = validate_request(request);
-    if (status) status = co_await execute_request(request);
+    std::optional<ResendJournal::Entry> entry;
+    if (status && get_command_traits(request.type).is_modification)
+      entry = journal_->record_request(get_connection_id(), request);
+    if (status) status = co_await execute_request(request, entry);
     record_duration(request.type, get_time() - start_time);
     if (!status) handle_failure(request, status.error());
+    if (entry && !outcome_.is_ready()) {
+      journal_->record_reply(entry->slot);
+      if (!std::exchange(has_answered_records_, true)) scope_.spawn(end_answered_records());
+    }
     if (writer_.get_backlog_size() > kGuaranteedBytes) co_await await_backlog(kGuaranteedBytes);
     --request_count_;
     request_finished_.notify_all();
@@ -205,7 +239,7 @@ class Transmission {
     return {};
   }
 
-  Task<Status> execute_request(Request& request) {
+  Task<Status> execute_request(Request& request, const std::optional<ResendJournal::Entry>& entry) {
     block::DiskClient& disk = *negotiation_.disk;
     if (request.type == CommandType::read) {
       Result<Bytes> data = co_await disk.read_range(request.offset, request.length);
@@ -215,10 +249,11 @@ class Transmission {
     if (request.type == CommandType::block_status) co_return co_await send_block_status(request);
     // A flush has nothing to do, since every answered write is already durable on both copies.
     Status status;
-    if (request.type == CommandType::write) {
-      status = co_await disk.write_range(request.offset, std::move(request.payload));
-    } else if (request.type != CommandType::flush) {
-      status = co_await disk.zero_range(request.offset, request.length);
+    if (request.type != CommandType::flush) {
+      Modification modification{request.offset, request.length};
+      if (request.type == CommandType::write) modification.data = std::move(request.payload);
+      if (entry) std::tie(modification.id, modification.repetition) = std::tie(entry->id, entry->repetition);
+      status = co_await execute_modification(disk, std::move(modification));
     }
     if (status) writer_.send_success(request.cookie);
     co_return status;
@@ -265,10 +300,12 @@ class Transmission {
   BufferedReader& reader_;
   const Negotiation& negotiation_;
   ReplyWriter& writer_;
+  const std::shared_ptr<ResendJournal> journal_;
   const std::shared_ptr<std::size_t> volume_buffered_bytes_;
   std::size_t request_count_ = 0;
   std::size_t buffered_bytes_ = 0;
 
+  bool has_answered_records_ = false;
   bool has_logged_failure_ = false;
   Signal request_finished_;
   Future<Status> outcome_;

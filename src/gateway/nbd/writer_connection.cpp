@@ -6,6 +6,7 @@
 #include <mutex>
 
 #include "base/log.h"
+#include "gateway/nbd/resend_journal.h"
 
 namespace fhv::nbd {
 
@@ -19,6 +20,7 @@ struct ConnectionGroup {
   std::vector<pollfd> sockets;        // Of the open connections.
   std::size_t interrupted_count = 0;  // Connections that have ended without a close, and have not been replaced.
   std::uint64_t watch_count = 0;      // Only the latest call of watch_process continues.
+  std::shared_ptr<ResendJournal> resend_journal;
 };
 
 namespace {
@@ -71,6 +73,9 @@ WriterConnection::WriterConnection(const PeerIdentity& peer, const std::string& 
     entry = group_ = std::make_shared<ConnectionGroup>(ConnectionGroup{.binding = std::move(binding)});
     group_->interrupted_count = group_->binding.get_inherited_count();
   }
+  // A close has removed the previous file.
+  if (!group_->resend_journal || group_->is_closed())
+    group_->resend_journal = std::make_shared<ResendJournal>(group_->binding.format_journal_path());
   group_->sockets.push_back({.fd = descriptor_, .events = POLLRDHUP});
   // A connection from an address can be that of another client. With a plain name, it must therefore replace none.
   if ((process_ || peer.ids.states_export_id) && group_->interrupted_count > 0) --group_->interrupted_count;
@@ -96,6 +101,11 @@ block::ConnectionGroupId WriterConnection::get_group_id() const { return group_-
 ExportId WriterConnection::get_bound_export_id() const { return group_->binding.get_export_id(); }
 
 std::uint64_t WriterConnection::get_bound_open_epoch() const { return group_->binding.get_open_epoch(); }
+
+std::shared_ptr<ResendJournal> WriterConnection::get_resend_journal() const {
+  const std::lock_guard lock(get_table().mutex);
+  return group_->resend_journal;
+}
 
 Task<bool> WriterConnection::wait_for_exit(Duration timeout) {
   leave_group(/*is_interrupted=*/true);

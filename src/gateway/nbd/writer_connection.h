@@ -5,6 +5,7 @@
 namespace fhv::nbd {
 
 struct ConnectionGroup;
+class ResendJournal;
 
 // Counts one connection of a block::Writer, which can have several, on any threads of the gateway. A local process with
 // a read-only export has a binding, but no record.
@@ -22,6 +23,8 @@ class WriterConnection {
   // Differs from `id` if the process has not closed an earlier export with that name.
   ExportId get_bound_export_id() const;
   std::uint64_t get_bound_open_epoch() const;
+  // That of the writer's open and interrupted connections.
+  std::shared_ptr<ResendJournal> get_resend_journal() const;
   bool is_local_process() const { return process_.has_value(); }
 
   // Counts the connection as interrupted. Yields true if the client is a local process that exits within `timeout`.

@@ -155,7 +155,7 @@ Task<Status> QueueServer::execute_part(const DescriptorChain& chain, BlockReques
     data = std::move(payload);
   }
   FHV_TRY_VALUE(co_return, id, journal_.start_part(chain.head, part));
-  co_return co_await resources_.disk.modify_range(request.offset + part.offset, part.length, std::move(data), id);
+  co_return co_await resources_.disk.modify_range({request.offset + part.offset, part.length, std::move(data), id});
 }
 
 // The completions of one scheduler pass share an interrupt.

@@ -144,6 +144,19 @@ TEST_F(RequestJournalTest, WriteFailsIfAServerWithoutTheJournalMayHaveAnsweredIt
   EXPECT_EQ(get_write_number(third, 1), 0U);
 }
 
+TEST_F(RequestJournalTest, WriteIsVerifiedIfNoServerHasRecordedOneOfItsTransmissions) {
+  RequestJournal first = start_server();
+  record_write(first, 1);
+  record_write(first, 2);
+  start_server();
+  ++transmission_counts_[1];  // To that server, or to a later one without the journal, which has answered it.
+  for (int resend_index = 0; resend_index < 2; ++resend_index) {
+    RequestJournal next = start_server();
+    EXPECT_EQ(record_parts(next, 1, 0, 512).at(0).repetition, nbd::Repetition::possible);
+    EXPECT_EQ(record_parts(next, 2, 0, 512).at(0).repetition, nbd::Repetition::none);
+  }
+}
+
 TEST_F(RequestJournalTest, AnotherDeviceInheritsNothing) {
   RequestJournal first = start_server();
   const ClientId client = first.get_modification_id(record_write(first, 1))->first_request.client;
