@@ -26,9 +26,10 @@ my $GROWTH_TIMEOUT_SECONDS = 30;
 my $STATUS_CACHE_SECONDS = 60;    # The status daemon asks every 10 s, and the answer needs every node.
 
 # The server of a device must not stay in the caller's unit, since restarting pvedaemon would kill it. At a shutdown, it
-# stops after the guests and before the network.
+# stops after the guests and before the network. pve-ha-lrm.service follows pve-storage.target. A scope that named that
+# service itself could not start during its restart, which waits for the workers that activate images.
 my @SCOPE_COMMAND = (qw(systemd-run --scope --quiet --collect --property=After=network-online.target),
-    '--property=Before=pve-guests.service pve-ha-lrm.service');
+    '--property=Before=pve-guests.service pve-storage.target');
 
 my %status_by_storage;
 
@@ -55,6 +56,11 @@ sub run_fhv ($scfg, @arguments) { return run_fhv_ignoring('', $scfg, @arguments)
 sub get_cluster_directory ($scfg) { return $scfg->{'fhv-cluster'} // '/etc/fhv' }
 
 sub untaint_number ($value) { return ($value // 0) =~ /\A(\d+)\z/ ? 0 + $1 : die "fhv: '$value' is not a number\n" }
+
+sub parse_seconds ($duration) {
+    my ($count, $unit) = $duration =~ /\A(\d+)([smh])\z/ or die "duration '$duration' must have the unit s, m or h\n";
+    return $count * { s => 1, m => 60, h => 3600 }->{$unit};
+}
 
 # Returns the name of the image's disk, or of its snapshot $snapshot.
 sub format_disk_name ($scfg, $image, $snapshot = undef) {
@@ -251,14 +257,22 @@ sub volume_resize ($class, $scfg, $storeid, $image, $size, $is_running = undef, 
 }
 
 sub activate_volume ($class, $storeid, $scfg, $image, $snapshot = undef, @) {
-    my @options = ('--retry-timeout=' . ($scfg->{'fhv-retry-timeout'} // '10m'));
+    my $retry_timeout = $scfg->{'fhv-retry-timeout'} // '10m';
+    my @options = ("--retry-timeout=$retry_timeout");
     push @options, '--read-only' if ($class->parse_volname($image))[5];
     my @command = ('map', format_disk_name($scfg, $image, $snapshot), @options);
     # Proxmox leaves the image of a stopped guest active, so its device can have been fenced since.
-    my $reply = run_fhv_ignoring('fenced', $scfg, @command) // do {
-        $class->deactivate_volume($storeid, $scfg, $image, $snapshot);
-        run_fhv($scfg, @command);
-    };
+    my $deadline = time() + parse_seconds($retry_timeout);
+    my $reply;
+    while (1) {
+        $reply = run_fhv_ignoring('fenced', $scfg, @command) // do {
+            $class->deactivate_volume($storeid, $scfg, $image, $snapshot);
+            run_fhv($scfg, @command);
+        };
+        last if $reply->{is_verified} // 1;
+        die "image '$image' is unavailable, so its device may be fenced\n" if time() >= $deadline;
+        sleep(1);
+    }
     my ($device) = $reply->{device} =~ m{\A(/dev/nbd\d+)\z};
     my $link = $class->path($scfg, $image, $storeid, $snapshot);
     make_path(dirname($link));

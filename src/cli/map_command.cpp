@@ -1,6 +1,7 @@
 #include <fcntl.h>
 #include <sys/prctl.h>
 
+#include <csignal>
 #include <fstream>
 #include <nlohmann/json.hpp>
 #include <thread>
@@ -24,6 +25,7 @@ namespace {
 constexpr Duration kPollInterval = 20ms;
 constexpr Duration kServerExitTimeout = 10s;
 constexpr Duration kLastCloseTimeout = 2s;  // udev opens a device briefly after each change.
+constexpr Duration kUnmapRetryInterval = 100ms;
 
 Status check_root() {
   if (::geteuid() == 0) return {};
@@ -62,10 +64,10 @@ Task<Result<map::ServerOutcome>> run_device_server(const Arguments& arguments, m
   co_return co_await map::serve_device(**transport, std::move(options), std::move(mapped));
 }
 
-Task<Status> check_existing_device(const Arguments& arguments, map::Mapping mapping) {
+Task<Result<bool>> check_existing_device(const Arguments& arguments, map::Mapping mapping) {
   const Result<std::unique_ptr<Transport>> transport = open_transport(arguments.cluster_directory);
   if (!transport) co_return make_failure(transport.error());
-  co_return co_await map::check_mapping(**transport, std::move(mapping), arguments.get_duration("--retry-timeout"));
+  co_return co_await map::check_mapping(**transport, std::move(mapping));
 }
 
 enum class MapOutcome : std::uint8_t { unmapped, served_elsewhere, terminated };
@@ -101,8 +103,9 @@ Result<MapOutcome> serve_mapping(const Arguments& arguments, const map::MappingR
 Status run_map(const Arguments& arguments) {
   FHV_TRY_VALUE(return, request, parse_request(arguments));
   FHV_TRY(return, check_root());
+  bool is_verified = true;
   const auto print_device = [&](const std::string& path) {
-    print_result(arguments.is_json, {{"name", request.path}, {"device", path}}, path);
+    print_result(arguments.is_json, {{"name", request.path}, {"device", path}, {"is_verified", is_verified}}, path);
     notify_readiness();
   };
   if (arguments.has_value("--foreground")) {
@@ -120,8 +123,10 @@ Status run_map(const Arguments& arguments) {
   FHV_TRY_VALUE(return, path, run_supervised(log_path, service));
   // A device that is refused keeps its server, which `fhv unmap` needs.
   if (const std::optional<map::MappedDevice> mapped = map::find_mapped_device(request);
-      existing && mapped && mapped->mapping.client_id == existing->mapping.client_id)
-    FHV_TRY(return, EventLoop().run(check_existing_device(arguments, mapped->mapping)));
+      existing && mapped && mapped->mapping.client_id == existing->mapping.client_id) {
+    FHV_TRY_VALUE(return, is_available, EventLoop().run(check_existing_device(arguments, mapped->mapping)));
+    is_verified = is_available;
+  }
   print_device(path);
   return {};
 }
@@ -140,7 +145,25 @@ Result<map::MappedDevice> select_device(const std::string& text) {
                     devices[0].device.get_path(), devices[1].device.get_path());
 }
 
-// Writes the page cache back, and disconnects the device unless it is mounted or open.
+// Writes the page cache back, and returns false if the device is mounted or open.
+Result<bool> try_disconnect_device(const map::KernelDevice& device) {
+  const std::string path = device.get_path();
+  UniqueDescriptor file(::open(path.c_str(), O_RDONLY | O_EXCL | O_CLOEXEC));
+  if (!file && errno == EBUSY) return false;
+  if (!file) return make_system_error(errno, "open " + path);
+  if (::fsync(file.get()) != 0) return make_system_error(errno, "write back the cached data of " + path);
+  // If this process ended with the flag set, another one's close would disconnect the device.
+  sigset_t all_signals, previous_signals;
+  ::sigfillset(&all_signals);
+  ::pthread_sigmask(SIG_SETMASK, &all_signals, &previous_signals);
+  Status status = device.set_disconnect_on_close(true);
+  file = UniqueDescriptor();
+  if (status) status = device.set_disconnect_on_close(false);
+  ::pthread_sigmask(SIG_SETMASK, &previous_signals, nullptr);
+  if (status || status.error().code == ErrorCode::not_found) return !status;
+  return std::unexpected(std::move(status.error()));
+}
+
 Status disconnect_unused_device(const map::MappedDevice& mapped) {
   const std::string path = mapped.device.get_path();
   FHV_TRY_VALUE(return, server_pid, map::find_server_pid(mapped.mapping.request));
@@ -148,16 +171,11 @@ Status disconnect_unused_device(const map::MappedDevice& mapped) {
     return make_error(ErrorCode::wrong_state, "no process serves {}; run `fhv map {}` first, or pass --force", path,
                       mapped.mapping.request.path);
   }
-  {
-    const UniqueDescriptor device(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
-    if (!device) return make_system_error(errno, "open " + path);
-    if (::fsync(device.get()) != 0) return make_system_error(errno, "write back the cached data of " + path);
-    FHV_TRY(return, mapped.device.set_disconnect_on_close(true));
+  for (Duration elapsed{}; elapsed < kLastCloseTimeout; elapsed += kUnmapRetryInterval) {
+    FHV_TRY_VALUE(return, is_disconnected, try_disconnect_device(mapped.device));
+    if (is_disconnected) return {};
+    std::this_thread::sleep_for(kUnmapRetryInterval);
   }
-  for (Duration elapsed{}; elapsed < kLastCloseTimeout && mapped.device.is_connected(); elapsed += kPollInterval)
-    std::this_thread::sleep_for(kPollInterval);
-  const Status status = mapped.device.set_disconnect_on_close(false);
-  if (!status) return status.error().code == ErrorCode::not_found ? Status() : status;
   return make_error(ErrorCode::busy, "{} is mounted or open; release it, or pass --force", path);
 }
 

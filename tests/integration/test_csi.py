@@ -7,6 +7,7 @@ import signal
 import socket
 import struct
 import subprocess
+from concurrent.futures import ThreadPoolExecutor, as_completed
 
 import grpc
 import pytest
@@ -92,6 +93,32 @@ def test_tree_is_cloned_expanded_and_outlasts_a_drain_and_the_driver(cluster, dr
     driver.call("DeleteSnapshot", snapshot_id=snapshot_id)
     assert cluster.run_json("snapshot", "list", tree)["snapshots"] == []
     assert driver.get_failure("DeleteVolume", volume_id=tree) == "FAILED_PRECONDITION"
+
+
+def test_statistics_of_an_unavailable_tree_block_one_thread(cluster, driver):
+    def send_verb(verb):
+        volume = cluster.get_volume(tree)
+        cluster.run("verb", verb, tree, "--node", volume["owner"], "--generation", volume["generation"])
+
+    def start_calls():
+        return [executor.submit(driver.call, "NodeGetVolumeStats", volume_id=tree, volume_path=target)
+                for _ in range(call_count)]
+
+    call_count = 70
+    tree, disk = driver.create_volume("tree", SHARED, 8 * MIB), driver.create_volume("disk", RAW, MIB)
+    (cluster.root / "staging").mkdir()
+    target = publish_volume(driver, driver, tree, SHARED, cluster.root)
+    with ThreadPoolExecutor(call_count) as executor:
+        send_verb("detach")
+        try:
+            calls = as_completed(start_calls(), timeout=60)
+            assert {next(calls).exception().code().name for _ in range(call_count - 1)} == {"ABORTED"}
+            driver.call("ControllerPublishVolume", volume_id=disk, node_id="csi/host", volume_capability=RAW)
+        finally:
+            send_verb("attach")
+        assert next(calls).result().usage[0].total == 8 * MIB
+        call_count = 4
+        assert [call.result().usage[0].total for call in start_calls()] == [8 * MIB] * call_count
 
 
 def test_record_of_a_dead_reader_keeps_no_snapshot_of_the_driver(cluster, driver):
@@ -311,6 +338,27 @@ def test_publication_after_a_forced_detachment_replaces_the_fenced_mount(cluster
         assert host.run(f"echo new | dd of={target}/other conv=fsync status=none; cat {target}/file") == "old"
         unpublish_volume(driver, host.csi, disk, "/run/disk")
         assert host.run("grep /run/disk /proc/mounts", expected_status=1) == ""
+
+
+def test_raw_targets_of_a_host_share_one_verified_device(cluster, driver):
+    disk = driver.create_volume("disk", RAW, 8 * MIB)
+    reply = driver.call("ControllerPublishVolume", volume_id=disk, node_id="csi/host", volume_capability=RAW)
+    common = {"volume_id": disk, "volume_capability": RAW, "publish_context": reply.publish_context,
+              "staging_target_path": "/run"}
+    writer, reader = {**common, "target_path": "/run/writer"}, {**common, "target_path": "/run/ro", "readonly": True}
+    with start_host(cluster, "host") as host:
+        host.csi.call("NodeStageVolume", **common)
+        host.csi.call("NodePublishVolume", **writer)
+        assert host.csi.get_failure("NodePublishVolume", **reader) == "FAILED_PRECONDITION"
+        host.run("printf new | dd of=/run/writer status=none")
+        host.csi.call("NodeUnpublishVolume", volume_id=disk, target_path="/run/writer")
+        host.csi.call("NodePublishVolume", **reader)
+        assert host.run("head -c 3 /run/ro") == "new"
+        assert host.csi.get_failure("NodePublishVolume", **writer) == "FAILED_PRECONDITION"
+
+        volume = cluster.get_volume(disk)
+        cluster.run("verb", "detach", disk, "--node", volume["owner"], "--generation", volume["generation"])
+        assert host.csi.get_failure("NodeStageVolume", **common) == "UNAVAILABLE"
 
 
 def test_superseded_raw_target_does_not_reach_another_disk(cluster, driver):

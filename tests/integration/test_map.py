@@ -149,7 +149,8 @@ def test_write_that_another_machine_has_replaced_does_not_take_effect_again(clus
 
 
 @pytest.mark.large
-def test_write_after_a_rollback_and_an_upgrade_is_executed_or_fails(cluster, previous_binary):
+@pytest.mark.parametrize("crash_count", [1, 2])
+def test_write_after_a_rollback_and_an_upgrade_is_executed_or_fails(cluster, previous_binary, crash_count):
     cluster.create_volume("data", size="16M")
     other = connect_export(cluster.start_gateway("nbd", "--retry-timeout", "60s"), "data")
     other.pwrite(bytes(512), 0)
@@ -165,9 +166,14 @@ def test_write_after_a_rollback_and_an_upgrade_is_executed_or_fails(cluster, pre
             wait_until(lambda: not get_server_pid(host, device), "the server to exit")
 
         host.run(format_write("0"))
+        if crash_count == 2:
+            host.run("echo 60000 >/sys/block/nbd0/queue/io_timeout")  # The second server ends before the resend.
         with drop_incoming_packets(host):
             host.run(f"({format_write('A')}; touch /tmp/done) >/dev/null 2>&1 &")
             wait_until(lambda: other.pread(512, 0) == b"A" * 512, "the effect of the write")
+            kill_server()
+        if crash_count == 2:
+            host.run("fhv map data --retry-timeout 10m")
             kill_server()
         host.run("fhv-previous map data --retry-timeout 10m; until [ -e /tmp/done ]; do sleep 0.1; done")
         kill_server()
@@ -199,6 +205,31 @@ def test_outage_has_one_timeout_for_all_requests(cluster, first_command):
             cluster.start(volume[role])
         for command in (READ_BLOCK, WRITE_BLOCK):
             wait_until(lambda: host.run(command.format(device), expected_status=None) == "", "requests to resume", 120)
+
+
+def test_repeated_map_prints_the_device_of_an_unavailable_disk(cluster):
+    volume = cluster.create_volume("data", size="16M")
+    with ClientHost(cluster) as host:
+        command = "fhv map data --retry-timeout 10m"
+        device = host.run(command)
+        assert json.loads(host.run(f"{command} --json"))["is_verified"]
+        for role in ("owner", "mirror"):
+            cluster.kill(volume[role])
+        assert json.loads(host.run(f"{command} --json")) == {"name": "data", "device": device, "is_verified": False}
+
+
+def test_interrupted_unmap_leaves_the_device_mapped(cluster):
+    cluster.create_volume("data", size="16M")
+    with ClientHost(cluster) as host:
+        device = host.run("fhv map data --retry-timeout 60s")
+        host.run(f"mkfs.ext4 -q {device}")
+        for signal_name in ("INT", "KILL"):
+            for acquisition, release in [(f"mount {device} /mnt", "umount /mnt"), (f"exec 3<{device}", "exec 3<&-")]:
+                host.run(f"""{acquisition}
+                  env --default-signal=INT fhv unmap data 3<&- &
+                  until grep -qs nanosleep /proc/$!/wchan || ! grep -qs '^State:.[RSD]' /proc/$!/status; do :; done
+                  kill -{signal_name} $! || true; wait $! || true; {release}""")
+                host.run(WRITE_BLOCK.format(device) + " seek=4000")
 
 
 def test_device_outlasts_a_server_that_is_killed_while_it_configures_the_queue(cluster):

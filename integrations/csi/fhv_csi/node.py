@@ -84,7 +84,20 @@ class Node:
                                f"publish_context lacks '{HOLDER_KEY}', so the disk is not published for writing")
             self.remove_superseded_device(request.volume_id, holder)
             option = f"--exclusive={holder}"
-        return str(self.fhv.run_command("map", request.volume_id, self.retry_option, option)["device"])
+        reply = self.fhv.run_command("map", request.volume_id, self.retry_option, option)
+        if not reply.get("is_verified", True):
+            raise CsiError(StatusCode.UNAVAILABLE,
+                           f"volume '{request.volume_id}' is unavailable, so {reply['device']} may be fenced")
+        return str(reply["device"])
+
+    def check_raw_targets(self, volume_id: str, is_device_read_only: bool) -> None:
+        """Each device has its own page cache, so a read-only one would miss the writes to the writable one."""
+        bound_names = reservations.list_bound_names()
+        for device in self.list_devices(volume_id):
+            if device["is_read_only"] != is_device_read_only and Path(device["device"]).name in bound_names:
+                raise CsiError(StatusCode.FAILED_PRECONDITION,
+                               f"raw disk '{volume_id}' has a target with readonly={device['is_read_only']} on this "
+                               "host, and all of its targets must have the same value")
 
     def list_devices(self, volume_id: str) -> list[Any]:
         return [device for device in self.fhv.run_command("device", "list")["devices"]
@@ -144,6 +157,7 @@ class Node:
             raise CsiError(StatusCode.ALREADY_EXISTS, f"{target!r} is mounted with {mount['options']}")
         if capability.HasField("block"):
             # A read-only bind mount does not prevent writes to a device, so the device itself is read-only.
+            self.check_raw_targets(request.volume_id, is_target_read_only)
             source = self.map_disk(request, is_target_read_only)
         else:
             source = staging_path

@@ -22,7 +22,9 @@ from fhv_csi.protocol import (MESSAGE_CLASSES, METHODS, PACKAGE, CsiError, Messa
 
 DRIVER_NAME = "fhv.csi"
 CONTROLLER_SERVICE, ONLINE_EXPANSION = 1, 1
-THREAD_COUNT = 64
+# Threads start on demand. An unavailable volume blocks at most two, one for a change and one for statistics.
+THREAD_COUNT = 4096
+STATISTICS_WAIT_SECONDS = 5
 SHUTDOWN_TIMEOUT_SECONDS = 30
 
 
@@ -42,28 +44,36 @@ class Identity:
 
 
 class CallGuard:
-    """Admits one changing call per service and volume. A caller that times out repeats a call that is still running."""
+    """Admits one changing call per service and volume. A caller that times out repeats a call that is still running.
+
+    A kubelet asks for statistics once for each pod, and those calls block while a tree is unavailable. They run one at
+    a time as well, but wait briefly for their turn.
+    """
 
     def __init__(self) -> None:
-        self.lock = threading.Lock()
+        self.condition = threading.Condition()
         self.active_keys: set[tuple[str, str]] = set()
 
     @contextlib.contextmanager
     def admit_call(self, service: str, method: str, request: Message) -> Iterator[None]:
         subject = next((getattr(request, name) for name in ("volume_id", "snapshot_id", "name")
                         if hasattr(request, name)), None)
-        if subject is None or method in ("NodeGetVolumeStats", "ValidateVolumeCapabilities"):
+        if subject is None or method == "ValidateVolumeCapabilities":
             yield
             return
-        key = (service, subject)
-        with self.lock:
-            if key in self.active_keys:
+        is_query = method == "NodeGetVolumeStats"
+        key = (method if is_query else service, subject)
+        with self.condition:
+            if not self.condition.wait_for(lambda: key not in self.active_keys,
+                                           STATISTICS_WAIT_SECONDS if is_query else 0):
                 raise CsiError(StatusCode.ABORTED, f"another call for {subject!r} is in progress")
             self.active_keys.add(key)
         try:
             yield
         finally:
-            self.active_keys.remove(key)
+            with self.condition:
+                self.active_keys.remove(key)
+                self.condition.notify_all()
 
 
 def create_handler(service: str, method: str, implementation: object, guard: CallGuard) -> Any:

@@ -1,13 +1,17 @@
-# A repeated `fhv map` fails during an outage
+# A repeated `fhv map` failed during an outage
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by:** model-run testing of kernel devices, with QEMU guests.
 
-**Symptom:** It waits for `--retry-timeout` and fails. 0.5.0 printed the device.
+**Symptom:** It waited for `--retry-timeout` and failed. 0.5.0 printed the device.
 
-**Cause:** It must open the disk to learn whether the device is fenced.
+**Cause:** It had to open the disk to learn whether the device is fenced.
 
-**Fix:** None. Printing the device without that check was rejected: the CSI driver and the Proxmox plugin rely on the
-exit status, and would again use a fenced device with an outdated page cache (`csi_publishes_fenced_stale_mount.md`).
-They need a check of their own first.
+**Fix:** After 5 s it prints the device, with `is_verified` false. The CSI driver and the Proxmox plugin must not use a
+fenced device (`csi_publishes_fenced_stale_mount.md`), so they read that field. The driver fails with `UNAVAILABLE`, and
+the plugin repeats the command for its retry timeout.
+
+**Test:** `test_repeated_map_prints_the_device_of_an_unavailable_disk` in `tests/integration/test_map.py`,
+`test_activation_of_an_unavailable_image_does_not_trust_its_device` in `test_proxmox.py`, and
+`test_raw_targets_of_a_host_share_one_verified_device` in `test_csi.py`.

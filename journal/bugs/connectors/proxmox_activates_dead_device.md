@@ -12,6 +12,6 @@ got `EIO`.
 **Fix:** It fails with `fenced` if the device is fenced or its disk was restored. The plugin then unmaps it, which
 refuses an open device, and maps the disk again.
 
-**Cost:** A repeated `fhv map` needs the disk to be available.
+**Cost:** A repeated activation needs the disk to be available.
 
 **Test:** `test_activation_replaces_a_fenced_device` in `tests/integration/test_proxmox.py`.

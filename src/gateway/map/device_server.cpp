@@ -165,18 +165,19 @@ class DeviceServer {
 
 }  // namespace
 
-Task<Status> check_mapping(Transport& transport, Mapping mapping, Duration retry_timeout) {
+Task<Result<bool>> check_mapping(Transport& transport, Mapping mapping) {
   const MappingRequest& request = mapping.request;
-  retry_timeout = std::max(retry_timeout, kMinRetryTimeout);
-  const std::unique_ptr<Client> client = create_client(transport, {.retry_timeout = retry_timeout});
-  FHV_TRY_VALUE(co_return, disk,
-                co_await block::DiskClient::open_disk(*client, request.path, request.holder, retry_timeout));
+  const std::unique_ptr<Client> client = create_client(transport, {.retry_timeout = kMinRetryTimeout});
+  Result<std::unique_ptr<block::DiskClient>> opened =
+      co_await block::DiskClient::open_disk(*client, request.path, request.holder, kMinRetryTimeout);
+  if (!opened && is_retryable(opened.error())) co_return false;
+  FHV_TRY_VALUE(co_return, disk, std::move(opened));
   FHV_TRY_VALUE(co_return, name, nbd::get_export_name(*disk));
   if (nbd::format_export_name(name) != mapping.export_name)
     co_return make_error(ErrorCode::fenced, "the device of '{}' predates its deletion or restore; unmap it first",
                          request.path);
   disk->inherit_fences(mapping.open_epoch);
-  if (request.is_read_only || disk->is_writable()) co_return Status();
+  if (request.is_read_only || disk->is_writable()) co_return true;
   co_return make_error(ErrorCode::fenced, "the device of '{}' is fenced; unmap it first", request.path);
 }
 

@@ -13,8 +13,9 @@ struct DeviceServerOptions {
   std::function<void(const std::string&)> report_device;  // Called once, with the path of the device.
 };
 
-// Fails with `fenced` if the device of `mapping` has lost its access, or its disk has been restored.
-Task<Status> check_mapping(Transport& transport, Mapping mapping, Duration retry_timeout);
+// Fails with `fenced` if the device of `mapping` has lost its access, or its disk has been restored. Yields false if
+// that is unknown, since the disk is unavailable for longer than a failover.
+Task<Result<bool>> check_mapping(Transport& transport, Mapping mapping);
 
 enum class ServerOutcome : std::uint8_t { unmapped, terminated };
 
