@@ -1,49 +1,42 @@
-#include <fcntl.h>
 #include <fmt/ranges.h>
-#include <spawn.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
-#include <cstring>
+#include <array>
+#include <climits>
 #include <nlohmann/json.hpp>
 
 #include "base/log.h"
 #include "base/try.h"
 #include "cli/fleet_output.h"
+#include "cli/shell_command.h"
 #include "cli/units.h"
 #include "fleet/erasure.h"
 #include "fleet/intent.h"
+#include "orchestrator/restart_lock.h"
 #include "orchestrator/rolling_restart.h"
 
 namespace fhv {
 namespace {
 
-constexpr Duration kExitPollInterval = 20ms;
+static_assert(kRestartLockRenewalTimeout + kShellHeartbeatTimeout + kShellTerminationTimeout < kRestartLockLifetime,
+              "a command must be killed before another restart can acquire the lock");
 
-// The names reach the shell only as variables, so none is interpreted. Its output goes to standard error.
+std::string describe_process() {
+  std::array<char, HOST_NAME_MAX + 1> host_name{};
+  ::gethostname(host_name.data(), HOST_NAME_MAX);
+  return fmt::format("process {} on {}", ::getpid(), host_name.data());
+}
+
+// The names reach the shell only as variables, so none is interpreted.
 Task<Status> run_restart_command(std::string command, std::vector<NodeEntry> nodes) {
   const std::string host = get_host_name(nodes.front());
-  std::vector<std::string> words{"env",
-                                 "FHV_HOST=" + host,
-                                 "FHV_RACK=" + nodes.front().rack,
-                                 fmt::format("FHV_NODES={}", fmt::join(get_node_names(nodes), " ")),
-                                 "/bin/sh",
-                                 "-c",
-                                 std::move(command)};
-  std::vector<char*> pointers;
-  pointers.reserve(words.size() + 1);
-  for (std::string& word : words) pointers.push_back(word.data());
-  pointers.push_back(nullptr);
-  posix_spawn_file_actions_t actions;
-  posix_spawn_file_actions_init(&actions);
-  posix_spawn_file_actions_addopen(&actions, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
-  posix_spawn_file_actions_adddup2(&actions, STDERR_FILENO, STDOUT_FILENO);
-  pid_t pid = 0;
-  const int error_number = posix_spawn(&pid, "/usr/bin/env", &actions, nullptr, pointers.data(), environ);
-  posix_spawn_file_actions_destroy(&actions);
-  if (error_number != 0) co_return make_system_error(error_number, "start --command");
-  int status = 0;
-  while (waitpid(pid, &status, WNOHANG) == 0) co_await sleep_for(kExitPollInterval);
+  std::vector<std::string> variables{"FHV_HOST=" + host, "FHV_RACK=" + nodes.front().rack,
+                                     fmt::format("FHV_NODES={}", fmt::join(get_node_names(nodes), " "))};
+  const Result<int> result = co_await run_shell_command(std::move(command), std::move(variables));
+  if (!result)
+    co_return make_error(result.error().code, "--command for host {} failed: {}", host, result.error().message);
+  const int status = *result;
   if (status == 0) co_return Status();
   co_return make_error(ErrorCode::io_error, "--command for host {} ended with {} {}", host,
                        WIFEXITED(status) ? "status" : "signal",
@@ -59,6 +52,7 @@ Task<Status> run_restart(const Arguments& arguments, Transport& transport) {
   const Status status = co_await restart_in_turn(
       transport,
       {.nodes = std::move(nodes),
+       .process_name = describe_process(),
        .is_by_host = arguments.has_value("--by-host"),
        .version = arguments.get_text("--to-version"),
        .timeout = arguments.get_duration("--timeout"),

@@ -8,12 +8,14 @@
 #include "fleet/maintenance.h"
 #include "fleet/scan.h"
 #include "io/partial_effect.h"
+#include "orchestrator/restart_lock.h"
 #include "ownership/shards.h"
 
 namespace fhv {
 namespace {
 
 constexpr Duration kPollInterval = 250ms;
+constexpr Duration kLockPollInterval = 1s;
 
 using NodeGroups = std::map<std::string, std::vector<NodeEntry>>;
 
@@ -37,7 +39,29 @@ bool is_in_maintenance(const NodeTable& nodes, const NodeEntry& node) {
 class Restarter {
  public:
   Restarter(Transport& transport, RollingRestart restart, RestartProgress& progress)
-      : transport_(transport), restart_(std::move(restart)), progress_(progress) {}
+      : transport_(transport),
+        restart_(std::move(restart)),
+        progress_(progress),
+        lock_(transport, restart_.process_name) {}
+
+  Task<Status> restart_under_lock() {
+    FHV_TRY(co_return, (co_await query_nodes(transport_, restart_.nodes)).require_any_answer());
+    FHV_TRY(co_return, co_await wait_for_lock());
+    const Status status = co_await restart_nodes();
+    co_await lock_.release_lock();
+    co_return status;
+  }
+
+ private:
+  Task<Status> wait_for_lock() {
+    Status status = co_await lock_.acquire_lock();
+    if (!status) restart_.report_step("waiting for the lock: " + status.error().message);
+    for (const Instant deadline = get_time() + restart_.timeout; !status && get_time() < deadline;) {
+      co_await sleep_for(draw_jitter(kLockPollInterval));
+      status = co_await lock_.acquire_lock();
+    }
+    co_return status;
+  }
 
   Task<Status> restart_nodes() {
     const NodeTable nodes = co_await query_nodes(transport_, restart_.nodes);
@@ -51,18 +75,40 @@ class Restarter {
     co_return Status();
   }
 
- private:
   template <typename Check>
   Task<Status> wait_for(Check check) {
     for (const Instant deadline = get_time() + restart_.timeout;; co_await sleep_for(kPollInterval)) {
       Status status = co_await check();
+      FHV_TRY(co_return, lock_.check_ownership());
       if (status || get_time() >= deadline) co_return status;
     }
   }
 
-  Task<Status> limit_time(Task<Status> task) {
-    const std::optional<Status> status = co_await await_with_timeout(std::move(task), restart_.timeout);
-    co_return status.value_or(make_error(ErrorCode::timeout, "it has not ended after {} s", restart_.timeout / 1s));
+  // Cancels `task` at the timeout, at the loss of the lock, or at an interruption.
+  Task<Status> run_step(Task<Status> task) {
+    FHV_TRY(co_return, check_may_continue());
+    TaskScope scope;
+    const Future<Status> result = start_task(scope, std::move(task));
+    for (const Instant deadline = get_time() + restart_.timeout; !co_await result.wait_for(kPollInterval);) {
+      FHV_TRY(co_return, check_may_continue());
+      if (get_time() >= deadline)
+        co_return make_error(ErrorCode::timeout, "it has not ended after {} s", restart_.timeout / 1s);
+    }
+    co_return result.get_value();
+  }
+
+  Status check_may_continue() const { return interruption_ ? lock_.check_ownership() : interruption_; }
+
+  // 'fhv node maintenance --end' takes no lock, and nodes of version 0.5 keep none.
+  Task<> watch_maintenance(const NodeTable& before, std::vector<NodeEntry> nodes) {
+    while (interruption_) {
+      co_await sleep_for(kPollInterval);
+      for (const NodeView& node : co_await query_nodes(transport_, nodes)) {
+        if (!node.status || node.status->intent.is_in_maintenance || !before.find_status(node.status->node)) continue;
+        interruption_ =
+            make_error(ErrorCode::wrong_state, "another command has ended the maintenance of node {}", node.entry.name);
+      }
+    }
   }
 
   // The volumes of a node in maintenance lack a copy by design, and set_maintenance checks their other members.
@@ -117,19 +163,31 @@ class Restarter {
 
   Task<Status> restart_under_maintenance(const std::string& label, const std::vector<NodeEntry>& nodes) {
     restart_.report_step(label + ": starting the maintenance");
-    FHV_TRY(co_return, co_await limit_time(set_maintenance(transport_, nodes, true)));
+    FHV_TRY(co_return, co_await wait_for_lock());
+    FHV_TRY(co_return, co_await run_step(set_maintenance(transport_, nodes, true)));
     const NodeTable before = co_await query_nodes(transport_, nodes);
-    std::vector<NodeEntry> restarted;
+    // The maintenance of an earlier command can cover several hosts or racks.
+    NodeGroups batches;
     for (const NodeEntry& node : nodes) {
       FHV_TRY_VALUE(co_return, status, before.get_status(node.name));
-      if (needs_restart(status)) restarted.push_back(node);
+      if (needs_restart(status)) batches[restart_.is_by_host ? get_host_name(node) : node.rack].push_back(node);
     }
     restart_.report_step(label + ": restarting");
+    for (const auto& [name, batch] : batches) FHV_TRY(co_return, co_await restart_batch(before, batch));
+    restart_.report_step(label + ": ending the maintenance");
+    co_return co_await run_step(set_maintenance(transport_, nodes, false));
+  }
+
+  Task<Status> restart_batch(const NodeTable& before, const std::vector<NodeEntry>& restarted) {
+    TaskScope watch;
+    watch.spawn(watch_maintenance(before, restarted));
+    lock_.set_restarting_nodes(get_node_names(restarted));
     std::vector<Task<Status>> restarts;
     for (auto& [host, entries] : group_by_host(restarted))
       restarts.push_back(restart_.restart_host(std::move(entries)));
-    FHV_TRY(co_return, co_await limit_time(await_first_failure(std::move(restarts), restarted.size())));
+    FHV_TRY(co_return, co_await run_step(await_first_failure(std::move(restarts), restarted.size())));
     FHV_TRY(co_return, co_await wait_for([&] { return check_new_boots(before, restarted); }));
+    lock_.set_restarting_nodes({});
     for (const NodeEntry& node : restarted) {
       const NodeStatus status = *returned_.get_status(node.name);
       if (status.node.id != before.get_status(node.name)->node.id)
@@ -140,8 +198,7 @@ class Restarter {
       }
       progress_.restarted_names.push_back(node.name);
     }
-    restart_.report_step(label + ": ending the maintenance");
-    co_return co_await limit_time(set_maintenance(transport_, nodes, false));
+    co_return Status();
   }
 
   Task<Status> check_new_boots(const NodeTable& before, const std::vector<NodeEntry>& nodes) {
@@ -157,15 +214,17 @@ class Restarter {
   Transport& transport_;
   const RollingRestart restart_;
   RestartProgress& progress_;
-  FleetView view_;      // Of the last check_redundancy.
-  NodeTable returned_;  // Of the last check_new_boots.
+  RestartLock lock_;
+  Status interruption_;  // Set by watch_maintenance.
+  FleetView view_;       // Of the last check_redundancy.
+  NodeTable returned_;   // Of the last check_new_boots.
 };
 
 }  // namespace
 
 Task<Status> restart_in_turn(Transport& transport, RollingRestart restart, RestartProgress& progress) {
   Restarter restarter(transport, std::move(restart), progress);
-  co_return co_await restarter.restart_nodes();
+  co_return co_await restarter.restart_under_lock();
 }
 
 }  // namespace fhv

@@ -76,6 +76,7 @@ enum class Method : std::uint16_t {
   check_rack,
   claim_expiry_scan,
   sync_drains,
+  lock_restart,
 };
 
 // Names what a request is meant for. The receiver checks all three fields.

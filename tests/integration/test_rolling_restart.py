@@ -1,10 +1,13 @@
 """`fhv node restart` restarts a fleet under load, and stops when a step fails or a volume is at risk."""
 
 import shlex
+import signal
+import subprocess
+from pathlib import Path
 
 import pytest
 
-from harness import BINARY
+from harness import BINARY, wait_until
 from harness.block_writer import BlockWriter
 
 
@@ -81,6 +84,82 @@ def test_volume_at_risk_keeps_every_node_running_and_an_unused_dead_node_is_skip
     cluster.kill(unused)
     document = cluster.run_json("node", "restart", "--command", make_command(cluster))
     assert (document["restarted"], document["unreachable"]) == (["n0", "n1", witness], [unused])
+
+
+def make_hanging_command(cluster):
+    """The command's grandchild ignores SIGTERM, has another process group, and stores its id in the file `pid`."""
+    script = f"trap '' TERM; echo $$ >{cluster.root}/pid.new; mv {cluster.root}/pid.new {cluster.root}/pid; sleep 100"
+    return f"timeout 100 sh -c {shlex.quote(script)}; {make_command(cluster)}"
+
+
+def wait_for_hanging_command(cluster):
+    wait_until((cluster.root / "pid").exists, "the start of the command")
+    return int((cluster.root / "pid").read_text())
+
+
+def is_running(pid):
+    try:
+        return Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[0] != "Z"
+    except (FileNotFoundError, ProcessLookupError):
+        return False
+
+
+@pytest.mark.parametrize("event", ["timeout", "end of the maintenance", "SIGKILL", "SIGSTOP", "frozen nodes"])
+def test_command_does_not_outlast_its_restart(cluster, event):
+    cluster.create_volume("disk", owner="n0", mirror="n1")
+    restart = cluster.spawn("node", "restart", "--command", make_hanging_command(cluster),
+                            "--timeout", "10s" if event == "timeout" else "10m")
+    pid = wait_for_hanging_command(cluster)
+    if event == "end of the maintenance":
+        cluster.run("node", "maintenance", "n0", "--end")
+    elif event == "frozen nodes":
+        for index in range(4):
+            cluster.pause(f"n{index}")
+    elif event != "timeout":
+        restart.send_signal(getattr(signal, event))
+    wait_until(lambda: not is_running(pid), "the end of the command", timeout=45)
+    restart.send_signal(signal.SIGCONT)
+    _, error = restart.communicate(timeout=60)
+    assert read_restarts(cluster) == []
+    expected_text = {"timeout": "not ended after 10 s", "end of the maintenance": "ended the maintenance of node n0",
+                     "SIGKILL": "restarting", "SIGSTOP": "did not run", "frozen nodes": "no node has renewed"}[event]
+    assert expected_text in error and restart.returncode == (-signal.SIGKILL if event == "SIGKILL" else 1)
+
+
+def test_second_restart_waits_for_the_first(cluster):
+    cluster.create_volume("disk", owner="n0", mirror="n1")
+    gate = cluster.root / "gate"
+    first = cluster.spawn("node", "restart", "--command",
+                          f"until [ -e {gate} ]; do sleep 0.1; done; {make_command(cluster)}")
+    wait_until(lambda: list_states(cluster)[0] == "maintenance", "the first maintenance")
+    command = f"echo second >>{cluster.root}/restarts; {make_command(cluster)}"
+    refusal = cluster.run("node", "restart", "--command", command, "--timeout", "3s", expected_status=3)
+    assert f"process {first.pid} " in refusal.stderr and read_restarts(cluster) == []
+    second = cluster.spawn("node", "restart", "n0", "--command", command, stdout=subprocess.DEVNULL)
+    assert "waiting for the lock" in second.stderr.readline()
+    gate.touch()
+    for restart in (first, second):
+        assert restart.wait(120) == 0, restart.stderr.read()
+    assert [line[-1] for line in read_restarts(cluster)] == ["n0", "n1", "n2", "n3", "second", "n0"]
+
+
+def test_lock_of_a_killed_restart_expires(cluster):
+    cluster.create_volume("disk", owner="n0", mirror="n1")
+    killed = cluster.spawn("node", "restart", "--command", make_hanging_command(cluster))
+    pid = wait_for_hanging_command(cluster)
+    killed.kill()
+    assert cluster.run_json("node", "restart", "n0", "--command", make_command(cluster))["restarted"] == ["n0"]
+    assert not is_running(pid)
+
+
+def test_resumed_restart_goes_host_by_host(create_cluster):
+    cluster = create_cluster(6, racks=3)
+    cluster.create_volume("disk")
+    cluster.run("node", "restart", "--rack", "r0", "--command", "false", expected_status=1)
+    lock = cluster.root / "lock"
+    command = f"mkdir {lock} || exit 8; sleep 1; {make_command(cluster)}; rmdir {lock}"
+    assert len(cluster.run_json("node", "restart", "--rack", "r0", "--by-host", "--command", command)["restarted"]) == 2
+    assert list_states(cluster) == ["active"] * 6
 
 
 @pytest.mark.large

@@ -10,6 +10,7 @@
 #include "node/identity/identity.h"
 #include "node/moves/destination.h"
 #include "node/moves/evacuation.h"
+#include "node/registry/restart_lock_handler.h"
 #include "node/roles/owner_role.h"
 #include "ownership/bucket_names.h"
 #include "ownership/successor.h"
@@ -351,6 +352,7 @@ void add_scan_handler(Dispatcher& dispatcher, HandlerContext& context, RequestHa
 
 void add_admin_handlers(Dispatcher& dispatcher, HandlerContext& context) {
   add_directory_handler(dispatcher, context.node.transport);
+  add_restart_lock_handler(dispatcher);
   add_administrator_handler<GetNodeRequest>(dispatcher, context, handle_get_node);
   add_administrator_handler<ReserveSpaceRequest>(dispatcher, context, handle_reserve_space);
   add_administrator_handler<SetIntentRequest>(dispatcher, context, handle_set_intent);

@@ -1,0 +1,9 @@
+#pragma once
+
+#include "rpc/transport.h"
+
+namespace fhv {
+
+void add_restart_lock_handler(Dispatcher& dispatcher);
+
+}  // namespace fhv
