@@ -53,3 +53,28 @@ the nodes. Revocations need no such step: a union cannot conflict.
 A new node needs the root keys. The token is an ordinary tenant credential without volumes, which gives TLS and revocation by name for free, and
 a MAC of its name and expiry under the root key. Encoding the expiry in the credential's name alone would have let any API token that issues
 credentials obtain the root keys. A single-use token would need a quorum, and a rack is installed with one.
+
+## An edit that a later version replaces
+
+| option | outcome |
+|---|---|
+| Refuse a publication that changes nothing | The edit is still lost, and `publish` could no longer be repeated |
+| Leave an edited file alone, and keep the later version in memory | The file stays outdated for good, and the operator has no current one to edit |
+| Merge the edit into the later version | Needs the nodes of the earlier version, which no process keeps |
+| Copy an edited file aside, and refuse to publish while the copy exists | Built. A digest in a comment tells an edited file from an outdated one. A key would make 0.5 refuse the file |
+
+An editor that saves between a process's read of the file and its rename, a few milliseconds, still loses the edit: editors take no lock.
+
+## An accepted removal
+
+A later ballot must adopt an accepted edit, since it may be chosen, however long ago its check has passed.
+
+| option | outcome |
+|---|---|
+| The adopting editor repeats the check, and drops the edit | Two successors of one version (R36) |
+| It completes the removal, and adds the node again | Undoes a concurrent `--force` that has reported success, and a kill in between leaves the node removed |
+| Every uncordon publishes a version | A fleet of three with a stopped node could uncordon nothing |
+| An uncordon publishes one only if a node reports a promise for the next version | Built. Completing only a visible edit is not enough, since a stopped voter can hold the only copy |
+
+An editor without a quorum of answers now asks for no promise, which would block uncordons. An uncordon misses an accepted removal only if a whole
+quorum of the voters is unresponsive, or if the two commands run at the same time.

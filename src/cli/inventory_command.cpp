@@ -8,11 +8,9 @@
 #include "cli/command.h"
 #include "cli/local/local_cluster.h"
 #include "cli/output.h"
-#include "fleet/erasure.h"
 #include "fleet/file_comparison.h"
-#include "fleet/inventory_editor.h"
-#include "fleet/scan.h"
 #include "io/socket_address.h"
+#include "orchestrator/node_removal.h"
 #include "rpc/credential.h"
 
 namespace fhv {
@@ -66,7 +64,8 @@ bool is_published(const Arguments& arguments, const Inventory& inventory) {
 }
 
 // Publishes the edit if the inventory is published, and otherwise changes the file, which running processes reread.
-Status edit_inventory(const Arguments& arguments, std::string_view outcome, const EntryEdit& edit) {
+Status edit_inventory(const Arguments& arguments, std::string_view outcome, const EntryEdit& edit,
+                      bool is_checked_removal = false) {
   const std::string name = arguments.get_text("NAME");
   const auto change_nodes = [&](std::vector<NodeEntry> nodes) -> Result<std::vector<NodeEntry>> {
     FHV_TRY(return, edit(nodes, std::ranges::find(nodes, name, &NodeEntry::name)));
@@ -74,9 +73,10 @@ Status edit_inventory(const Arguments& arguments, std::string_view outcome, cons
   };
   // NOLINTNEXTLINE(*-capturing-lambda-coroutines): the closure outlives its tasks.
   const auto publish_edit = [&](Transport& transport) -> Task<Status> {
-    FHV_TRY_VALUE(co_return, published, co_await publish_inventory(transport, [&](const PublishedInventory& base) {
-                    return change_nodes(base.nodes);
-                  }));
+    const InventoryChange change = [&](const PublishedInventory& base) { return change_nodes(base.nodes); };
+    auto publication =
+        is_checked_removal ? publish_removal(transport, name, change) : publish_inventory(transport, change);
+    FHV_TRY_VALUE(co_return, published, co_await publication);
     co_return print_inventory(arguments, {.nodes = published.nodes, .published_version = published.version},
                               fmt::format("{} {} in version {} of the inventory", outcome, name, published.version));
   };
@@ -123,27 +123,21 @@ Status update_node(const Arguments& arguments) {
   });
 }
 
-// A node that leaves the inventory is cut off from its peers, so its volumes would fail over or stop.
-Task<Status> check_node_is_unused(const Arguments& arguments, Transport& transport) {
-  const std::string name = arguments.get_text("NAME");
-  const FleetView view = co_await scan_fleet(transport, {.proves_absence = true});
-  if (view.nodes.find_node(name) == nullptr) co_return refuse_unknown_node(arguments);
-  co_return co_await prepare_erasure(transport, view, {.node_names = {name}, .is_removal = true});
-}
-
 Status remove_node(const Arguments& arguments) {
   if (LocalCluster::exists(arguments.cluster_directory)) {
     return make_error(ErrorCode::unsupported, "a node's index in a local cluster is fixed: use 'fhv cluster stop'");
   }
-  if (!arguments.has_value("--force")) {
-    FHV_TRY(return, run_on_cluster(arguments, Identity::Role::administrator,
-                                   std::bind_front(check_node_is_unused, std::cref(arguments))));
-  }
-  return edit_inventory(arguments, "Removed", [&](std::vector<NodeEntry>& nodes, auto entry) -> Status {
+  const bool is_checked = !arguments.has_value("--force");
+  const auto check_removal = [&](Transport& transport) {
+    return prepare_removal(transport, arguments.get_text("NAME"));
+  };
+  if (is_checked) FHV_TRY(return, run_on_cluster(arguments, Identity::Role::administrator, check_removal));
+  const auto erase_entry = [&](std::vector<NodeEntry>& nodes, auto entry) -> Status {
     if (entry == nodes.end()) return refuse_unknown_node(arguments);
     nodes.erase(entry);
     return {};
-  });
+  };
+  return edit_inventory(arguments, "Removed", erase_entry, is_checked);
 }
 
 Task<Status> check_cluster_files(const Arguments& arguments, Transport& transport) {

@@ -73,6 +73,7 @@ Task<Status> run_cordon(const Arguments& arguments, Transport& transport) {
   if (!kIsCordoned) request = make_drain_cancellation();
   const Result<NodeTable> nodes = co_await change_intent(arguments, transport, request);
   if (!nodes) co_return std::unexpected(nodes.error());
+  if (!kIsCordoned) co_await restore_voters(transport);
   print_nodes(*nodes, arguments.is_json);
   co_return Status();
 }

@@ -19,6 +19,7 @@
 #include "naming/spread_nodes.h"
 #include "rpc/credential.h"
 #include "rpc/toml_file.h"
+#include "rpc/unpublished_edit.h"
 
 namespace fhv {
 namespace {
@@ -54,6 +55,16 @@ Status check_not_pinned(const Inventory& inventory) {
                     kInventoryFileName);
 }
 
+// The operator's edit is then in that file, and not in the one that would be published.
+Status check_no_replaced_edit(const std::filesystem::path& cluster_directory, std::uint64_t published_version) {
+  const std::filesystem::path path = cluster_directory / kUnpublishedInventoryFileName;
+  if (!std::filesystem::exists(path)) return {};
+  return make_error(ErrorCode::stale_generation,
+                    "a later version has replaced an edit of this {0}, which is kept as '{1}': repeat the edit in the "
+                    "{0} of version {2}, delete that copy, and publish again",
+                    kInventoryFileName, path.string(), published_version);
+}
+
 // Publishes the nodes of `local`, which was loaded before the transport could replace the file.
 Task<Result<PublishedInventory>> publish_file(const Arguments& arguments, Transport& transport, Inventory local,
                                               bool is_forced) {
@@ -63,6 +74,7 @@ Task<Result<PublishedInventory>> publish_file(const Arguments& arguments, Transp
   FHV_TRY(co_return, check_not_pinned(local));
   if (transport.get_inventory_version() == 0) FHV_TRY(co_return, co_await check_first_publication(transport));
   const auto replace_nodes = [&](const PublishedInventory& base) -> Result<std::vector<NodeEntry>> {
+    FHV_TRY(return, check_no_replaced_edit(arguments.cluster_directory, base.version));
     if (base.version != local.published_version && base.nodes != local.nodes) {
       return make_error(ErrorCode::stale_generation,
                         "this {} stems from version {}, but version {} is published: edit that one", kInventoryFileName,

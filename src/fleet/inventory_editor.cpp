@@ -57,6 +57,18 @@ Task<PublishedInventory> fetch_inventory(Transport& transport, const NodeTable& 
   co_return inventory;
 }
 
+// A quorum promises a ballot before any voter accepts its edit. Ballot 0 changes no vote.
+Task<bool> has_open_ballot(Transport& transport, const NodeTable& nodes) {
+  const VoteOnInventoryRequest request{.version = transport.get_inventory_version() + 1};
+  std::vector<Task<Result<InventoryVoteReply>>> calls;
+  for (const NodeView& node : nodes) {
+    if (node.status) calls.push_back(transport.call(node.entry.name, request, make_broadcast_options(nodes.size())));
+  }
+  co_return std::ranges::any_of(co_await await_all(std::move(calls)), [&](const Result<InventoryVoteReply>& reply) {
+    return reply && reply->vote.version >= request.version && reply->vote.promise > 0;
+  });
+}
+
 class InventoryEditor {
  public:
   InventoryEditor(Transport& transport, InventoryChange change, bool ignores_missing_voters)
@@ -188,14 +200,18 @@ class InventoryEditor {
     while (round.granted_count < quorum && round.pending_count > 0) co_await round.answered.wait();
     if (round.granted_count >= quorum) co_return std::move(round.highest_vote);
     if (round.is_refused) co_return make_error(ErrorCode::busy, "other commands keep changing the inventory");
+    co_return make_quorum_error(voters, round.granted_count);
+  }
+
+  std::unexpected<Error> make_quorum_error(const std::vector<std::string>& voters, std::size_t answer_count) const {
     std::vector<std::string> missing_names = voters;
     std::erase_if(missing_names, [this](const std::string& name) { return has_answered(name); });
     missing_names.resize(std::min(missing_names.size(), kMaxListedCount));
-    co_return make_error(
+    return make_error(
         ErrorCode::unreachable,
         "a change of the inventory needs {} of its {} voters, but {} answered: start the others ({}), or run "
         "'fhv cluster publish --force' if they never run again",
-        quorum, voters.size(), round.granted_count, fmt::join(missing_names, ", "));
+        get_inventory_quorum(voters.size()), voters.size(), answer_count, fmt::join(missing_names, ", "));
   }
 
   // Success means that a version was published, possibly with the edit of an earlier ballot.
@@ -205,6 +221,10 @@ class InventoryEditor {
     if (ignores_missing_voters_) voters = list_answering_names();
     FHV_TRY_VALUE(co_return, own_edit, make_edit());
     co_await update_lagging_nodes(replies_);
+    // A ballot that cannot succeed must leave no promise, which complete_pending_edit would have to resolve.
+    const std::size_t answer_count =
+        std::ranges::count_if(voters, [this](const auto& name) { return has_answered(name); });
+    if (answer_count < get_inventory_quorum(voters.size())) co_return make_quorum_error(voters, answer_count);
     highest_ballot_ =
         ((highest_ballot_ >> kBallotRandomBits) + 1) << kBallotRandomBits | draw_random() >> (64 - kBallotRandomBits);
     VoteOnInventoryRequest request{base_.version + 1, highest_ballot_};
@@ -248,6 +268,24 @@ Task<Result<PublishedInventory>> publish_inventory(Transport& transport, Invento
   co_return co_await editor.publish_change();
 }
 
+Task<Status> complete_pending_edit(Transport& transport, const NodeTable& nodes, std::set<std::string> node_names) {
+  if (node_names.empty() || transport.get_inventory_version() == 0) co_return Status();
+  if (!co_await has_open_ballot(transport, nodes)) co_return Status();
+  const Result<PublishedInventory> published =
+      co_await publish_inventory(transport, [](const PublishedInventory& base) { return base.nodes; });
+  if (!published) {
+    co_return make_error(published.error().code == ErrorCode::unreachable ? ErrorCode::unreachable : ErrorCode::busy,
+                         "an interrupted change of the inventory may remove node '{}', and must be completed first: {}",
+                         *node_names.begin(), published.error().message);
+  }
+  for (const NodeEntry& node : published->nodes) node_names.erase(node.name);
+  if (node_names.empty()) co_return Status();
+  co_return make_error(ErrorCode::io_error,
+                       "an interrupted command has removed {}, so version {} of the inventory lacks it; "
+                       "'fhv cluster add-node' lists a node again",
+                       fmt::join(node_names, ", "), published->version);
+}
+
 Task<Status> update_voters(Transport& transport, NodeTable nodes) {
   co_await fetch_drain_tables(transport, nodes);
   const PeerDrains drains = list_latest_drains(nodes);
@@ -262,7 +300,7 @@ Task<Status> update_voters(Transport& transport, NodeTable nodes) {
       });
   if (published || !is_outdated) co_return Status();
   co_return make_error(published.error().code == ErrorCode::unreachable ? ErrorCode::unreachable : ErrorCode::busy,
-                       "the drained nodes are still voters: {}", published.error().message);
+                       "the voters of the inventory cannot be updated: {}", published.error().message);
 }
 
 }  // namespace fhv

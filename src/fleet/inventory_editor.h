@@ -3,6 +3,7 @@
 // Publishes versions of the inventory. Any number of processes may do so at once (R36).
 
 #include <functional>
+#include <set>
 
 #include "fleet/view.h"
 #include "protocol/inventory_messages.h"
@@ -22,6 +23,11 @@ std::size_t get_inventory_quorum(std::size_t voter_count);
 // the others never run again.
 Task<Result<PublishedInventory>> publish_inventory(Transport& transport, InventoryChange change,
                                                    bool ignores_missing_voters = false);
+
+// Must precede the return of `node_names` to service, since the next editor adopts the accepted edit of a stopped one,
+// which may remove them. If a ballot is open, it publishes a version, and fails if that lacks one of them or has no
+// quorum. `nodes` is a recent query of the whole fleet.
+Task<Status> complete_pending_edit(Transport& transport, const NodeTable& nodes, std::set<std::string> node_names);
 
 // Publishes a version with the same nodes if drained voters raise the quorum, or if a node is no voter although its
 // drain has ended. `nodes` is a recent query of the whole fleet. Fails like publish_inventory.

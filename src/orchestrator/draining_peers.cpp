@@ -94,12 +94,20 @@ Task<> add_draining_peers(Transport& transport, const NodeTable& nodes, std::set
 }
 
 Task<Status> remove_draining_peers(Transport& transport, NodeTable nodes, std::set<std::string> node_names) {
+  FHV_TRY(co_return, co_await complete_pending_edit(transport, nodes, node_names));
   const PeerDrains drains = list_latest_drains(nodes);
   std::vector<PeerDrain> changes;
   changes.reserve(node_names.size());
   for (const std::string& name : node_names)
     changes.push_back({name, choose_drain_version(drains, name), State::cancelled});
   co_return co_await store_changes(transport, nodes, std::move(changes));
+}
+
+Task<> restore_voters(Transport& transport) {
+  if (transport.get_inventory_version() == 0) co_return;
+  if (const Status status = co_await update_voters(transport, co_await query_nodes(transport, transport.list_nodes()));
+      !status)
+    log_message(LogLevel::warning, "{}", status.error().message);
 }
 
 Task<Status> transfer_peer_drains(Transport& transport, NodeTable nodes, std::set<std::string> node_names) {
@@ -125,7 +133,9 @@ Task<Result<std::vector<std::string>>> enable_new_disks(Transport& transport, st
     changes.push_back({node.entry.name, choose_drain_version(drains, node.entry.name), State::superseded});
   }
   if (changes.empty()) co_return names;
+  FHV_TRY(co_return, co_await complete_pending_edit(transport, nodes, std::set(names.begin(), names.end())));
   FHV_TRY(co_return, co_await store_changes(transport, nodes, std::move(changes)));
+  co_await restore_voters(transport);
   co_return names;
 }
 

@@ -16,8 +16,12 @@ Task<> add_draining_peers(Transport& transport, const NodeTable& nodes, std::set
                           std::optional<std::uint64_t> rate_limit = {}, bool keeps_racks_apart = false);
 
 // Stores a cancellation for each of `node_names`, since an unresponsive node may hold a drain that `nodes` lacks. Fails
-// with `unreachable` if no holder confirms.
+// with `unreachable` if no holder confirms, or like complete_pending_edit.
 Task<Status> remove_draining_peers(Transport& transport, NodeTable nodes, std::set<std::string> node_names);
+
+// Makes the nodes whose drain has just ended voters of a published inventory again. They serve without that, so a
+// failure is only logged.
+Task<> restore_voters(Transport& transport);
 
 // Stores the intent on those of `node_names` whose drain other nodes store. Fails with `busy` unless each confirms it.
 Task<Status> transfer_peer_drains(Transport& transport, NodeTable nodes, std::set<std::string> node_names);

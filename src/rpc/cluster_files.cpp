@@ -7,6 +7,7 @@
 #include <numeric>
 
 #include "io/descriptor.h"
+#include "rpc/unpublished_edit.h"
 
 namespace fhv {
 
@@ -86,6 +87,11 @@ Status ClusterFiles::reload_inventory() {
   if (inventory->nodes.empty() && !inventory_.nodes.empty()) {
     return make_error(ErrorCode::invalid_argument, "'{}' lists no node", inventory_file_.get_path());
   }
+  if (inventory->published_version > inventory_.published_version) {
+    has_seen_edit_ = false;
+  } else if (!inventory_.nodes.empty() && inventory->nodes != inventory_.nodes) {
+    has_seen_edit_ = true;
+  }
   // A copy of an earlier file must not undo a published version.
   if (inventory->published_version < inventory_.published_version && !unsaved_inventory_ && use_ == Use::client)
     unsaved_inventory_ = {inventory_.published_version, inventory_.nodes};
@@ -126,9 +132,15 @@ void ClusterFiles::save_published_nodes() {
   is_save_due_ = false;
   Result<Inventory> stored = load_inventory(directory_);
   if (!stored || stored->is_pinned || stored->published_version >= unsaved_inventory_->version) return;
+  Status saved;
+  if (stored->nodes != unsaved_inventory_->nodes)
+    saved = save_unpublished_edit(directory_, stored->nodes, has_seen_edit_);
   stored->nodes = unsaved_inventory_->nodes;
   stored->published_version = unsaved_inventory_->version;
-  if (const Status saved = save_inventory(directory_, *stored); !saved) {
+  if (saved) saved = save_inventory(directory_, *stored);
+  if (saved) {
+    has_seen_edit_ = false;
+  } else {
     log_message(LogLevel::info, "version {} of the inventory stays in memory: {}", stored->published_version,
                 saved.error().message);
   }

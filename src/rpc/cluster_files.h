@@ -55,6 +55,7 @@ class ClusterFiles {
   Inventory inventory_;
   std::optional<PublishedInventory> unsaved_inventory_;  // While cluster.toml has an earlier version.
   bool is_save_due_ = false;
+  bool has_seen_edit_ = false;  // The file's nodes have changed under this process, without a later version.
   std::vector<std::uint32_t> indexes_by_name_;  // Into inventory_.nodes.
   std::shared_ptr<const Credential> credential_;
   Identity::Role initial_role_ = Identity::Role::tenant;

@@ -9,6 +9,7 @@
 #include "io/socket_address.h"
 #include "rpc/cluster.h"
 #include "rpc/toml_file.h"
+#include "rpc/unpublished_edit.h"
 
 namespace fhv {
 namespace {
@@ -146,7 +147,9 @@ Result<std::string> format_inventory(const Inventory& inventory) {
   FHV_TRY(return, validate_orchestrator_address(inventory.orchestrator_address));
   std::string text = fmt::format("version = {}\nencrypt = {}\n", kFormatVersion, inventory.encrypt);
   if (inventory.encrypt_loopback) text += "encrypt_loopback = true\n";
-  if (inventory.published_version != 0) text += fmt::format("published_version = {}\n", inventory.published_version);
+  if (inventory.published_version != 0)
+    text +=
+        fmt::format("published_version = {}\n{}\n", inventory.published_version, format_nodes_digest(inventory.nodes));
   if (inventory.is_pinned) text += "pinned = true\n";
   if (!inventory.orchestrator_address.empty()) {
     text += fmt::format("orchestrator = {}\n", format_toml_string(inventory.orchestrator_address));

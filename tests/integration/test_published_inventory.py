@@ -187,6 +187,48 @@ def test_outdated_and_pinned_files(fleet):
         assert "pinned = true" in cluster.run("cluster", command, expected_status=3).stderr
 
 
+@pytest.mark.parametrize("is_saved_first", [False, True])
+@pytest.mark.parametrize("has_running_node", [False, True])
+def test_edit_that_a_later_version_replaces_is_kept_and_stops_a_publication(fleet, has_running_node, is_saved_first):
+    cluster, hosts = fleet
+    cluster.run("cluster", "publish", "--cluster", hosts["b1"].directory)
+    directory = hosts["a1"].directory if has_running_node else cluster.directory
+    cluster.run("node", "list")
+    path, kept_path = directory / "cluster.toml", directory / "cluster.toml.unpublished"
+    edited_text = path.read_text().replace('rack = "c"', 'rack = "e"') + "# Rack c has moved.\n"
+    if is_saved_first:
+        path.write_text(edited_text)
+    cluster.run("cluster", "add-node", "d1", "--address", "127.0.0.1:1", "--rack", "d",
+                "--cluster", hosts["b1"].directory)
+    if not is_saved_first:
+        path.write_text(edited_text)
+    if not has_running_node:
+        cluster.run("node", "list")
+    wait_until(lambda: "d1" in list_names(directory), "the replacement of the file")
+
+    error = cluster.run_json("cluster", "publish", "--cluster", directory, expected_status=3)
+    assert error["error"] == "stale_generation" and str(kept_path) in error["message"]
+    assert kept_path.read_text() == edited_text
+    path.write_text(path.read_text().replace('rack = "c"', 'rack = "e"'))
+    kept_path.unlink()
+    assert cluster.run_json("cluster", "publish", "--cluster", directory)["published_version"] == 3
+    assert {node["rack"] for node in read_inventory(hosts["b2"].directory)["node"]} == set("abde")
+    assert not list(cluster.root.glob("*/*.unpublished"))
+
+
+def test_nodes_are_voters_after_an_uncordon_without_an_orchestrator(fleet):
+    cluster, hosts = fleet
+    cluster.run("cluster", "publish")
+    for ending in (["node", "uncordon", "--rack", "a"], ["drain", "--rack", "a", "--cancel"]):
+        cluster.run("drain", "--rack", "a")
+        cluster.run(*ending)
+        for name in ("b1", "b2", "c1"):
+            hosts[name].kill()
+        assert "of its 6 voters" in cluster.run("cluster", "publish", expected_status=1).stderr
+        for name in ("b1", "b2", "c1"):
+            hosts[name].start()
+
+
 def test_join_refuses_bad_tokens_and_conflicts_and_can_be_repeated(fleet):
     cluster, hosts = fleet
     host = Host(cluster, "d1")

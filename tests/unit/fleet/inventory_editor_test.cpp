@@ -5,6 +5,8 @@
 #include "../orchestrator/simulated_fleet.h"
 #include "fleet/revocations.h"
 #include "node/metadata.h"
+#include "orchestrator/draining_peers.h"
+#include "orchestrator/node_removal.h"
 
 namespace fhv {
 namespace {
@@ -154,6 +156,91 @@ TEST_F(PublishedFleet, ChosenEditOutlastsItsEditorAndALostDisk) {
   EXPECT_EQ(published->version, 3U);
   EXPECT_EQ(published->edit_ids.at(1), chosen.id);
   EXPECT_EQ(published->nodes.size(), kInitialCount + 2);
+}
+
+class InterruptedRemoval : public PublishedFleet {
+ protected:
+  void accept_removal(const std::vector<std::string>& voter_names) {
+    const std::uint64_t version = read_state("n0").inventory_version + 1;
+    for (const char* name : {"n0", "n1", "n2", "n3"})
+      ASSERT_TRUE(caller->call_node(name, VoteOnInventoryRequest{version, 1}).value().is_granted);
+    const InventoryEdit removal{InventoryEditId{1}, {}, {"n5"}, {}};
+    for (const std::string& name : voter_names)
+      ASSERT_TRUE(caller->call_node(name, VoteOnInventoryRequest{version, 1, removal}).value().is_granted);
+  }
+  NodeTable query_fleet() { return caller->run_task(query_nodes(get_transport(), get_transport().list_nodes())); }
+  Status end_drain() { return caller->run_task(remove_draining_peers(get_transport(), query_fleet(), {"n5"})); }
+  Result<PublishedInventory> remove_node(InventoryChange change) {
+    return caller->run_task(publish_removal(get_transport(), "n5", std::move(change)));
+  }
+  bool is_listed_after_next_edit() {
+    return std::ranges::count(publish_change(make_removal("none")).value().nodes, "n5", &NodeEntry::name) > 0;
+  }
+};
+
+TEST_F(InterruptedRemoval, IsCompletedBeforeItsNodeReturnsToService) {
+  start_fleet(1);
+  accept_removal({"n0", "n1", "n2", "n3"});
+  EXPECT_FALSE(end_drain());
+  EXPECT_FALSE(is_listed_after_next_edit());
+}
+
+TEST_F(InterruptedRemoval, ThatOnlyAStoppedVoterHasAcceptedIsNotRevived) {
+  start_fleet(1);
+  accept_removal({"n0"});
+  cluster->get_host("n0").crash(true);
+  ASSERT_TRUE(end_drain());
+  EXPECT_EQ(read_state("n1").inventory_version, 2U);
+  cluster->get_host("n1").crash(true);
+  cluster->get_host("n0").start();
+  cluster->simulator.run_for(5s);
+  EXPECT_TRUE(is_listed_after_next_edit());
+}
+
+TEST_F(InterruptedRemoval, KeepsItsNodeOutOfServiceWithoutAQuorum) {
+  start_fleet(1);
+  accept_removal({"n0"});
+  for (const char* name : {"n0", "n1", "n2"}) cluster->get_host(name).crash(true);
+  const Status status = end_drain();
+  ASSERT_FALSE(status);
+  EXPECT_EQ(status.error().code, ErrorCode::unreachable);
+}
+
+TEST_F(InterruptedRemoval, ThatLackedAQuorumFromItsStartBlocksNothing) {
+  start_fleet(1);
+  for (const char* name : {"n0", "n1", "n2"}) cluster->get_host(name).crash(true);
+  ASSERT_FALSE(publish_change(make_removal("n5")));
+  EXPECT_TRUE(end_drain());
+}
+
+TEST_F(InterruptedRemoval, LeavesAnUndrainedNodeCordoned) {
+  for (const bool is_running : {true, false}) {
+    SCOPED_TRACE(is_running);
+    start_fleet(1);
+    if (!is_running) cluster->get_host("n5").crash(true);
+    const Result<PublishedInventory> published =
+        remove_node([](const PublishedInventory&) -> Result<std::vector<NodeEntry>> {
+          return make_error(ErrorCode::io_error, "stop");
+        });
+    ASSERT_FALSE(published);
+    EXPECT_EQ(published.error().message, "stop");
+    if (!is_running) cluster->get_host("n5").start();
+    cluster->simulator.run_for(5s);
+    EXPECT_TRUE(query_fleet().get_status("n5").value().intent.is_cordoned);
+  }
+}
+
+TEST_F(InterruptedRemoval, CompletedOneLeavesNoDrainForTheNextNodeOfThatName) {
+  start_fleet(1);
+  cluster->get_host("n5").crash(true);
+  ASSERT_TRUE(remove_node(make_removal("n5")));
+  ASSERT_TRUE(publish_change(make_addition(make_entry(5))));
+  cluster->get_host("n5").replace_disk({});
+  cluster->get_host("n5").start();
+  cluster->simulator.run_for(5s);
+  const NodeTable nodes = query_fleet();
+  EXPECT_FALSE(nodes.get_status("n5").value().intent.is_cordoned);
+  EXPECT_FALSE(nodes.find_node("n5")->has_peer_drain);
 }
 
 TEST_F(PublishedFleet, RackIsAddedAndAnotherRemovedWithItsVolumes) {
