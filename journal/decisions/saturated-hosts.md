@@ -95,6 +95,16 @@ an earlier build, on other machines. Three of the four had a second failover, on
 
 The cause was not found. That gate did not log, and one stall of 2 s closed it, so it may have delayed those connections. The final one closes only on attempts that cannot succeed, and logs that.
 
+The simulator later showed such stalls. On 18 hosts whose links of 2 MB/s the tenants kept full, five fell silent in turn for 4 to 8 s. A second failover before the backfill's end made a superseded copy the owner, and its merge of
+ten writes took 65 s on those links. The owner that it had replaced was back after 2 s, and [now takes over again](../bugs/limits/restarted_owner_waits_for_slow_merge.md). With six seeds:
+
+| build | longest write | writes that failed after 60 s | failovers |
+|---|---|---|---|
+| Before | 65 to 67 s | 1 to 4 in each run | 158 to 202 |
+| With that takeover, and [no failover of idle volumes](../bugs/failure-detection/silence_fails_over_idle_volumes.md) | 15 to 30 s | 0 | 145 to 198 |
+
+Nearly every volume had a request during a silence, so the second change gains little here. That the stalls on 100 hosts had this cause is inferred from their second failovers.
+
 ## The question of the paced announcements
 
 The [third run with 4,000 nodes](full-size-run.md#the-third-run) still had 15,807 false verdicts in its fill, most after 1.75 s. A node paused for 2 ms between two announcements, and on a starved host each pause

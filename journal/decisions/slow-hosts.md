@@ -53,6 +53,17 @@ In the [run with 4,000 nodes](full-size-run.md), a dozen hosts lost over half of
 A slow disk may be failing, and a slow link seldom recovers within a minute, so those marks still move every volume. The gain was not measured at that size. The cost is one slow request per idle volume. Three runs of
 `slow-host --fault cpu` then had a p99 of 1.3, 1.3 and 4.9 times that before. Those first requests may explain the last, but the hypervisor also withheld 32 vCPU seconds in it.
 
+## A third of the CPU time
+
+`bench/outage slow-host --fault cpu --nodes 20 --racks 5 --nodes-per-link 2 --volumes 300 --data-size 200M --tenant-iops 400 --generators 2 --link-rate 200mbit`, with `RUNNING_FRACTION` changed to a half. One run each, on a loaded VM:
+
+| build; pauses; duration | marks | named after | p99 in ms: before; in the first 10 s; afterwards | two complete copies after a failover: median; longest |
+|---|---|---|---|---|
+| 53729afb; 66 ms; 160 s | 1 | 72 s, as a mild fault | 21; 73; 73, of which a minute preceded the mark | 1.03; 1.50 s |
+| With [the immediate backfill](../bugs/limits/restarted_owner_waits_for_slow_merge.md); 200 ms; 110 s | 1 | 6.2 s | 22; 205; 24 | 0.04; 0.41 s |
+
+So the length of the pauses decides whether such a host is named in seconds or after a minute. In the first run, the median request took 22 ms, and a mark at once needs 50.
+
 ## A slow destination
 
 A destination now acknowledges forwarded mutations before it syncs them, which is safe because only `prepare` makes it count (R4). Once its disk is 8 MiB or 1 s

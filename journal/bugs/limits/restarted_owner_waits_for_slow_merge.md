@@ -22,4 +22,4 @@ The backfill also began only after 1 to 5 s, and paused for up to a minute once 
 
 **Cost:** A mark that ends during the backfill no longer saves the rest of it.
 
-**Tests:** `Rebuild.FormerOwnerTakesOverFromASlowNodeThatMerges`, `.MergeContinuesIfTheFormerOwnerFailsAgain` and `.ContinuesAfterTheEndOfASlowMark`.
+**Tests:** `Rebuild.FormerOwnerTakesOverFromASlowNodeThatMerges`, `.MergeContinuesIfTheFormerOwnerFailsAgain` and `.ContinuesAfterTheEndOfASlowMark`; `SilentHosts.FailNoWriteWithARetryTimeout`.
