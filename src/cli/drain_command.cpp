@@ -74,10 +74,13 @@ class ProgressPrinter {
     const auto [base_time, base_bytes] = samples_.front();
     const double rate = static_cast<double>(copied_bytes - std::min(copied_bytes, base_bytes)) /
                         std::chrono::duration<double>(get_time() - base_time + 1ms).count();
-    const std::string time_left =
-        rate < 1 ? ""
-                 : fmt::format(", {} left", format_duration(std::chrono::seconds(static_cast<std::int64_t>(
-                                                std::min(1e9, static_cast<double>(progress.remaining_bytes) / rate)))));
+    std::string time_left;
+    if (rate >= 1) {
+      // The mean rate includes the hosts that have finished, so alone it would hide a late one.
+      const double seconds =
+          std::max(static_cast<double>(progress.remaining_bytes) / rate, progress.remaining_seconds.value_or(0));
+      time_left = fmt::format(", {} left", format_duration(static_cast<std::int64_t>(std::min(1e9, seconds)) * 1s));
+    }
     line_.show(fmt::format("{}/{} volumes, {} of {}, {}/s{}, {} blocked",
                            progress.volume_count - progress.pending_count, progress.volume_count,
                            format_size(copied_bytes), format_size(progress.total_bytes),

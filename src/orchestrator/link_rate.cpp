@@ -3,99 +3,111 @@
 #include <algorithm>
 #include <cmath>
 
+#include "orchestrator/plan.h"
+
 namespace fhv {
 namespace {
 
-constexpr int kStartSampleCount = 2;  // The first sample covers only part of its interval, and is discarded.
-constexpr int kMinSampleCount = 3;
-constexpr int kMinAveragedCount = 4;
-constexpr int kAveragedFraction = 8;  // Later, an eighth of the samples since the transfers began are averaged.
-// A host that receives more than this share of the typical rate is assumed to have a typical link, and busy senders.
-constexpr double kSlowLinkShare = 0.45;
-constexpr double kMinSlowLinkShare = 0.1;
-constexpr double kMinRateShare = 0.05;
-// Rates from different times show a slow link only if they differ by this much.
-constexpr double kVerySlowLinkShare = 0.25;
-
-double get_upper_quartile(std::vector<double> rates) {
-  std::ranges::sort(rates);
-  return rates.empty() ? 0 : rates[rates.size() * 3 / 4];
-}
-
-// The weight of the last of `sample_count` consecutive samples in their average.
-double get_sample_weight(int sample_count) {
-  return 1.0 / std::clamp(sample_count - kStartSampleCount + 1, 1,
-                          std::max(kMinAveragedCount, sample_count / kAveragedFraction));
-}
-
-// The nodes of a host share its link equally, whatever they have left to send. In such a fleet a large move is slow
-// until the small ones have finished, on any destination, so only the host's other moves are evidence about its link.
-double get_slow_link_share(const Host& host) {
-  if (host.node_count == 1 || host.incoming_bytes == 0) return kSlowLinkShare;
-  const double largest_share = static_cast<double>(host.get_largest_move()) / static_cast<double>(host.incoming_bytes);
-  return std::max(kMinSlowLinkShare, kSlowLinkShare * (1 - largest_share));
-}
+constexpr double kStartSeconds = 1;  // A host's pull window opens in this time, which is not measured.
+constexpr double kMinAveragedSeconds = 1;
+// The averaging time is this share of the time that the host has received or has left, whichever is less.
+constexpr double kAveragedShare = 0.4;
+constexpr double kMinRateShare = 0.01;   // Of the typical rate.
+constexpr Duration kRateLifetime = 30s;  // After the last transfer of the fleet.
 
 }  // namespace
 
 void LinkRateMeter::add_sample(const NodeStatus& status, Instant time) {
   const bool is_same_boot = std::exchange(node_, status.node) == status.node;
   const double seconds = std::chrono::duration<double>(time - std::exchange(time_, time)).count();
-  const auto get_rate = [&](std::uint64_t& previous, std::uint64_t current) {
-    return static_cast<double>(current - std::exchange(previous, current)) / std::max(seconds, 1e-3);
-  };
-  const double transfer = get_rate(transfer_bytes_, status.bulk_bytes_received);
-  const double stored = get_rate(stored_bytes_, status.transfer_bytes_received);
-  const double foreground = get_rate(foreground_bytes_, status.foreground_bytes_received);
-  receiving_sample_count_ =
-      is_same_boot && status.incoming_move_count > 0 && transfer > 0 ? receiving_sample_count_ + 1 : 0;
-  if (!is_same_boot) {
-    rates_ = {};
-    return;
-  }
-  const double weight = get_sample_weight(receiving_sample_count_);
-  const double measured_peak = receiving_sample_count_ == kMinSampleCount ? 0 : rates_.measured_peak;
-  rates_ = {.transfer = std::lerp(rates_.transfer, transfer, weight),
-            .foreground = std::lerp(rates_.foreground, foreground, weight),
-            .is_measured = receiving_sample_count_ >= kMinSampleCount,
-            .peak_transfer = std::max(rates_.peak_transfer, stored)};
-  rates_.measured_peak = std::max(measured_peak, rates_.is_measured ? rates_.transfer + rates_.foreground : 0);
+  const auto byte_count = static_cast<double>(status.transfer_bytes_received -
+                                              std::exchange(stored_bytes_, status.transfer_bytes_received));
+  peak_rate_ = is_same_boot ? std::max(peak_rate_, byte_count / std::max(seconds, 1e-3)) : 0;
 }
 
-std::optional<double> estimate_receive_rates(Placement& placement, const std::map<std::string, LinkRates>& rates) {
-  std::map<Host*, LinkRates> host_rates;
-  for (const Candidate& candidate : placement.get_candidates()) {
-    LinkRates& sum = host_rates[candidate.host];
-    const auto node = rates.find(candidate.get_name());
-    if (node == rates.end()) continue;
-    sum.transfer += node->second.transfer;
-    sum.foreground += node->second.foreground;
-    sum.peak_transfer = std::max(sum.peak_transfer, node->second.peak_transfer);
-    sum.measured_peak += node->second.measured_peak;
-    sum.is_measured |= node->second.is_measured;
+void ReceiveRateMeter::HostAverage::add_interval(double byte_count, double seconds) {
+  if (std::exchange(busy_seconds, busy_seconds + seconds) + seconds / 2 < kStartSeconds) return;
+  const double remaining_seconds = static_cast<double>(remaining_bytes) * second_sum / (byte_sum + 1);
+  const double averaged_seconds =
+      std::max(kMinAveragedSeconds, kAveragedShare * std::min(remaining_seconds, busy_seconds));
+  const double decay = std::exp(-seconds / averaged_seconds);
+  byte_sum = decay * byte_sum + byte_count;
+  second_sum = decay * second_sum + seconds;
+}
+
+void ReceiveRateMeter::add_sample(const NodeTable& nodes, const ActiveVolumes& volumes, Instant time) {
+  std::map<std::string_view, std::uint64_t> remaining_bytes;  // By node name.
+  for (const VolumeView* volume : volumes.get_volumes()) {
+    if (!is_live(*volume)) continue;
+    if (const std::uint64_t byte_count = get_backfill_bytes(*volume); byte_count > 0)
+      remaining_bytes[volume->configuration.mirror.name] += byte_count;
+    if (volume->move) remaining_bytes[volume->move->plan.destination_name] += get_uncopied_bytes(*volume);
   }
-  std::vector<double> link_rates;
-  std::vector<double> finished_rates;
+  if (time > busy_time_ + kRateLifetime) hosts_.clear();
+  if (!remaining_bytes.empty()) busy_time_ = time;
+
+  struct Interval {
+    std::uint64_t received_bytes = 0;
+    std::uint64_t remaining_bytes = 0;
+    bool has_outage = false;
+  };
+  std::map<std::string, Interval> intervals;
+  const auto previous_counters = std::exchange(counters_, {});
+  for (const NodeView& node : nodes) {
+    Interval& interval = intervals[get_host_name(node.entry)];
+    const auto previous = previous_counters.find(node.entry.name);
+    const bool has_previous = previous != previous_counters.end();
+    if (!node.status) {
+      interval.has_outage |= has_previous;
+      continue;
+    }
+    counters_[node.entry.name] = {node.status->node, node.status->bulk_bytes_received};
+    if (const auto found = remaining_bytes.find(node.entry.name); found != remaining_bytes.end())
+      interval.remaining_bytes += found->second;
+    if (has_previous && previous->second.first == node.status->node) {
+      const std::uint64_t byte_count = node.status->bulk_bytes_received;
+      interval.received_bytes += byte_count - std::min(byte_count, previous->second.second);
+    } else {
+      interval.has_outage = true;
+    }
+  }
+  const double seconds = std::chrono::duration<double>(time - std::exchange(time_, time)).count();
+  for (const auto& [name, interval] : intervals) {
+    HostAverage& host = hosts_[name];
+    // Otherwise the host may have waited for moves during a part of the interval.
+    const bool was_busy = std::exchange(host.remaining_bytes, interval.remaining_bytes) > interval.received_bytes &&
+                          interval.remaining_bytes > 0;
+    if (was_busy && !interval.has_outage) host.add_interval(static_cast<double>(interval.received_bytes), seconds);
+  }
+}
+
+ReceiveRates ReceiveRateMeter::get_rates() const {
+  ReceiveRates rates;
+  for (const auto& [name, host] : hosts_) {
+    if (host.second_sum > 0 && host.busy_seconds >= kStartSeconds + kMinAveragedSeconds)
+      rates[name] = host.byte_sum / host.second_sum;
+  }
+  return rates;
+}
+
+std::optional<double> set_receive_rates(Placement& placement, const ReceiveRates& rates) {
+  if (rates.empty()) return std::nullopt;
+  std::map<Host*, std::optional<double>> host_rates;
+  std::vector<double> sorted_rates;
   std::size_t receiving_count = 0;
-  for (const auto& [host, sum] : host_rates) {
-    if (sum.is_measured) link_rates.push_back(sum.transfer + sum.foreground);
-    if (host->incoming_bytes > 0) ++receiving_count;
-    if (host->incoming_bytes == 0 && sum.peak_transfer > 0) finished_rates.push_back(sum.peak_transfer);
+  for (const Candidate& candidate : placement.get_candidates()) {
+    const auto [entry, is_new] = host_rates.try_emplace(candidate.host);
+    if (!is_new) continue;
+    receiving_count += candidate.host->incoming_bytes > 0;
+    if (const auto rate = rates.find(get_host_name(candidate.node->entry)); rate != rates.end())
+      sorted_rates.push_back(entry->second.emplace(rate->second));
   }
-  if (2 * link_rates.size() <= receiving_count) return std::nullopt;
-  double typical_rate = get_upper_quartile(std::move(link_rates));
-  // Once the other hosts have finished, a slow link would be the typical one.
-  if (const double rate = get_upper_quartile(std::move(finished_rates)); typical_rate < kVerySlowLinkShare * rate)
-    typical_rate = rate;
-  for (const auto& [host, sum] : host_rates) {
-    // A host whose moves were all redirected is no longer measured, and must not attract them again.
-    const bool was_slow =
-        host->incoming_bytes == 0 && sum.measured_peak > 0 && sum.measured_peak < kVerySlowLinkShare * typical_rate;
-    const bool is_slow =
-        sum.is_measured ? sum.transfer + sum.foreground < get_slow_link_share(*host) * typical_rate : was_slow;
-    host->receive_rate =
-        std::max({sum.transfer, is_slow ? 0 : typical_rate - sum.foreground, kMinRateShare * typical_rate});
-  }
+  if (2 * sorted_rates.size() <= receiving_count) return std::nullopt;
+  std::ranges::sort(sorted_rates);
+  const double typical_rate = sorted_rates[sorted_rates.size() / 2];
+  if (typical_rate == 0) return std::nullopt;
+  for (const auto& [host, rate] : host_rates)
+    host->receive_rate = std::max(rate.value_or(typical_rate), kMinRateShare * typical_rate);
   return typical_rate;
 }
 

@@ -1,42 +1,59 @@
 #pragma once
 
-// How fast each host can receive moves, derived from the nodes' byte counters. No node is told its link's
-// rate.
+// How fast each host receives moves, derived from the nodes' byte counters. No node is told its link's rate.
 
 #include <map>
 
+#include "io/scheduler.h"
+#include "orchestrator/active_volumes.h"
 #include "placement/placement.h"
 
 namespace fhv {
 
-// In bytes per second.
-struct LinkRates {
-  double transfer = 0;       // Received.
-  double foreground = 0;     // Received: tenants' writes, and requests of every other kind.
-  bool is_measured = false;  // Transfers have arrived for long enough that `transfer` excludes their start.
-  double peak_transfer = 0;  // Stored, in the best sample of this boot. It is known after one second.
-  double measured_peak = 0;  // The highest sum of `transfer` and `foreground` in the last period of `is_measured`.
-};
-
-// Averages one node's counters. The averaging time grows with the duration of its transfers, as does the cost of a
-// decision that is based on the result.
+// The highest rate at which one node has stored transfers between two of its statuses, in its current boot.
 class LinkRateMeter {
  public:
   void add_sample(const NodeStatus& status, Instant time);
-  const LinkRates& get_rates() const { return rates_; }
+  double get_peak_rate() const { return peak_rate_; }
 
  private:
   Member node_;
   Instant time_;
-  std::uint64_t transfer_bytes_ = 0;
   std::uint64_t stored_bytes_ = 0;
-  std::uint64_t foreground_bytes_ = 0;
-  int receiving_sample_count_ = 0;  // Consecutive samples with incoming transfers.
-  LinkRates rates_;
+  double peak_rate_ = 0;
 };
 
-// Sets Host::receive_rate for each candidate's host, from the rates by node name. Returns the rate of a typical host's
-// whole link, or nullopt, and changes nothing, if too few hosts are measured.
-std::optional<double> estimate_receive_rates(Placement& placement, const std::map<std::string, LinkRates>& rates);
+// Bytes per second, by host name.
+using ReceiveRates = std::map<std::string, double>;
+
+// Averages what each host receives while it has bytes left to receive. The rate thus includes every cause of delay:
+// its link, its CPUs, its disks, its tenants and its sources. A host that has nothing left keeps its last rate.
+class ReceiveRateMeter {
+ public:
+  // The statuses of the destinations in `nodes` must be from about `time`.
+  void add_sample(const NodeTable& nodes, const ActiveVolumes& volumes, Instant time);
+  // Omits the hosts that have not received for long enough.
+  ReceiveRates get_rates() const;
+
+ private:
+  struct HostAverage {
+    std::uint64_t remaining_bytes = 0;  // At the last sample.
+    double busy_seconds = 0;
+    // Sums in which older intervals decay.
+    double byte_sum = 0;
+    double second_sum = 0;
+
+    void add_interval(double byte_count, double seconds);
+  };
+
+  std::map<std::string, std::pair<Member, std::uint64_t>> counters_;  // By the names of the nodes that answered.
+  std::map<std::string, HostAverage> hosts_;
+  Instant time_;
+  Instant busy_time_;  // Of the last sample in which any host had bytes left.
+};
+
+// Sets Host::receive_rate for each candidate's host. Returns the rate of a typical host, which those without a rate
+// get. Returns nullopt, and changes nothing, if too few hosts are measured.
+std::optional<double> set_receive_rates(Placement& placement, const ReceiveRates& rates);
 
 }  // namespace fhv

@@ -36,8 +36,8 @@ class ProgressTracker {
  public:
   explicit ProgressTracker(ProgressObserver observer) : observer_(std::move(observer)) {}
 
-  Progress report_progress(const FleetView& view, const Plan& plan) {
-    Progress progress;
+  Progress report_progress(const FleetView& view, const Plan& plan, std::optional<double> remaining_seconds = {}) {
+    Progress progress{.remaining_seconds = remaining_seconds};
     std::set<VolumeId> pending_roots, seeded_volumes;
     for (const PlannedAction& action : plan.actions) {
       if (std::holds_alternative<SeedRequest>(action.request)) seeded_volumes.insert(action.volume);
@@ -266,13 +266,15 @@ Task<Status> drain_nodes(Transport& transport, std::vector<NodeEntry> nodes, std
     if (reconciler.get_scan_time() != first_scan_time) intent.follow_peers();
     const Status cordon_check = check_drain_intents(reconciler.get_view().nodes, get_node_names(nodes));
     if (Status status = co_await intent.check_intent(reconciler); !status) co_return status;
+    std::optional<double> remaining_seconds;
     const Plan& plan = reconciler.update_plan([&](Planner& planner) {
       if (admission.keeps_racks_apart) planner.keep_racks_apart();
       plan_drain(planner, tracked);
       plan_redirects(planner, redirect_budget);
+      remaining_seconds = estimate_remaining_seconds(planner);
     });
     reconciler.send_actions();
-    const Progress progress = tracker.report_progress(reconciler.get_view(), plan);
+    const Progress progress = tracker.report_progress(reconciler.get_view(), plan, remaining_seconds);
     if (!plan.pending.empty()) {
       pending_time = get_time();
     } else if (is_full_scan) {

@@ -17,6 +17,8 @@ struct Progress {
   std::vector<BlockedVolume> blocked;
   std::uint64_t missing_bytes = 0;    // If a drain is refused for a lack of space.
   std::size_t shared_rack_count = 0;  // At the end, the counted volumes that have two members in one rack.
+  // Of a drain's latest destination. Absent until the hosts' rates are measured, and under a rate limit.
+  std::optional<double> remaining_seconds;
 };
 
 using ProgressObserver = std::function<void(const Progress&)>;

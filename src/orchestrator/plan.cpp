@@ -60,7 +60,7 @@ Planner::Planner(const PlanInput& input)
   has_mass_outage_ = count_silent_hosts() >= kMassOutageHostCount;
   count_copies();
   if (!input.crashed_nodes.empty()) count_recopied_bytes();
-  typical_rate_ = estimate_receive_rates(placement_, input.link_rates);
+  if (!is_drain_limited(input)) typical_rate_ = set_receive_rates(placement_, input.receive_rates);
 }
 
 // A node's status can predate the moves that earlier passes started, and omits what its backfills still lack.
@@ -100,7 +100,6 @@ void Planner::count_copies() {
 }
 
 void Planner::count_recopied_bytes() {
-  for (const auto& [name, rates] : input_.link_rates) peak_fleet_rate_ += rates.peak_transfer;
   for (const auto& [id, volume] : input_.view.volumes) {
     if (!is_live(volume)) continue;
     const Configuration& configuration = volume.configuration;
@@ -134,9 +133,9 @@ Duration Planner::get_outage_timeout(const std::string& node_name) const {
   if (has_mass_outage_ && !is_draining(node_name)) return input_.grace;
   const Duration limit = std::min(kBriefOutageDuration, input_.grace);
   if (!has_crashed(node_name)) return std::min(kSilenceTimeout, limit);
-  if (peak_fleet_rate_ == 0) return limit;
+  if (input_.peak_fleet_rate == 0) return limit;
   const std::chrono::duration<double> timeout(kRecopyTimeFactor * static_cast<double>(recopied_bytes_) /
-                                              peak_fleet_rate_);
+                                              input_.peak_fleet_rate);
   return timeout < limit ? std::chrono::duration_cast<Duration>(timeout) : limit;
 }
 
@@ -155,18 +154,6 @@ void Planner::limit_move_rates(std::uint64_t bytes_per_second) {
     const double rate = static_cast<double>(bytes_per_second) * get_bytes(action) / source_bytes[seed->plan.source];
     seed->plan.rate_limit = static_cast<std::uint64_t>(std::clamp(rate, 1.0, 0x1p63));
   }
-}
-
-bool Planner::has_new_moves() const {
-  return std::ranges::any_of(
-      plan_.actions, [](const PlannedAction& action) { return std::holds_alternative<SeedRequest>(action.request); });
-}
-
-bool Planner::is_drain_limited() const {
-  return std::ranges::any_of(input_.view.nodes, [&](const NodeView& node) {
-    return node.status && is_draining(node.entry.name) &&
-           (node.status->intent.is_drain_paused || node.status->intent.drain_rate_limit > 0);
-  });
 }
 
 Duration Planner::get_unresponsive_duration(const Member& member) const {
@@ -496,6 +483,13 @@ void Planner::add_verb(const VolumeView& volume, VerbRequest request, std::strin
   const Configuration& configuration = volume.configuration;
   request.target = get_owner_target(configuration);
   plan_.actions.push_back({configuration.volume, configuration.owner.name, std::move(request), std::move(description)});
+}
+
+bool is_drain_limited(const PlanInput& input) {
+  return std::ranges::any_of(input.view.nodes, [&](const NodeView& node) {
+    return node.status && input.draining_nodes.contains(node.entry.name) &&
+           (node.status->intent.is_drain_paused || node.status->intent.drain_rate_limit > 0);
+  });
 }
 
 const Member& get_other_copy(const Configuration& configuration, Role role) {

@@ -63,8 +63,9 @@ struct PlanInput {
   std::set<std::string> maintenance_nodes;  // Includes nodes that were in maintenance when they last answered.
   std::map<std::string, Duration> unresponsive_durations;  // By the name of each unreachable node.
   std::map<VolumeId, AttemptHistory> attempts;
-  std::map<std::string, LinkRates> link_rates;  // By node name.
-  std::set<MoveId> own_moves;                   // The moves that this planner started.
+  ReceiveRates receive_rates;  // Empty unless a drain runs.
+  double peak_fleet_rate = 0;  // The sum of the nodes' LinkRateMeter::get_peak_rate.
+  std::set<MoveId> own_moves;  // The moves that this planner started.
   // By an owner's name, the nodes that it cannot reach. They get a role in its volumes only if no other node qualifies.
   std::map<std::string, std::set<std::string>> unreachable_peers;
   std::set<MoveId> cut_off_moves;       // Their destinations and owners run, but do not reach each other.
@@ -94,12 +95,9 @@ class Planner {
   const PlanInput& get_input() const { return input_; }
   const ActiveVolumes& get_active_volumes() const { return *active_volumes_; }
   Placement& get_placement() { return placement_; }
-  // The bytes per second that a typical host's link receives, if that has been measured.
+  // The bytes per second that a typical host receives, if that has been measured.
   std::optional<double> get_typical_rate() const { return typical_rate_; }
-  bool has_new_moves() const;
   const std::vector<PlannedAction>& get_actions() const { return plan_.actions; }
-  // True if the operator has paused a drain or limited its rate, so that measured rates say nothing about the links.
-  bool is_drain_limited() const;
   // Zero if the member answers. A node that was retired, removed or replaced by an empty disk is unresponsive forever.
   Duration get_unresponsive_duration(const Member& member) const;
   bool is_unresponsive(const Member& member) const { return input_.view.nodes.find_status(member) == nullptr; }
@@ -192,7 +190,6 @@ class Planner {
   std::set<NodeId> retired_nodes_;
   std::map<std::string_view, std::uint64_t> backfill_bytes_;  // By the mirror's name.
   std::uint64_t recopied_bytes_ = 0;                          // To copy again if no crashed node returns.
-  double peak_fleet_rate_ = 0;                                // Bytes per second that all transfers have received.
   std::map<std::string, std::size_t> relocation_counts_;      // By the name of the node that loses the role.
   std::optional<double> typical_rate_;
   bool keeps_racks_apart_ = false;
@@ -200,6 +197,8 @@ class Planner {
   Plan plan_;
 };
 
+// True if the operator has paused a drain or limited its rate, so that measured rates say nothing about the hosts.
+bool is_drain_limited(const PlanInput& input);
 const Member& get_other_copy(const Configuration& configuration, Role role);
 inline std::uint64_t get_planned_bytes(const VolumeView& volume) { return round_planned_bytes(volume.allocated_bytes); }
 inline CopyLoad get_copy_load(const VolumeView& volume) {

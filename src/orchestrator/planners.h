@@ -17,9 +17,12 @@ struct RedirectBudget {
 };
 // Follows plan_drain. Replaces moves to hosts that would finish later than the others, if a new start elsewhere
 // finishes sooner. It touches only PlanInput::own_moves, so planners do not compete and an adopted move is never copied
-// twice. `budget` limits the discarded bytes to a twentieth of those moves' bytes, or to a fifth for
-// hosts that have finished, so that a drain always progresses.
+// twice. A move that waits behind others discards nothing. For the rest, `budget` limits the discarded bytes to a
+// twentieth of those moves' bytes, or to a fifth for hosts that have finished, so that a drain always progresses.
 void plan_redirects(Planner& planner, RedirectBudget& budget);
+// Follows plan_redirects. Returns the time in which the latest host will have its moves and backfills, or nullopt if
+// the hosts' rates are not known.
+std::optional<double> estimate_remaining_seconds(Planner& planner);
 
 // Restores redundancy and the separation of hosts and racks for the volumes that are not in `skipped`, and then runs
 // plan_evictions. A mirror that shares only a rack with its owner is moved only if the volume is in `overdue`. Returns

@@ -411,7 +411,7 @@ PlanInput Reconciler::make_input() {
     if (status && status->intent.is_in_maintenance) input.maintenance_nodes.insert(name);
     if (health.unresponsive_since) input.unresponsive_durations[name] = get_time() - *health.unresponsive_since;
     if (health.has_crashed) input.crashed_nodes.insert(name);
-    input.link_rates[name] = health.link_meter.get_rates();
+    input.peak_fleet_rate += health.link_meter.get_peak_rate();
   }
   for (auto entry = attempts_.begin(); entry != attempts_.end();) {
     const auto& [id, attempts] = *entry;
@@ -436,6 +436,12 @@ PlanInput Reconciler::make_input() {
     return volume == view_.volumes.end() || (!volume->second.move && !attempts_.contains(entry.first));
   });
   for (const auto& [id, move] : own_moves_) input.own_moves.insert(move);
+  if (input.draining_nodes.empty() || is_drain_limited(input)) {
+    receive_meter_ = {};
+  } else {
+    receive_meter_.add_sample(view_.nodes, *active_volumes_, get_time());
+    input.receive_rates = receive_meter_.get_rates();
+  }
   input.relocation_limits = choose_relocation_limits(input.draining_nodes);
   record_rolled_back_moves();
   update_unreachable_peers(input);

@@ -116,6 +116,7 @@ class Reconciler {
   std::uint64_t order_factor_ = draw_random() | 1;
   DrainElection election_{transport_, /*is_command=*/!options_.is_background};
   PassSchedule pass_schedule_;
+  ReceiveRateMeter receive_meter_;
   bool is_scan_requested_ = true;
   bool is_scanning_ = false;
   std::optional<Instant> scan_time_;

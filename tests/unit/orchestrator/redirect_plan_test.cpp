@@ -14,7 +14,7 @@ class RedirectTest : public PlannerTest {
       moves.back()->plan.id = MoveId{index + 1};
       input.own_moves.insert(MoveId{index + 1});
       input.draining_nodes.insert(volume.owner.name);
-      input.link_rates[destination_name] = {.transfer = 100e6, .is_measured = true};
+      input.receive_rates[destination_name] = 100e6;
     }
   }
 
@@ -56,24 +56,48 @@ class RedirectTest : public PlannerTest {
   RedirectBudget budget;
 };
 
-TEST_F(RedirectTest, RelievesHostWithTenantTrafficOrSlowLinkButNotOneWithBusySenders) {
-  input.link_rates["n10"].transfer = 60e6;
+TEST_F(RedirectTest, RelievesAHostByItsMeasuredRate) {
+  input.receive_rates["n10"] = 85e6;
   EXPECT_TRUE(list_aborts().empty());
-  input.link_rates["n10"].foreground = 40e6;
+  input.receive_rates["n10"] = 60e6;
   EXPECT_EQ(list_aborts(), (std::multiset<std::string>{"n10", "n10", "n10"}));
-  input.link_rates["n10"] = {.transfer = 10e6, .is_measured = true};
+  input.receive_rates["n10"] = 10e6;
   EXPECT_EQ(list_aborts().count("n10"), 9);
 }
 
-TEST_F(RedirectTest, SendsNoMoveToASlowHostThatItHasRelieved) {
-  LinkRateMeter meter;
-  NodeStatus status{.incoming_move_count = 1};
-  for (int second = 1; second <= 6; ++second) {
-    if (second <= 4) status.bulk_bytes_received += 2'000'000;
-    meter.add_sample(status, Instant() + second * 1s);
+TEST_F(RedirectTest, TakesQueuedMovesFirstAndWithoutABudget) {
+  input.receive_rates["n10"] = 40e6;
+  for (std::size_t index = 0; index < moves.size(); ++index) {
+    moves[index]->phase = index < 40 ? MovePhase::seeding : MovePhase::queued;
+    moves[index]->copied_bytes = index < 40 ? 10 * kMiB : 0;
   }
-  input.link_rates["n11"] = meter.get_rates();
-  input.link_rates["n10"] = {.transfer = 40e6, .is_measured = true};
+  budget = {.limit_bytes = 0x1p40, .discarded_bytes = 0x1p50};
+  const Plan plan = make_redirect_plan();
+  EXPECT_EQ(plan.actions.size(), 5);
+  for (const PlannedAction& action : plan.actions)
+    EXPECT_EQ(view.volumes.at(action.volume).move->phase, MovePhase::queued);
+  EXPECT_EQ(budget.discarded_bytes, 0x1p50);
+}
+
+TEST_F(RedirectTest, ChargesTheBudgetForQueuedMovesThatWaitBehindNoOther) {
+  input.receive_rates["n10"] = 10e6;
+  for (MoveStatus* move : moves) move->phase = MovePhase::queued;
+  EXPECT_FALSE(list_aborts().empty());
+  budget.discarded_bytes = 0x1p50;
+  EXPECT_TRUE(list_aborts().empty());
+}
+
+TEST_F(RedirectTest, EstimatesTheEndOfTheLatestHost) {
+  input.own_moves.clear();
+  input.receive_rates["n10"] = 10e6;
+  std::optional<double> seconds;
+  make_plan(fleet, [&](Planner& planner) { seconds = estimate_remaining_seconds(planner); });
+  EXPECT_NEAR(seconds.value(), 105, 1);
+}
+
+TEST_F(RedirectTest, SendsNoMoveToASlowHostThatItHasRelieved) {
+  input.receive_rates["n11"] = 2e6;
+  input.receive_rates["n10"] = 40e6;
   for (MoveStatus* move : moves) {
     if (move->plan.destination_name == "n11") move->copied_bytes = kGiB;
   }
@@ -83,8 +107,7 @@ TEST_F(RedirectTest, SendsNoMoveToASlowHostThatItHasRelieved) {
 }
 
 TEST_F(RedirectTest, RelievesASlowHostAfterTheOthersHaveFinished) {
-  for (auto& [name, rates] : input.link_rates) rates = {.peak_transfer = 100e6};
-  input.link_rates["n10"] = {.transfer = 2e6, .is_measured = true};
+  input.receive_rates["n10"] = 2e6;
   for (MoveStatus* move : moves) move->copied_bytes = kGiB;
   (*std::ranges::find(moves, "n10", [](const MoveStatus* move) { return move->plan.destination_name; }))->copied_bytes =
       kMiB;
@@ -92,8 +115,8 @@ TEST_F(RedirectTest, RelievesASlowHostAfterTheOthersHaveFinished) {
 }
 
 TEST_F(RedirectTest, GivesMostlyCopiedMovesOfTheLastHostToIdleOnesAfterItsBudgetIsUsed) {
-  for (auto& [name, rates] : input.link_rates) rates = {.peak_transfer = 4e6};
-  input.link_rates["n10"] = {.transfer = 2e6, .is_measured = true};
+  for (auto& [name, rate] : input.receive_rates) rate = 4e6;
+  input.receive_rates["n10"] = 2e6;
   for (MoveStatus* move : moves) move->copied_bytes = move->plan.destination_name == "n10" ? 70 * kMiB : kGiB;
   budget = {.limit_bytes = 1000 * kMiB, .discarded_bytes = 1000 * kMiB};
   EXPECT_GE(list_aborts().count("n10"), 4);
@@ -114,18 +137,19 @@ TEST_F(RedirectTest, MovesLargeVolumeOffHostWithLargeBackfillToHostWithSmallMove
   EXPECT_GE(plan.actions[0].node_name, "n14");
 }
 
-TEST_F(RedirectTest, KeepsTheOnlyMoveOfASlowHostIfTheHostHasSeveralNodes) {
+TEST_F(RedirectTest, KeepsAStartedMoveWhoseSourcesWouldSendNoFasterToAnotherHost) {
   replace_moves(10, 900 * kMiB);
-  input.link_rates["n10"].transfer = 25e6;
+  fleet.nodes[0].records.rbegin()->second.move->copied_bytes = 100 * kMiB;
+  input.receive_rates["n10"] = 25e6;
   EXPECT_EQ(list_aborts().count("n10"), 1);
-  fleet.nodes[10].entry.address = "10.0.0.1:1";
-  fleet.nodes[9].entry.address = "10.0.0.1:2";
   budget = {};
-  EXPECT_TRUE(list_aborts().empty());
+  // The leaving copy's host has much else to send, and the staying copy's is slow.
+  input.receive_rates["n28"] = 1e6;
+  EXPECT_EQ(list_aborts().count("n10"), 0);
 }
 
 TEST_F(RedirectTest, RedirectsMoveThatWaitsForABackfill) {
-  input.link_rates["n10"].transfer = 10e6;
+  input.receive_rates["n10"] = 10e6;
   for (std::size_t index = 18; index < 200; index += 20) {
     fleet.nodes[10 + index % 20].records.at(VolumeId{index + 1}).is_complete = false;
     fleet.nodes[10 + index % 20].records.at(VolumeId{index + 1}).allocated_bytes = 100 * kMiB;
@@ -134,7 +158,7 @@ TEST_F(RedirectTest, RedirectsMoveThatWaitsForABackfill) {
 }
 
 TEST_F(RedirectTest, LeavesAdoptedMovesAndLimitedDrainsAlone) {
-  input.link_rates["n10"].transfer = 10e6;
+  input.receive_rates["n10"] = 10e6;
   fleet.nodes[0].status.intent.drain_rate_limit = kMiB;
   EXPECT_TRUE(list_aborts().empty());
   fleet.nodes[0].status.intent.drain_rate_limit = 0;
@@ -143,7 +167,7 @@ TEST_F(RedirectTest, LeavesAdoptedMovesAndLimitedDrainsAlone) {
 }
 
 TEST_F(RedirectTest, SkipsMoveWhoseSourceIsNoLongerAMember) {
-  input.link_rates["n10"].transfer = 10e6;
+  input.receive_rates["n10"] = 10e6;
   for (MoveStatus* move : moves) move->plan.source = NodeId{1000};
   const Plan plan = make_plan(fleet, [&](Planner& planner) { plan_redirects(planner, budget); });
   EXPECT_TRUE(plan.actions.empty());
@@ -151,31 +175,66 @@ TEST_F(RedirectTest, SkipsMoveWhoseSourceIsNoLongerAMember) {
 
 TEST_F(RedirectTest, DiscardsAtMostATwentiethOfTheBytes) {
   for (MoveStatus* move : moves) move->copied_bytes = 50 * kMiB;
-  input.link_rates["n10"].transfer = 1e6;
+  input.receive_rates["n10"] = 1e6;
   std::size_t abort_count = 0;
   for (int pass = 0; pass < 100; ++pass) abort_count += list_aborts().size();
   EXPECT_EQ(abort_count, 20);
 }
 
-TEST(LinkRateMeter, SkipsTheStartOfTransfersAndForgetsAnEarlierBoot) {
-  LinkRateMeter meter;
-  NodeStatus status{.node = {.id = NodeId{1}}, .incoming_move_count = 1};
+class ReceiveRateMeterTest : public testing::Test {
+ protected:
+  // Nodes n2 and n3 share host h, and each has a move of 1 GiB.
+  ReceiveRateMeterTest() {
+    for (const std::size_t index : {2, 3}) {
+      fleet.nodes[index].entry.host = "h";
+      moves.push_back(&add_move(fleet, fleet.add_volume(0, 1, 4, kGiB), fleet.nodes[index].entry.name));
+    }
+  }
+
+  // Returns the rate of h, or 0 if it has none.
+  double add_second(std::uint64_t first_bytes, std::uint64_t second_bytes) {
+    fleet.nodes[2].status.bulk_bytes_received += first_bytes;
+    fleet.nodes[3].status.bulk_bytes_received += second_bytes;
+    const FleetView view = fleet.scan();
+    meter.add_sample(view.nodes, ActiveVolumes(view, {}), time += 1s);
+    return meter.get_rates()["h"];
+  }
+
+  FakeFleet fleet{5, 5};
+  std::vector<MoveStatus*> moves;
+  ReceiveRateMeter meter;
   Instant time;
-  const auto add_second = [&](std::uint64_t bulk_bytes) {
-    status.bulk_bytes_received += bulk_bytes;
-    status.foreground_bytes_received += 10;
+};
+
+TEST_F(ReceiveRateMeterTest, SkipsTheStartOfTransfersAndTheIntervalOfARestart) {
+  EXPECT_EQ(add_second(7000, 0), 0);
+  EXPECT_EQ(add_second(5, 0), 0);
+  EXPECT_DOUBLE_EQ(add_second(60, 40), 100);
+  EXPECT_DOUBLE_EQ(add_second(0, 100), 100);
+  fleet.nodes[2].status.node.boot = BootId{2};
+  fleet.nodes[2].status.bulk_bytes_received = 0;
+  EXPECT_DOUBLE_EQ(add_second(1, 1), 100);
+  EXPECT_LT(add_second(1, 1), 70);
+}
+
+TEST_F(ReceiveRateMeterTest, KeepsTheRateOfAHostThatHasFinished) {
+  for (int second = 0; second < 3; ++second) add_second(60, 40);
+  for (MoveStatus* move : moves) move->copied_bytes = 2 * kGiB;
+  EXPECT_DOUBLE_EQ(add_second(10, 0), 100);
+  EXPECT_DOUBLE_EQ(add_second(0, 0), 100);
+}
+
+TEST(LinkRateMeter, ForgetsAnEarlierBoot) {
+  LinkRateMeter meter;
+  NodeStatus status{.node = {.id = NodeId{1}}};
+  Instant time;
+  for (const std::uint64_t byte_count : {1000, 110, 90}) {
+    status.transfer_bytes_received += byte_count;
     meter.add_sample(status, time += 1s);
-  };
-  for (const std::uint64_t bulk_bytes : {0, 5, 90}) add_second(bulk_bytes);
-  EXPECT_FALSE(meter.get_rates().is_measured);
-  add_second(110);
-  EXPECT_TRUE(meter.get_rates().is_measured);
-  EXPECT_DOUBLE_EQ(meter.get_rates().transfer, 100);
-  EXPECT_DOUBLE_EQ(meter.get_rates().foreground, 10);
-  status = {.node = {.id = NodeId{1}, .boot = BootId{2}}};
-  add_second(1);
-  EXPECT_FALSE(meter.get_rates().is_measured);
-  EXPECT_EQ(meter.get_rates().transfer, 0);
+  }
+  EXPECT_DOUBLE_EQ(meter.get_peak_rate(), 110);
+  meter.add_sample({.node = {.id = NodeId{1}, .boot = BootId{2}}}, time + 1s);
+  EXPECT_EQ(meter.get_peak_rate(), 0);
 }
 
 }  // namespace
