@@ -15,7 +15,7 @@ constexpr std::size_t kMinBurstBytes = 16 * kKiB, kMaxBurstBytes = 4 * kMiB;
 constexpr Duration kBurstDuration = 10ms;
 constexpr int kLongBurstCount = 2;  // One can be long by chance.
 
-constexpr double kMinStarvedShare = 0.25;
+constexpr double kMinStarvedShare = 0.25, kMaxMarginalStarvedShare = 0.5;
 constexpr double kMinSyncSeconds = 0.004;
 constexpr double kMinGrossSyncSeconds = kGrossSyncLatencyUs / 1e6;
 constexpr double kMinGrossStarvedShare = 0.8;
@@ -112,12 +112,16 @@ std::optional<SlowNode> find_cpu_shortage(const NodeSample& node, const HostSamp
                                           std::span<const HostSample> peers) {
   const double share = get_starved_share(node.health), peer_share = compute_node_median(peers, get_starved_share);
   const bool is_outlier = share >= kSlownessFactor * peer_share || kSlownessFactor * (1 - share) <= 1 - peer_share;
-  if (share < kMinStarvedShare || !is_outlier || is_cpu_busy(host, peers)) return std::nullopt;
-  return SlowNode{node.name, SlowCause::cpu,
+  // The added load of a marked node omits the kernel's work for its tenants, so it waits less than it would with them.
+  const double min_share = node.has_cpu_mark ? kMaxFreeCpuStarvedShare : kMinStarvedShare;
+  if (share < min_share || !is_outlier || is_cpu_busy(host, peers)) return std::nullopt;
+  return SlowNode{node.name,
+                  SlowCause::cpu,
                   fmt::format("it waits for a CPU {:.0f}% of the time, against {:.0f}% on its peers", 100 * share,
                               100 * peer_share),
                   share >= kMinGrossStarvedShare && node.health.max_loop_delay_us >= kMinGrossLoopDelayUs,
-                  get_loop_delay_seconds(node.health)};
+                  get_loop_delay_seconds(node.health),
+                  /*is_marginal=*/share < kMaxMarginalStarvedShare};
 }
 
 std::optional<SlowNode> find_slow_disk(const NodeSample& node, const HostSample& host,

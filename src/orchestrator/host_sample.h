@@ -13,6 +13,7 @@ namespace fhv {
 struct NodeSample {
   std::string name;
   HealthSample health;
+  bool has_cpu_mark = false;  // It then counts as slow until it has free CPU time.
 };
 
 struct EchoSample {
@@ -41,6 +42,7 @@ struct SlowNode {
   std::string evidence;      // For the log.
   bool is_gross = false;     // So far from the peers that no contention for the host explains it.
   double delay_seconds = 0;  // What this cause can add to one request, by the measurement itself.
+  bool is_marginal = false;  // It cannot by itself have doubled the latency of the host's requests.
 };
 
 // Takes about a second. `node_names` are on one host, and not empty. Yields nullopt if one of them does not

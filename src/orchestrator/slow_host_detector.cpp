@@ -47,7 +47,11 @@ Duration get_healthy_period(const Slowness& slowness) {
   return kInitialHealthyPeriod * (1 << std::min(slowness.relapse_count, kMaxHealthyPeriodDoublings));
 }
 
-bool explains_harm(const SlowNode& node, Duration request_latency) {
+bool is_cpu_shortage(const SlowNode& node) { return node.cause == SlowCause::cpu; }
+
+bool explains_harm(const SlowNode& node, Duration request_latency, Duration median_latency) {
+  // In a busy or distant fleet, the requests of healthy hosts take kHarmfulLatency too.
+  if (node.is_marginal && request_latency < kSlownessFactor * median_latency) return false;
   // The measurement of a link is a rate, and its tenants' queue can have any length.
   const std::chrono::duration<double> max_latency(kGrossSlownessFactor * node.delay_seconds);
   return request_latency >= kHarmfulLatency && (node.cause == SlowCause::link || request_latency <= max_latency);
@@ -128,6 +132,11 @@ void SlowHostDetector::update_hosts() {
     host.has_mark |= is_slow(status.intent);
     host.is_responsive &= !health.unresponsive_since;
   }
+  std::vector<double> latencies_us;
+  latencies_us.reserve(hosts_.size());
+  for (const MonitoredHost& host : std::views::values(hosts_))
+    latencies_us.push_back(static_cast<double>(host.request_latency / 1us));
+  median_latency_ = static_cast<std::int64_t>(compute_median(std::move(latencies_us))) * 1us;
 }
 
 std::vector<std::string> SlowHostDetector::get_node_names(const std::string& host_name) const {
@@ -187,7 +196,8 @@ Task<> SlowHostDetector::examine_host(std::string host_name) {
       is_slow_round = true;
       Tally& tally = tallies[{node.name, node.cause}];
       tally.duration += get_time() - start_time;
-      const bool is_harmful = hosts_.contains(host_name) && explains_harm(node, hosts_.at(host_name).request_latency);
+      const bool is_harmful =
+          hosts_.contains(host_name) && explains_harm(node, hosts_.at(host_name).request_latency, median_latency_);
       tally.mild_round_count += node.is_gross || is_harmful ? 0 : 1;
       if (++tally.round_count >= (tally.duration >= kMinSlowDuration ? 2 : kSlowRoundCount))
         confirmed_nodes.push_back(node);
@@ -221,8 +231,9 @@ Task<SlowHostDetector::Findings> SlowHostDetector::run_round(std::string host_na
   if (node_names.empty()) co_return std::nullopt;
   std::optional<Future<std::vector<HostSample>>> peer_samples;
   if (expects_fault) peer_samples = fetch_peer_samples(kMaxPeerSampleAge);
-  const std::optional<HostSample> host = co_await sample_host(transport_, node_names);
+  std::optional<HostSample> host = co_await sample_host(transport_, node_names);
   if (!host) co_return std::nullopt;
+  for (NodeSample& node : host->nodes) node.has_cpu_mark = get_slowness(node.name).cause == SlowCause::cpu;
   // Without its tenants, a slow link has no queue.
   const bool has_link_mark = std::ranges::any_of(
       node_names, [&](const std::string& name) { return get_slowness(name).cause == SlowCause::link; });
@@ -242,8 +253,11 @@ Task<SlowHostDetector::Findings> SlowHostDetector::run_round(std::string host_na
   };
   if (std::ranges::any_of(slow_nodes, outweighs_link) || !(has_link_mark || has_link_queue(*host, peers)))
     co_return slow_nodes;
-  const Findings link_findings =
-      co_await check_link_rate(*host, has_link_mark ? kMaxLinkRateAge : kMaxLinkRateAgeForMark);
+  Findings link_findings = co_await check_link_rate(*host, has_link_mark ? kMaxLinkRateAge : kMaxLinkRateAgeForMark);
+  // A host that waits for a CPU also answers a burst late.
+  if (link_findings && std::ranges::any_of(slow_nodes, is_cpu_shortage)) {
+    for (SlowNode& node : *link_findings) node.is_marginal = true;
+  }
   co_return slow_nodes.empty() || (link_findings && !link_findings->empty()) ? link_findings : slow_nodes;
 }
 
@@ -305,9 +319,12 @@ Task<> SlowHostDetector::mark_nodes(std::string host_name, std::vector<SlowNode>
 
 Task<> SlowHostDetector::clear_expired_marks(std::string host_name, const Findings& findings) {
   const std::vector<std::string> node_names = get_node_names(host_name);
+  // The nodes of a host share its CPUs.
+  const bool lacks_cpu_time = findings && std::ranges::any_of(*findings, is_cpu_shortage);
   for (const std::string& name : node_names) {
     const Slowness slowness = get_slowness(name);
-    if (slowness.cause == SlowCause::none || !findings || std::ranges::count(*findings, name, &SlowNode::name) > 0) {
+    if (slowness.cause == SlowCause::none || !findings || std::ranges::count(*findings, name, &SlowNode::name) > 0 ||
+        (slowness.cause == SlowCause::cpu && lacks_cpu_time)) {
       recovery_times_.erase(name);
       continue;
     }

@@ -65,6 +65,7 @@ class SlowHostDetector {
   Transport& transport_;
   const NodeMonitor& monitor_;
   std::map<std::string, MonitoredHost> hosts_;
+  Duration median_latency_{};                              // Of their request_latency.
   std::map<std::string, Instant> next_examination_times_;  // By host. Instant::max() during an examination.
   std::map<std::string, Instant> mark_times_;              // By host, while the statuses may not show the mark yet.
   std::map<std::string, Instant> recovery_times_;          // By marked node: since then, it has been healthy.

@@ -226,6 +226,22 @@ TEST_F(SlowHost, BriefContentionForTheCpuMarksNothing) {
   EXPECT_EQ(format_marks(), "");
 }
 
+TEST_F(SlowHost, LatencyOfTheWholeFleetDoesNotHastenTheMarkOfAMildShortageOfCpuTime) {
+  for (const SimulatedHost& host : cluster->hosts) set_sync_latency(host.get_name(), 60ms);
+  starve_process(40s, 40ms, 50ms);
+  EXPECT_EQ(format_marks(), "");
+  starve_process(10s, 66ms, 33ms);
+  EXPECT_EQ(format_marks(), "n1 cpu;");
+}
+
+TEST_F(SlowHost, MarkLastsUntilTheHostHasFreeCpuTime) {
+  starve_process(10s);
+  ASSERT_EQ(format_marks(), "n1 cpu;");
+  starve_process(1min, 20ms, 70ms);
+  EXPECT_EQ(format_marks(), "n1 cpu;");
+  EXPECT_LT(measure_time_until_cleared(), 30s);
+}
+
 TEST_F(SlowHost, NothingIsMarkedSoonAfterAnOutageOfSeveralHosts) {
   for (const char* name : {"n3", "n4"}) cluster->get_host(name).get_process().freeze(/*stops_clock=*/false);
   run_for(6s);
