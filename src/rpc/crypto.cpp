@@ -3,10 +3,10 @@
 #include <fmt/ranges.h>
 #include <openssl/crypto.h>
 #include <openssl/evp.h>
-#include <openssl/hmac.h>
 #include <sys/random.h>
 
 #include "base/log.h"
+#include "rpc/hmac.h"
 
 namespace fhv {
 
@@ -17,17 +17,15 @@ Block256 draw_secret() {
 }
 
 Block256 compute_digest(std::string_view message) {
+  // EVP_sha256() would be looked up by name at each call.
+  static const EVP_MD* const kAlgorithm = EVP_MD_fetch(nullptr, "SHA256", nullptr);
   Block256 digest{};
-  FHV_CHECK(EVP_Digest(message.data(), message.size(), digest.data(), nullptr, EVP_sha256(), nullptr) == 1);
+  FHV_CHECK(EVP_Digest(message.data(), message.size(), digest.data(), nullptr, kAlgorithm, nullptr) == 1);
   return digest;
 }
 
 Block256 compute_mac(const Block256& key, std::string_view label, std::string_view message) {
-  const std::string input = fmt::format("{}{}{}", label, '\0', message);
-  Block256 mac{};
-  FHV_CHECK(HMAC(EVP_sha256(), key.data(), key.size(), reinterpret_cast<const unsigned char*>(input.data()),
-                 input.size(), mac.data(), nullptr) != nullptr);
-  return mac;
+  return compute_hmac(key, {label, std::string_view("\0", 1), message});
 }
 
 bool is_same_secret(const Block256& left, const Block256& right) {
