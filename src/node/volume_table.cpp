@@ -116,9 +116,8 @@ Result<Volume*> VolumeTable::find_target(const Target& target) {
 
 namespace {
 
-std::uint64_t get_provisioned_bytes(const Volume& volume) {
-  return CopyLoad::from_volume(volume.get_configuration().properties, volume.get_copy().allocated_bytes)
-      .provisioned_bytes;
+std::uint64_t get_provisioned_bytes(const Volume& volume, std::uint64_t allocated_bytes) {
+  return CopyLoad::from_volume(volume.get_configuration().properties, allocated_bytes).provisioned_bytes;
 }
 
 }  // namespace
@@ -170,15 +169,18 @@ const VolumeTable::Totals& VolumeTable::update_totals(std::uint64_t free_bytes) 
     return totals_;
   totals_ = {};
   for (const auto& [id, volume] : volumes_) {
-    totals_.allocated_bytes += volume->get_copy().allocated_bytes;
-    totals_.reserved_bytes += volume->get_destination().get_reserved_bytes();
+    const std::uint64_t allocated_bytes = volume->get_copy().allocated_bytes;
+    const bool has_incoming_move = volume->get_record().incoming_move.has_value();
+    totals_.allocated_bytes += allocated_bytes;
+    // The visit's time is that of its cache misses, and the destination's state would be another.
+    if (has_incoming_move) totals_.reserved_bytes += volume->get_destination().get_reserved_bytes();
     const Role role = volume->get_role();
-    if (is_copy(role) || volume->get_record().incoming_move)
-      totals_.provisioned_bytes += get_provisioned_bytes(*volume);
+    if (is_copy(role) || has_incoming_move)
+      totals_.provisioned_bytes += get_provisioned_bytes(*volume, allocated_bytes);
     totals_.owner_count += role == Role::owner ? 1 : 0;
     totals_.mirror_count += role == Role::mirror ? 1 : 0;
     totals_.witness_count += role == Role::witness ? 1 : 0;
-    totals_.incoming_move_count += volume->get_record().incoming_move ? 1 : 0;
+    totals_.incoming_move_count += has_incoming_move ? 1 : 0;
   }
   return totals_;
 }
@@ -220,8 +222,9 @@ std::vector<RackShare> VolumeTable::list_rack_shares() const {
     const std::string_view rack = rack_by_node_name[volume->get_other_copy().name];
     const auto found = std::ranges::find(shares, rack, &RackShare::rack);
     RackShare& share = found == shares.end() ? shares.emplace_back(RackShare{std::string(rack)}) : *found;
-    share.allocated_bytes += volume->get_copy().allocated_bytes;
-    share.provisioned_bytes += get_provisioned_bytes(*volume);
+    const std::uint64_t allocated_bytes = volume->get_copy().allocated_bytes;
+    share.allocated_bytes += allocated_bytes;
+    share.provisioned_bytes += get_provisioned_bytes(*volume, allocated_bytes);
     ++share.copy_count;
   }
   return shares;
