@@ -76,7 +76,10 @@ class TlsRecordsTest : public testing::Test {
 // A blocking OpenSSL endpoint.
 class OpenSslPeer {
  public:
-  OpenSslPeer(int descriptor, TlsRole role) {
+  // Without `groups`, the machine's configuration selects them.
+  OpenSslPeer(int descriptor, TlsRole role, const char* groups, bool has_middlebox_mode) {
+    if (groups != nullptr) SSL_CTX_set1_groups_list(context_.get(), groups);
+    if (!has_middlebox_mode) SSL_CTX_clear_options(context_.get(), SSL_OP_ENABLE_MIDDLEBOX_COMPAT);
     SSL_CTX_set_ciphersuites(context_.get(), "TLS_AES_128_GCM_SHA256");
     SSL_CTX_set_num_tickets(context_.get(), 0);
     session_.reset(SSL_new(context_.get()));
@@ -120,7 +123,8 @@ class TlsInteroperationTest : public TlsRecordsTest, public testing::WithParamIn
   std::unique_ptr<TlsStream> connect_to_peer(std::function<void(OpenSslPeer&)> run_peer,
                                              std::uint64_t records_per_key) {
     peer_thread_ = std::jthread([this, run_peer = std::move(run_peer), role = GetParam()] {
-      OpenSslPeer peer(peer_socket_.get(), role == TlsRole::client ? TlsRole::server : TlsRole::client);
+      OpenSslPeer peer(peer_socket_.get(), role == TlsRole::client ? TlsRole::server : TlsRole::client, peer_groups_,
+                       has_middlebox_mode_);
       run_peer(peer);
     });
     auto stream = create_shared_key_tls_stream(*socket_, GetParam(), kSharedKey, records_per_key);
@@ -128,6 +132,15 @@ class TlsInteroperationTest : public TlsRecordsTest, public testing::WithParamIn
     return stream;
   }
 
+  void exchange_text() {
+    const auto stream =
+        connect_to_peer([](OpenSslPeer& peer) { peer.write_text(peer.read_text(4)); }, kTlsRecordsPerKey);
+    EXPECT_TRUE(loop_.run(stream->write_all({Bytes::copy_from("ping")})));
+    EXPECT_EQ(read_text(*stream, 4), "ping");
+  }
+
+  const char* peer_groups_ = nullptr;
+  bool has_middlebox_mode_ = true;
   std::jthread peer_thread_;
 };
 
@@ -165,6 +178,23 @@ TEST_P(TlsInteroperationTest, UpdatesItsKeyOnRequest) {
       kTlsRecordsPerKey);
   EXPECT_EQ(read_text(*stream, 4), "ping");
   for (int index = 0; index < 2; ++index) EXPECT_TRUE(loop_.run(stream->write_all({Bytes::copy_from("pong")})));
+}
+
+TEST_P(TlsInteroperationTest, ConnectsWithTheSettingsOfRelease05) {
+  peer_groups_ = "X25519";
+  has_middlebox_mode_ = false;
+  exchange_text();
+}
+
+TEST_P(TlsInteroperationTest, ConnectsInMiddleboxCompatibilityMode) {
+  peer_groups_ = "X25519";
+  exchange_text();
+}
+
+// As a client, that peer gets a HelloRetryRequest.
+TEST_P(TlsInteroperationTest, ConnectsToAPeerThatPrefersAnotherGroup) {
+  peer_groups_ = "P-256:X25519";
+  exchange_text();
 }
 
 INSTANTIATE_TEST_SUITE_P(Roles, TlsInteroperationTest, testing::Values(TlsRole::client, TlsRole::server));
