@@ -26,7 +26,7 @@ Three ways to count wrongly were found, two by reading and one by the test that 
 
 A wrong guess: a failover was expected to omit a few writes. With 200 writes in flight at each of three freezes, 165 of 600 were counted,
 because the successor finds the others in its log and answers them as repetitions. Counting those would need the fact "was counted" in
-the log. The omission is bounded by the queue depth and favours the tenant, so it is documented instead.
+the log. That was wrong too: [billing.md](billing.md) counts them without it.
 
 Counting decodes each request once more. Random 4 KiB reads by fio at depth 64, alternately on a disk without and with a tenant, gave 150, 151 and
 150 against 150, 145 and 150 thousand a second.

@@ -87,12 +87,15 @@ std::uint64_t get_local_size(const VolumeProperties& properties) {
                                               : std::min(properties.size_bytes, get_shard_size(properties));
 }
 
-RateLimits get_limit_share(const VolumeProperties& root) {
-  const std::uint32_t share_count = root.kind == VolumeKind::block ? count_shards(root) : 1;
+RateLimits divide_limits(RateLimits limits, std::uint64_t share_count) {
   const auto get_share = [&](std::uint64_t limit) {
     return limit == 0 ? 0 : std::max<std::uint64_t>(limit / share_count, 1);
   };
-  return {get_share(root.iops_limit), get_share(root.bandwidth_limit)};
+  return {get_share(limits.iops), get_share(limits.bandwidth)};
+}
+
+RateLimits get_limit_share(const VolumeProperties& root) {
+  return divide_limits(get_limits(root), root.kind == VolumeKind::block ? count_shards(root) : 1);
 }
 
 ShardRange find_shard_range(const VolumeProperties& root, std::uint64_t offset, std::uint64_t length) {

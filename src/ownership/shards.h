@@ -68,7 +68,9 @@ struct RateLimits {
 inline RateLimits get_limits(const VolumeProperties& properties) {
   return {properties.iops_limit, properties.bandwidth_limit};
 }
-// The limits of each further shard, which apply while it cannot reach the root. The shards of a disk have equal shares.
+RateLimits divide_limits(RateLimits limits, std::uint64_t share_count);
+// The limits that each further shard stores. A disk's have equal shares, which apply while they cannot reach the root.
+// The others have the whole limits, since their number changes by itself, and divide them (LimitReporter).
 RateLimits get_limit_share(const VolumeProperties& root);
 
 // The part of a disk's range that lies in one shard.

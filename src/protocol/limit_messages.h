@@ -20,6 +20,7 @@ struct ChargeLimitsRequest {
   std::uint64_t byte_count = 0;
   bool needs_relay = false;       // The receiver is another member of the root, and passes the request on to the owner.
   std::uint32_t shard_index = 0;  // Of the sender. A poll goes from the root to a further shard, and charges nothing.
+  std::uint32_t shard_count = 0;  // Of the root that polls.
 };
 
 }  // namespace fhv

@@ -1,6 +1,6 @@
 # Partitioned shards can double a rate limit
 
-**Status:** fixed in 0.5.0 for disks. The shards of a bucket or a tree vary in number and have no share.
+**Status:** fixed in 0.5.0 for disks, and [later](partitioned_shards_exceed_rate_limit.md) for buckets and trees.
 
 **Found by:** a review of the code.
 

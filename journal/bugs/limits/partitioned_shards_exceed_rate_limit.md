@@ -1,6 +1,6 @@
 # Data shards that are cut off from a tree's root each serve its whole limit
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by:** model-run testing of the known limits.
 
@@ -9,7 +9,16 @@ under a limit of 2.
 
 **Cause:** Only a disk's shards store a share of the limit ([k27](k27.md)). The number of a tree's or a bucket's shards changes by itself.
 
-**Rejected by reading; none was built:**
+**Fix:** Such a shard divides the limit by the number of shards, in memory. It asks for the root's record when its generation starts, and the root polls
+every shard with the new number after a growth. Until it knows that, shard i serves 1/(i(i+1)), which sums to less than 1. The root reserves the shares of
+silent shards, as for a disk. The reproduction now reads 1.3 MiB/s from four of seven shards.
+
+**Cost:** Only volumes with a limit pay: one search per generation of a shard, and one poll per shard and growth. While a bucket's root is down, each
+range serves its share instead of the whole limit. A shard that is cut off during a growth keeps its larger share.
+
+**Test:** `LimitedTree`.
+
+**Rejected, each as the only measure:**
 
 | option | why not |
 |---|---|

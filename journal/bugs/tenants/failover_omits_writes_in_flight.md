@@ -12,4 +12,4 @@
 
 **Cost:** See [billing.md](../../decisions/billing.md).
 
-**Test:** `test_writes_in_flight_at_a_failover_count_once`.
+**Test:** `ReplacedOwner`, and `test_writes_in_flight_at_a_failover_count_once`.

@@ -107,6 +107,8 @@ void OwnerRole::handle_activation() {
   volume_.get_change_signal().notify_all();
   volume_.get_failed_start_count() = 0;
   changer_.update_witness_boot();
+  limit_reporter_.handle_activation();
+  share_reserver_.handle_activation();
   snapshot_work_.resume();
   volume_.spawn(store_former_copies(volume_));
   tree_offload_.observe_commit();

@@ -20,7 +20,7 @@ class OwnerRole {
   bool is_active() const { return pipeline_->is_active(); }
   bool is_serving() const { return pipeline_->is_serving(); }
   const std::shared_ptr<OwnerPipeline>& get_pipeline() const { return pipeline_; }
-  const LimitReporter& get_limit_reporter() const { return limit_reporter_; }
+  LimitReporter& get_limit_reporter() { return limit_reporter_; }
   ShareReserver& get_share_reserver() { return share_reserver_; }
   MoveSource& get_moves() { return moves_; }
   OwnerVerbs& get_verbs() { return verbs_; }

@@ -27,8 +27,11 @@ Task<Result<ChargeLimitsReply>> handle_charge(HandlerContext& context, ChargeLim
   }
   if (volume->get_owner() == nullptr || !volume->get_owner()->is_active())
     co_return volume->refuse_in_state("account for");
-  if (has_parent(volume->get_configuration().properties))
-    co_return ChargeLimitsReply{.is_using_share = volume->get_owner()->get_limit_reporter().is_using_share()};
+  if (has_parent(volume->get_configuration().properties)) {
+    LimitReporter& reporter = volume->get_owner()->get_limit_reporter();
+    reporter.learn_shard_count(request.shard_count);
+    co_return ChargeLimitsReply{.is_using_share = reporter.is_using_share()};
+  }
   volume->get_owner()->get_share_reserver().record_charge(request.shard_index, request.request_count,
                                                           request.byte_count);
   const Instant start = volume->get_owner()->get_pipeline()->charge_shard(request.request_count, request.byte_count);
@@ -40,25 +43,51 @@ Task<Result<ChargeLimitsReply>> handle_charge(HandlerContext& context, ChargeLim
 
 }  // namespace
 
-void LimitReporter::record_request(std::size_t byte_count) {
+bool LimitReporter::is_limited_shard() const {
   const VolumeProperties& properties = volume_.get_configuration().properties;
-  if (!has_parent(properties) || (properties.iops_limit == 0 && properties.bandwidth_limit == 0)) return;
+  return has_parent(properties) && get_limits(properties) != RateLimits{};
+}
+
+void LimitReporter::handle_activation() {
+  if (!is_limited_shard() || volume_.get_configuration().properties.kind == VolumeKind::block) return;
+  apply_share();
+  volume_.spawn(locate_root());
+}
+
+void LimitReporter::learn_shard_count(std::uint32_t shard_count) {
+  if (!is_limited_shard() || shard_count <= shard_count_) return;
+  shard_count_ = shard_count;
+  if (!has_root_limits_) apply_share();
+}
+
+void LimitReporter::apply_share() {
+  const VolumeProperties& properties = volume_.get_configuration().properties;
+  const std::uint64_t index = get_shard_index(properties);
+  // The shares 1 / (index * (index + 1)) sum to less than 1, whatever the count is.
+  std::uint64_t share_count = shard_count_ > index ? shard_count_ : index * (index + 1);
+  if (properties.kind == VolumeKind::block) share_count = 1;
+  has_root_limits_ = false;
+  pipeline_.set_limits(divide_limits(get_limits(properties), share_count), Instant::min());
+}
+
+void LimitReporter::record_request(std::size_t byte_count) {
+  if (!is_limited_shard()) return;
   ++unreported_.request_count;
   unreported_.byte_count += byte_count;
   if (!std::exchange(is_running_, true)) volume_.spawn(run_reports());
 }
 
 Task<> LimitReporter::run_reports() {
-  const VolumeProperties& properties = volume_.get_configuration().properties;
   // Only a successful report ends a debt at the rate of the share, which can last for minutes.
   bool has_share_debt = false;
   for (Backoff backoff(10ms, 10s); unreported_.request_count > 0 || std::exchange(has_share_debt, false);) {
     if (const Result<ChargeLimitsReply> reply = co_await send_report()) {
       pipeline_.set_limits({reply->iops_limit, reply->bandwidth_limit}, get_time() + reply->delay_us * 1us);
+      has_root_limits_ = true;
       backoff = Backoff(10ms, 10s);
       co_await sleep_for(kMinReportInterval);
     } else {
-      pipeline_.set_limits({properties.iops_limit, properties.bandwidth_limit}, Instant::min());
+      apply_share();
       co_await sleep_for(backoff.draw_delay());
       co_await locate_root();
       // What the shard serves within its share is not charged later, which would stall the others.
@@ -121,15 +150,34 @@ Task<bool> LimitReporter::ask_for_root(std::vector<std::string> node_names) {
     if (!status || volume_.get_node().is_banned(status->node.id)) continue;
     is_found = true;
     if (!root_ || status->configuration.generation > root_->generation) root_ = std::move(status->configuration);
+    learn_shard_count(count_shards(root_->properties));
   }
   co_return is_found;
 }
 
-void ShareReserver::record_charge(std::uint32_t shard_index, std::uint64_t request_count, std::uint64_t byte_count) {
+bool ShareReserver::is_limited_root() const {
   const VolumeProperties& properties = volume_.get_configuration().properties;
-  if ((properties.iops_limit == 0 && properties.bandwidth_limit == 0) || properties.kind != VolumeKind::block ||
-      has_parent(properties) || count_shards(properties) == 1)
-    return;
+  return get_limits(properties) != RateLimits{} && !has_parent(properties) && count_shards(properties) > 1;
+}
+
+void ShareReserver::handle_activation() {
+  const Configuration& configuration = volume_.get_configuration();
+  if (is_limited_root() && configuration.properties.kind != VolumeKind::block &&
+      configuration.properties.shard_groups.back().root_generation + 1 == configuration.generation)
+    volume_.spawn(announce_shard_count());
+}
+
+Task<> ShareReserver::announce_shard_count() {
+  LocalVolume root(volume_);
+  std::uint64_t unanswered_count = 0;
+  std::vector<Task<Status>> polls;
+  for (std::uint32_t index = 1; index < count_shards(volume_.get_configuration().properties); ++index)
+    polls.push_back(poll_shard(root, index, unanswered_count));
+  std::ignore = co_await await_first_failure(std::move(polls), kMaxRunningPollCount);
+}
+
+void ShareReserver::record_charge(std::uint32_t shard_index, std::uint64_t request_count, std::uint64_t byte_count) {
+  if (!is_limited_root()) return;
   request_count_ += request_count;
   byte_count_ += byte_count;
   reporting_indexes_.insert(shard_index);
@@ -139,7 +187,7 @@ void ShareReserver::record_charge(std::uint32_t shard_index, std::uint64_t reque
 Task<> ShareReserver::run_polls() {
   const VolumeProperties properties = volume_.get_configuration().properties;
   const std::uint32_t shard_count = count_shards(properties);
-  const RateLimits share = get_limit_share(properties);
+  const RateLimits share = divide_limits(get_limits(properties), shard_count);
   const Duration interval = std::max(kMinPollInterval, shard_count * kPollIntervalPerShard);
   // A volume that is held to one share uses about that much, so half of it keeps the reservation.
   const auto needs_poll = [&](std::uint64_t amount, std::uint64_t rate) {
@@ -175,7 +223,8 @@ Task<Status> ShareReserver::poll_shard(VolumeClient& root, std::uint32_t index, 
 
 Task<bool> ShareReserver::confirm_share_unused(VolumeClient& root, std::uint32_t index) {
   const Configuration& configuration = root.get_configuration();
-  const ChargeLimitsRequest poll{get_shard_id(configuration.volume, configuration.properties, index)};
+  const ChargeLimitsRequest poll{.volume = get_shard_id(configuration.volume, configuration.properties, index),
+                                 .shard_count = count_shards(configuration.properties)};
   const Result<std::shared_ptr<VolumeClient>> shard = co_await root.open_shard(poll.volume);
   if (!shard) co_return false;
   const auto call_owner = [&] {

@@ -14,16 +14,20 @@ class VolumeClient;
 struct HandlerContext;
 
 // Reports what the owner of a further shard has served to the root, and delays its next requests as the root answers.
-// No request waits for a report. While the root does not answer, the shard's own limits apply, which are its share.
+// No request waits for a report. While the root does not answer, the shard serves its share of the limits.
 class LimitReporter {
  public:
   LimitReporter(Volume& volume, OwnerPipeline& pipeline) : volume_(volume), pipeline_(pipeline) {}
 
-  // No effect unless the volume is a further shard with a limit.
+  // These have no effect unless the volume is a further shard with a limit.
+  void handle_activation();
+  void learn_shard_count(std::uint32_t shard_count);
   void record_request(std::size_t byte_count);
   bool is_using_share() const { return is_running_ && (!root_ || !receiver_); }
 
  private:
+  bool is_limited_shard() const;
+  void apply_share();
   Task<> run_reports();
   Task<Result<ChargeLimitsReply>> send_report();
   Task<Result<ChargeLimitsReply>> call_member(Role role, ChargeLimitsRequest request);
@@ -36,19 +40,26 @@ class LimitReporter {
   ChargeLimitsRequest unreported_;
   std::optional<Configuration> root_;           // The latest known.
   std::optional<Role> receiver_ = Role::owner;  // The root's member that gets the reports. Empty after a failure.
+  std::uint32_t shard_count_ = 0;               // The highest known, or 0.
+  bool has_root_limits_ = false;                // The latest report has succeeded.
   bool is_running_ = false;
 };
 
-// On the root of a disk, lowers the limits by the shares of the shards that may be serving without reporting. An idle
+// On a root, lowers the limits by the shares of the shards that may be serving without reporting. An idle
 // shard does not report either, so it polls them, but only while the others use more than one share.
 class ShareReserver {
  public:
   ShareReserver(Volume& volume, OwnerPipeline& pipeline) : volume_(volume), pipeline_(pipeline) {}
 
-  // For each charge to the root's limits. No effect unless the volume is the root of a sharded disk with a limit.
+  // These have no effect unless the volume is the root of a sharded one with a limit.
+  // After the growth of a tree or a bucket, tells its shards their number.
+  void handle_activation();
+  // For each charge to the root's limits.
   void record_charge(std::uint32_t shard_index, std::uint64_t request_count, std::uint64_t byte_count);
 
  private:
+  bool is_limited_root() const;
+  Task<> announce_shard_count();
   Task<> run_polls();
   Task<Status> poll_shard(VolumeClient& root, std::uint32_t index, std::uint64_t& reserved_count);
   // Yields true only if the shard's owner answers that it does not use its share.
