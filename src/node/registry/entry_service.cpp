@@ -69,6 +69,8 @@ Task<Result<EntriesReply>> EntryService::store_entries(std::vector<AdminEntry> e
 Task<Result<EntriesReply>> EntryService::append_audit_event(AppendAuditEventRequest request, const Identity& identity) {
   AuditEvent& event = request.event;
   event.credential = identity.name;
+  // It could otherwise claim the shares of other tenants.
+  if (identity.role == Identity::Role::tenant) event.tenant.clear();
   const bool is_tenant = identity.role == Identity::Role::tenant || !event.tenant.empty();
   const AdminEntry entry{
       make_audit_key(is_tenant ? EntryType::tenant_audit : EntryType::operator_audit, event.unix_ms, event.id),

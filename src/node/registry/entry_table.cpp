@@ -3,12 +3,22 @@
 #include <algorithm>
 
 #include "node/metadata.h"
+#include "protocol/audit_messages.h"
 
 namespace fhv {
 namespace {
 
 constexpr std::size_t kMaxReplyBytes = kMiB;
 constexpr std::size_t kFieldOverhead = 8;
+
+EntryType get_type(const AdminEntry& entry) { return static_cast<EntryType>(entry.key.front()); }
+
+std::optional<std::string> find_audit_sender(const AdminEntry& entry) {
+  if (get_type(entry) == EntryType::operator_audit) return "";
+  if (get_type(entry) != EntryType::tenant_audit) return std::nullopt;
+  const AuditEvent event = decode<AuditEvent>(entry.value).value_or(AuditEvent{});
+  return event.tenant.empty() ? "credential " + event.credential : "tenant " + event.tenant;
+}
 
 }  // namespace
 
@@ -25,7 +35,7 @@ EntryTable::EntryTable(Store& store, std::vector<EntrySlot> slots) : store_(stor
     if (key.empty()) {
       free_indexes_.push_back(slot.index);
     } else {
-      bytes_by_type_[key.front()] += estimate_entry_size(slot.entry);
+      add_event(slot.entry);
       slots_.emplace(key, std::move(slot));
     }
   }
@@ -35,16 +45,15 @@ bool EntryTable::merge_entry(AdminEntry entry) {
   const auto [position, is_new] = slots_.try_emplace(entry.key);
   EntrySlot& slot = position->second;
   if (!is_new && slot.entry.version >= entry.version) return false;
-  std::size_t& byte_count = bytes_by_type_[entry.key.front()];
   if (!is_new) {
-    byte_count -= estimate_entry_size(slot.entry);
+    remove_event(slot.entry);
   } else if (free_indexes_.empty()) {
     slot.index = next_index_++;
   } else {
     slot.index = free_indexes_.back();
     free_indexes_.pop_back();
   }
-  byte_count += estimate_entry_size(entry);
+  add_event(entry);
   entry.value = Bytes::copy_from(entry.value.view());  // It would retain the whole message.
   slot.entry = std::move(entry);
   save_entry_slot(store_, slot);
@@ -53,10 +62,33 @@ bool EntryTable::merge_entry(AdminEntry entry) {
   return true;
 }
 
+void EntryTable::add_event(const AdminEntry& entry) {
+  const std::optional<std::string> name = find_audit_sender(entry);
+  if (!name) return;
+  AuditEvents& events = events_by_type_[get_type(entry)];
+  SenderEvents& sender = events.senders[*name];
+  sender.keys.insert(entry.key);
+  sender.byte_count += estimate_entry_size(entry);
+  events.byte_count += estimate_entry_size(entry);
+}
+
+void EntryTable::remove_event(const AdminEntry& entry) {
+  const std::optional<std::string> name = find_audit_sender(entry);
+  if (!name) return;
+  AuditEvents& events = events_by_type_.at(get_type(entry));
+  SenderEvents& sender = events.senders.at(*name);
+  sender.keys.erase(entry.key);
+  sender.byte_count -= estimate_entry_size(entry);
+  events.byte_count -= estimate_entry_size(entry);
+  if (sender.keys.empty()) events.senders.erase(*name);
+}
+
 void EntryTable::remove_oldest_entries(EntryType type, std::size_t max_bytes) {
-  for (std::size_t& byte_count = bytes_by_type_[std::to_underlying(type)]; byte_count > max_bytes;) {
-    const auto oldest = slots_.lower_bound({std::to_underlying(type)});
-    byte_count -= estimate_entry_size(oldest->second.entry);
+  for (const AuditEvents& events = events_by_type_[type]; events.byte_count > max_bytes;) {
+    const auto largest =
+        std::ranges::max_element(events.senders, {}, [](const auto& sender) { return sender.second.byte_count; });
+    const auto oldest = slots_.find(*largest->second.keys.begin());
+    remove_event(oldest->second.entry);
     free_indexes_.push_back(oldest->second.index);
     save_entry_slot(store_, {oldest->second.index});
     slots_.erase(oldest);

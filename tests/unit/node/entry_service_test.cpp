@@ -48,6 +48,21 @@ TEST_F(AuditLog, TenantsDisplaceOnlyTheOldestEventsOfTenants) {
   EXPECT_LT(count_events("flood"), capacity);
 }
 
+TEST_F(AuditLog, TenantDisplacesNoEventOfASmallerTenant) {
+  constexpr std::size_t kEventCount = 100;
+  for (std::size_t index = 0; index < kEventCount; ++index)
+    ASSERT_TRUE(caller->run_task(record_event("earlier", "other", kKiB)));
+  const std::size_t capacity = cluster->hosts.size() * (EntryTable::kMaxTenantAuditBytes / kKiB);
+  for (std::size_t index = 0; index < capacity; ++index) {
+    ASSERT_TRUE(caller->run_task(record_event("flood", "acme", kKiB)));
+    if (index != capacity / 2) continue;
+    for (SimulatedHost& host : cluster->hosts) host.crash(true);
+    cluster->start_hosts();
+  }
+  EXPECT_EQ(count_events("earlier"), kEventCount);
+  EXPECT_LT(count_events("flood"), capacity);
+}
+
 TEST_F(AuditLog, CopiesOnLostDisksAreReplaced) {
   ASSERT_TRUE(caller->run_task(record_event("operator", "", 1)));
   const std::vector<std::string> names = list_holders();
