@@ -28,11 +28,24 @@ Task<Result<snapshot::Catalog>> read_catalog(Transport& transport, const VolumeV
   co_return co_await snapshot::fetch_catalog(*volume);
 }
 
-Task<Status> add_counted_bytes(Transport& transport, const FleetView& view, const VolumeView& root,
-                               std::uint64_t& total_bytes) {
-  const std::uint64_t charged_bytes = co_await fetch_charged_bytes(transport, view, root);
-  total_bytes += get_counted_bytes(view, root, root.configuration.properties.size_bytes, charged_bytes);
+// Leaves `byte_count` empty if `root` is unavailable.
+Task<Status> read_charged_bytes(Transport& transport, const VolumeView& root,
+                                std::optional<std::uint64_t>& byte_count) {
+  Result<snapshot::Catalog> catalog;
+  if (root.configuration.generation != 0) catalog = co_await read_catalog(transport, root);
+  if (!catalog) co_return Status();
+  const bool is_bucket = root.configuration.properties.kind == VolumeKind::bucket;
+  byte_count = 0;
+  for (const snapshot::SnapshotInfo& info : catalog->snapshots) {
+    // The volume can have grown between the request and the cut.
+    if (info.charged_bytes != 0) *byte_count += std::max(info.charged_bytes, is_bucket ? 0 : info.size_bytes);
+  }
   co_return Status();
+}
+
+std::uint64_t take_bytes(auto& bytes_by_key, const auto& key) {
+  const auto entry = bytes_by_key.extract(key);
+  return entry ? entry.mapped() : 0;
 }
 
 Task<Status> add_range_bytes(VolumeClient& root, std::uint64_t cut, std::uint32_t index, std::uint64_t& total_bytes) {
@@ -53,16 +66,9 @@ std::uint64_t get_counted_bytes(const FleetView& view, const VolumeView& root, s
 }
 
 Task<std::uint64_t> fetch_charged_bytes(Transport& transport, const FleetView& view, const VolumeView& root) {
-  if (root.configuration.generation == 0) co_return 0;
-  const Result<snapshot::Catalog> catalog = co_await read_catalog(transport, root);
-  if (!catalog) co_return ShardSet(view, root).merge_shards().snapshot_bytes;
-  const bool is_bucket = root.configuration.properties.kind == VolumeKind::bucket;
-  std::uint64_t byte_count = 0;
-  for (const snapshot::SnapshotInfo& info : catalog->snapshots) {
-    // The volume can have grown between the request and the cut.
-    if (info.charged_bytes != 0) byte_count += std::max(info.charged_bytes, is_bucket ? 0 : info.size_bytes);
-  }
-  co_return byte_count;
+  std::optional<std::uint64_t> byte_count;
+  std::ignore = co_await read_charged_bytes(transport, root, byte_count);
+  co_return byte_count ? *byte_count : ShardSet(view, root).merge_shards().snapshot_bytes;
 }
 
 std::vector<const VolumeView*> list_counted_volumes(const FleetView& view, const std::string& tenant) {
@@ -75,24 +81,56 @@ std::vector<const VolumeView*> list_counted_volumes(const FleetView& view, const
   return volumes;
 }
 
-Task<std::uint64_t> count_tenant_sizes(Transport& transport, const FleetView& view, const std::string& tenant) {
-  std::uint64_t byte_count = 0;
-  std::vector<Task<Status>> additions;
-  for (const VolumeView* root : list_counted_volumes(view, tenant))
-    additions.push_back(add_counted_bytes(transport, view, *root, byte_count));
-  std::ignore = co_await await_first_failure(std::move(additions), kMaxCatalogCallCount);
-  co_return byte_count;
+Task<Result<bucket::TenantQuota>> read_recount_base(VolumeClient& key_volume) {
+  FHV_TRY_VALUE(co_return, result, co_await bucket::execute_operation(key_volume, bucket::GetTenantQuota{true}));
+  co_return std::move(result.reply);
+}
+
+Task<TenantSizes> count_tenant_sizes(Transport& transport, const FleetView& view, const std::string& tenant,
+                                     const bucket::TenantQuota& base) {
+  const std::vector<const VolumeView*> roots = list_counted_volumes(view, tenant);
+  std::vector<std::optional<std::uint64_t>> charges(roots.size());
+  std::vector<Task<Status>> reads;
+  reads.reserve(roots.size());
+  for (std::size_t index = 0; index < roots.size(); ++index)
+    reads.push_back(read_charged_bytes(transport, *roots[index], charges[index]));
+  std::ignore = co_await await_first_failure(std::move(reads), kMaxCatalogCallCount);
+
+  std::map<std::string, std::uint64_t> held_bytes;
+  for (const bucket::HeldVolume& held : base.held_volumes) held_bytes[held.name] += held.byte_count;
+  std::map<VolumeId, std::uint64_t> stored_charges;
+  for (const bucket::SnapshotCharge& stored : base.snapshot_charges) stored_charges[stored.volume] = stored.byte_count;
+  TenantSizes sizes{.recount = {.added_bytes = base.added_bytes}};
+  std::vector<bucket::ChargeChange>& changes = sizes.recount.charge_changes;
+  for (std::size_t index = 0; index < roots.size(); ++index) {
+    const Configuration& root = roots[index]->configuration;
+    const std::uint64_t stored_bytes = take_bytes(stored_charges, root.volume);
+    const std::uint64_t charged_bytes =
+        charges[index] ? *charges[index]
+                       : std::max(stored_bytes, ShardSet(view, *roots[index]).merge_shards().snapshot_bytes);
+    if (charges[index] && charged_bytes != stored_bytes)
+      changes.push_back({{root.volume, charged_bytes}, stored_bytes});
+    const std::uint64_t byte_count = get_counted_bytes(view, *roots[index], root.properties.size_bytes, charged_bytes);
+    sizes.byte_count += byte_count;
+    // A bucket gives its name to a new disk or tree, and stays (R25).
+    const bool is_bucket = root.properties.kind == VolumeKind::bucket;
+    const std::uint64_t held_byte_count = is_bucket ? 0 : take_bytes(held_bytes, root.properties.name);
+    sizes.recount.provisioned_bytes += byte_count - std::min(byte_count, held_byte_count);
+  }
+  for (const auto& [volume, stored_bytes] : stored_charges) changes.push_back({{volume, 0}, stored_bytes});
+  changes.resize(std::min(changes.size(), bucket::kMaxChargeChangeCount));  // Later recounts make the rest.
+  co_return sizes;
 }
 
 Task<Result<std::uint64_t>> recount_tenant_sizes(Transport& transport, VolumeClient& key_volume, std::string tenant,
                                                  bucket::TenantQuota& quota) {
-  const std::uint64_t added_bytes = quota.added_bytes;
+  FHV_TRY_VALUE(co_return, base, co_await read_recount_base(key_volume));
   FHV_TRY_VALUE(co_return, view, co_await scan_whole_tenant(transport, tenant));
-  const std::uint64_t byte_count = co_await count_tenant_sizes(transport, view, tenant);
-  const bucket::UpdateTenantQuota command{.recount = {{byte_count, added_bytes}}};
+  const TenantSizes sizes = co_await count_tenant_sizes(transport, view, tenant, base);
+  const bucket::UpdateTenantQuota command{.recount = sizes.recount};
   FHV_TRY_VALUE(co_return, result, co_await bucket::execute_operation(key_volume, command));
   quota = result.reply;
-  co_return byte_count;
+  co_return sizes.byte_count;
 }
 
 Task<Result<std::uint64_t>> measure_bucket_cut(VolumeClient& root, std::uint64_t cut, std::uint32_t shard_count) {

@@ -19,11 +19,18 @@ Task<std::uint64_t> fetch_charged_bytes(Transport& transport, const FleetView& v
 
 // The roots of `tenant`. Includes the claims, which may still be activated.
 std::vector<const VolumeView*> list_counted_volumes(const FleetView& view, const std::string& tenant);
-// Yields the sum of get_counted_bytes over those.
-Task<std::uint64_t> count_tenant_sizes(Transport& transport, const FleetView& view, const std::string& tenant);
 
-// Replaces the sum that `key_volume` stores with that of a scan, and yields the scan's. `quota` is from an earlier
-// command to `key_volume`, and is updated.
+struct TenantSizes {
+  std::uint64_t byte_count = 0;  // The sum of get_counted_bytes over list_counted_volumes.
+  bucket::SizeRecount recount;   // Without what holds count.
+};
+
+// The result must precede the scan that count_tenant_sizes gets.
+Task<Result<bucket::TenantQuota>> read_recount_base(VolumeClient& key_volume);
+Task<TenantSizes> count_tenant_sizes(Transport& transport, const FleetView& view, const std::string& tenant,
+                                     const bucket::TenantQuota& base);
+
+// Replaces the sum that `key_volume` stores with that of a scan, and yields TenantSizes::byte_count. Updates `quota`.
 Task<Result<std::uint64_t>> recount_tenant_sizes(Transport& transport, VolumeClient& key_volume, std::string tenant,
                                                  bucket::TenantQuota& quota);
 

@@ -6,12 +6,30 @@
 #include "fleet/tenant_scan.h"
 #include "fleet/tenant_scope.h"
 #include "orchestrator/api.h"
+#include "orchestrator/tenant_account.h"
 #include "orchestrator/volume_requests.h"
 
 namespace fhv {
 namespace {
 
 constexpr std::size_t kMaxTenantVolumeCount = 1000;
+
+// Without a quota of the tenant, that of a bucket is all that bounds it, such as a gateway's --default-quota.
+Task<Status> check_tenant_resize(Transport& transport, const ApiCaller& caller, std::string name,
+                                 PropertyChange& change) {
+  FHV_TRY_VALUE(co_return, located, co_await find_volume_members(transport, name));
+  const VolumeProperties current = located.get_configuration().properties;
+  if (current.kind != VolumeKind::bucket || current.size_bytes == 0) co_return Status();
+  if (*change.size_bytes != 0 && *change.size_bytes <= current.size_bytes) {
+    change.max_growth_bytes = 0;
+    co_return Status();
+  }
+  FHV_TRY_VALUE(co_return, account, co_await TenantAccount::open_account(transport, caller.tenant));
+  if (account->get_limit() != 0) co_return Status();
+  co_return make_tenant_refusal(
+      caller,
+      fmt::format("a higher quota of bucket '{}' than {} bytes, while the tenant has none", name, current.size_bytes));
+}
 
 // A tenant chooses neither its nodes nor its number of shards, and takes no name from another tenant's bucket.
 Task<Status> confine_creation(Transport& transport, const ApiCaller& caller, CreateRequest& creation) {
@@ -115,6 +133,8 @@ ApiHandler::Response ApiHandler::patch_volume(ApiRequest& request) {
     co_return make_error(ErrorCode::invalid_argument,
                          "one of the keys size, iops_limit, bandwidth_limit and tenant is required");
   }
+  if (!request.caller.tenant.empty())
+    FHV_TRY(co_return, co_await check_tenant_resize(transport_, request.caller, request.parameters[0], change));
   FHV_TRY_VALUE(co_return, status,
                 co_await update_user_volume(transport_, request.parameters[0], change, request.initiator));
   co_return ApiReply{dump_json(format_record(status))};

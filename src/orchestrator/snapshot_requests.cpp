@@ -27,7 +27,8 @@ Task<Result<std::uint64_t>> measure_snapshot_charge(Transport& transport, Volume
 Task<Result<snapshot::SnapshotInfo>> charge_snapshot(Transport& transport, TenantAccount& account,
                                                      const snapshot::SnapshotPath& path, snapshot::SnapshotId id,
                                                      std::uint64_t previous_bytes, std::uint64_t charged_bytes) {
-  FHV_TRY(co_return, co_await account.hold_bytes({charged_bytes - previous_bytes}));
+  const QuotaDemand demand{.sized_bytes = charged_bytes - previous_bytes, .snapshot_volume = path.volume_id};
+  FHV_TRY(co_return, co_await account.hold_bytes(demand));
   Result<snapshot::SnapshotInfo> created =
       co_await snapshot::create_snapshot(transport, path, id, /*is_backup_base=*/false, charged_bytes);
   // After an unknown outcome the hold expires instead, since the snapshot can still follow a recount.
@@ -76,6 +77,7 @@ Task<Result<snapshot::SnapshotInfo>> create_tenant_snapshot(Transport& transport
   const std::unique_ptr<Client> client = create_client(transport, kClientOptions);
   FHV_TRY_VALUE(co_return, root, co_await client->open_volume(path.volume_name));
   FHV_TRY(co_return, check_volume_id(path, root->get_configuration().volume));
+  path.volume_id = root->get_configuration().volume;
   FHV_TRY_VALUE(co_return, account,
                 co_await TenantAccount::open_account(transport, root->get_configuration().properties.tenant));
   FHV_TRY_VALUE(co_return, charged_bytes, co_await measure_snapshot_charge(transport, *root));

@@ -99,7 +99,7 @@ Status TenantAccount::check_bounded(const VolumeProperties& properties) const {
 }
 
 Task<Status> TenantAccount::set_total_quota(std::uint64_t quota) {
-  const std::uint64_t added_bytes = quota_.added_bytes;
+  FHV_TRY_VALUE(co_return, base, co_await read_recount_base(*key_volume_));
   FHV_TRY_VALUE(co_return, view, co_await scan_whole_tenant(transport_, tenant_));
   FHV_TRY(co_return, require_upgraded_nodes(view.nodes, FeatureLevel::release_0_5, "a total quota"));
   for (const VolumeView* volume : list_counted_volumes(view, tenant_)) {
@@ -107,8 +107,9 @@ Task<Status> TenantAccount::set_total_quota(std::uint64_t quota) {
     if (quota != 0 && properties.kind == VolumeKind::file && properties.size_bytes == 0)
       co_return refuse_unbounded_tree(properties);
   }
-  const std::uint64_t byte_count = co_await count_tenant_sizes(transport_, view, tenant_);
-  FHV_TRY(co_return, co_await update_quota({.total_quota = quota, .recount = {{byte_count, added_bytes}}}));
+  const TenantSizes sizes = co_await count_tenant_sizes(transport_, view, tenant_, base);
+  const bucket::UpdateTenantQuota command{.total_quota = quota, .recount = sizes.recount};
+  FHV_TRY(co_return, co_await update_quota(command));
   if (quota == 0) co_return Status();
   // A creation that saw no quota has ended before this scan, or recounts by itself.
   if (const Result<std::uint64_t> counted = co_await recount_sizes(); !counted)
@@ -139,10 +140,13 @@ Status TenantAccount::check_limit(std::uint64_t used_bytes, std::uint64_t added_
 Task<Status> TenantAccount::hold_bytes(QuotaDemand demand) {
   const std::uint64_t byte_count = demand.object_bytes + (quota_.total_quota != 0 ? demand.sized_bytes : 0);
   if (get_limit() == 0 || byte_count == 0) co_return Status();
-  const bucket::QuotaHold hold{draw_id<bucket::HoldId>(), byte_count};
+  demand.volumes.resize(std::min(demand.volumes.size(), bucket::kMaxHeldVolumeCount));
+  const bucket::QuotaHold hold{draw_id<bucket::HoldId>(), byte_count, std::move(demand.volumes),
+                               demand.snapshot_volume};
+  const bucket::UpdateTenantQuota command{.hold = hold};
   const Instant deadline = get_time() + kRetryTimeout;
   for (Duration delay{};; delay = kHoldRetryDelay) {
-    if (const Status status = co_await update_quota({.hold = hold}); !status)
+    if (const Status status = co_await update_quota(command); !status)
       co_return refuse_unchecked(tenant_, status.error());
     if (!quota_.is_hold_refused) break;
     if (get_time() >= deadline)
@@ -157,9 +161,10 @@ Task<Status> TenantAccount::hold_bytes(QuotaDemand demand) {
 }
 
 Task<> TenantAccount::renew_hold(bucket::QuotaHold hold) {
+  const bucket::UpdateTenantQuota command{.hold = std::move(hold)};
   while (true) {
     co_await sleep_for(kRenewalInterval);
-    std::ignore = co_await update_quota({.hold = hold});
+    std::ignore = co_await update_quota(command);
   }
 }
 

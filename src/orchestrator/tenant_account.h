@@ -7,8 +7,10 @@ namespace fhv {
 
 // What a request adds to a tenant.
 struct QuotaDemand {
-  std::uint64_t sized_bytes = 0;   // Of disks, trees and snapshots. Only a total quota limits them.
-  std::uint64_t object_bytes = 0;  // That buckets get otherwise than through S3.
+  std::uint64_t sized_bytes = 0;            // Of disks, trees and snapshots. Only a total quota limits them.
+  std::uint64_t object_bytes = 0;           // That buckets get otherwise than through S3.
+  std::vector<bucket::HeldVolume> volumes;  // As in bucket::QuotaHold, like the next.
+  VolumeId snapshot_volume;
 };
 
 // A tenant's key volume, which records its suspension and its quota. `transport` must outlive it.

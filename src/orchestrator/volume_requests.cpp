@@ -132,6 +132,8 @@ Task<Status> admit_creation(Transport& transport, std::string tenant, TenantCrea
     }
     total.sized_bytes += demand->sized_bytes;
     total.object_bytes += demand->object_bytes;
+    if (demand->sized_bytes != 0 && (*account)->get_quota().total_quota != 0)
+      total.volumes.push_back({requests[index].spec.volume.properties.name, demand->sized_bytes});
     creation.has_clone |= requests[index].source.has_value();
     if (demand->object_bytes != 0) creation.bucket_names.push_back(requests[index].spec.volume.properties.name);
   }

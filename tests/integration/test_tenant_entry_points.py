@@ -4,6 +4,7 @@ import concurrent.futures
 import contextlib
 import itertools
 import os
+import signal
 import subprocess
 import threading
 
@@ -12,7 +13,7 @@ import pytest
 from botocore.exceptions import ClientError
 
 from harness import wait_until
-from harness.api import SNAPSHOT, SNAPSHOTS, TENANT, DescribedApi
+from harness.api import SNAPSHOT, SNAPSHOTS, TENANT, VOLUME, DescribedApi
 from harness.block_writer import connect_nbd
 from harness.s3 import S3Endpoint, expect_s3_error
 
@@ -307,6 +308,73 @@ def test_refused_put_corrects_overstated_sizes(cluster):
             assert error.response["Error"]["Code"] == "QuotaExceeded"
 
     wait_until(put_object, "a recount")
+
+
+def test_snapshots_of_an_unavailable_disk_still_count(create_cluster):
+    cluster = create_cluster(6, orchestrator=True)
+    cluster.run("tenant", "quota", "acme", "--total-size", "50M")
+    portal = DescribedApi(cluster).copy_with_token("--tenant", "acme")
+    key_volume = cluster.get_volume("tenant_keys.acme")
+    key_members = {key_volume[role] for role in ("owner", "mirror", "witness")}
+    copies = sorted({f"n{index}" for index in range(6)} - key_members)[:2]
+    create_volume(cluster, "disk", "--kind", "block", "--size", "10M", "--owner", copies[0], "--mirror", copies[1])
+    for name in ("deleted", "first"):
+        portal.call("post", SNAPSHOTS, {"name": name}, expected_status=201, name="disk")
+    cluster.run("snapshot", "delete", "disk@deleted")
+    assert read_used_bytes(cluster) == 20 * MIB
+    for name in ("second", "third"):  # No recount follows these.
+        portal.call("post", SNAPSHOTS, {"name": name}, expected_status=201, name="disk")
+    for name in copies:
+        cluster.kill(name)
+
+    def create_further_disk(size):
+        body = {"name": "further", "kind": "block", "size": size}
+        return portal.call("post", "/volumes", body, expected_status=None).get("error")
+
+    assert create_further_disk("11M") == "no_space"
+    assert create_further_disk("10M") is None
+    cluster.run("volume", "resize", "further", "--size", "11M", expected_status=3)
+    cluster.run("volume", "delete", "further", "--force")
+    assert read_used_bytes(cluster) == 40 * MIB
+    for name in copies:
+        cluster.start(name)
+    cluster.wait_until_healthy("disk")
+    cluster.run("volume", "delete", "disk", "--force")
+    assert create_further_disk("50M") is None
+
+
+def test_running_clone_counts_once(create_cluster):
+    cluster = create_cluster(4, link_rate="100mbit")
+    cluster.run("tenant", "quota", "acme", "--total-size", "40M")
+    cluster.create_volume("template", size="30M", owner="n0", mirror="n1")
+    connect_nbd(cluster.start_gateway("nbd", "--retry-timeout", "60s"), "template").pwrite(os.urandom(30 * MIB), 0)
+    cluster.run("snapshot", "create", "template@first")
+    creator = cluster.spawn("volume", "create", "clone", "--from-snapshot", "template@first", "--tenant", "acme",
+                            "--owner", "n2", "--mirror", "n3")
+    wait_until(lambda: read_used_bytes(cluster) == 30 * MIB, "the clone's claim")
+    creator.send_signal(signal.SIGSTOP)
+    try:
+        create_disk(cluster, "excessive", "11M", expected_status=3)
+        create_disk(cluster, "fitting", "10M")
+        create_disk(cluster, "further", "1M", expected_status=3)
+    finally:
+        creator.send_signal(signal.SIGCONT)
+    errors = creator.communicate()[1]
+    assert creator.returncode == 0, errors
+    assert read_used_bytes(cluster) == 40 * MIB
+
+
+def test_token_raises_the_quota_of_a_bucket_only_under_one_of_its_tenant(create_cluster):
+    cluster = create_cluster(orchestrator=True)
+    portal = DescribedApi(cluster).copy_with_token("--tenant", "acme")
+    key = cluster.run_json("key", "create", "--tenant", "acme")
+    S3Endpoint(cluster, "--default-quota", "2M").create_client(key).create_bucket(Bucket="photos")
+    for size, status in [("3M", 403), (0, 403), ("1M", 200)]:
+        portal.call("patch", VOLUME, {"size": size}, expected_status=status, name="photos")
+    assert cluster.get_volume("photos")["size"] == MIB
+    cluster.run("tenant", "quota", "acme", "--size", "10M")
+    for size in ("3M", 0):
+        portal.call("patch", VOLUME, {"size": size}, name="photos")
 
 
 def test_repetition_of_a_running_clone_gets_no_final_refusal(create_cluster):

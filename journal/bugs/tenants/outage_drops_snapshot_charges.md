@@ -1,6 +1,6 @@
 # The snapshots of an unavailable volume stop counting
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by:** a test of the tenants' quotas and suspensions with real processes.
 
@@ -10,10 +10,13 @@ tenant ended at 70 of 40 MiB. 0.5 counted no snapshots.
 **Cause:** The charges are only in the volume's catalog. A recount replaces those of an unreadable catalog with what the snapshots store,
 and stores the lower sum.
 
-**Fix:** None; both options were judged by reading, and neither was built. A recount that never lowers the sum while a catalog is unreadable
-would keep every deletion from freeing quota for as long as one volume is down or detached, which 0.5 did not. Storing each volume's charges
-in the key volume is sound, and needs new fields in `UpdateTenantQuota` and its own reconciliation.
+**Fix:** The key volume stores each volume's charges. The end of a snapshot's hold raises them, and a recount uses them for a volume that does not
+answer. It corrects the others, but lowers one only if it is unchanged since before the scan, because a snapshot can have followed the scan.
 
-**Cost:** The tenant stays above its quota until it deletes something, and can add nothing once the volume is back.
+**Rejected:** A recount that never lowers the sum while a catalog is unreadable would keep every deletion from freeing quota for as long as one volume is
+down or detached.
 
-**Test:** An expected failure in `tests/known_bugs/`.
+**Cost:** One key per volume with a token's snapshots, and one more read per recount. While a node of 0.5 owns the key volume, it stores none; the next
+recount after that does.
+
+**Test:** `test_snapshots_of_an_unavailable_disk_still_count`.

@@ -12,6 +12,6 @@ bug.
 **Fix:** The import ends its hold once the claim exists, or the disk has grown. Omitting claims from the recount would let a creator that
 outlasts its hold exceed the quota.
 
-**Cost:** None. A running clone still counts twice after a recount.
+**Cost:** None. Clones have [another fix](running_clone_counts_twice.md).
 
 **Test:** `test_running_import_counts_once`.

@@ -11,6 +11,14 @@ struct HoldRecord {
   HoldId id;
   std::uint64_t byte_count = 0;
   std::uint64_t expiry_ms = 0;
+  std::vector<HeldVolume> volumes;
+  VolumeId snapshot_volume;
+};
+
+// Its key is that of the TenantRecord, followed by the volume's id.
+struct ChargeRecord {
+  std::uint8_t version = kFormatVersion;
+  SnapshotCharge charge;
 };
 
 // The fields are as in TenantQuota.
@@ -37,6 +45,24 @@ TenantRecord load_tenant(Bucket& bucket) {
   return bucket.load<TenantRecord>(make_key(Table::tenant)).value_or(TenantRecord{});
 }
 
+std::uint64_t load_charged_bytes(Bucket& bucket, VolumeId volume) {
+  return bucket.load<ChargeRecord>(make_key(Table::tenant, volume.value)).value_or(ChargeRecord{}).charge.byte_count;
+}
+
+void store_charge(Bucket& bucket, const SnapshotCharge& charge) {
+  std::string key = make_key(Table::tenant, charge.volume.value);
+  if (charge.byte_count == 0) return bucket.get_transaction().delete_key(std::move(key));
+  bucket.store(std::move(key), ChargeRecord{.charge = charge});
+}
+
+void apply_recount(Bucket& bucket, TenantRecord& record, const SizeRecount& recount) {
+  record.provisioned_bytes = recount.provisioned_bytes + (record.added_bytes - recount.added_bytes);
+  for (const auto& [charge, previous_bytes] : recount.charge_changes) {
+    const std::uint64_t stored_bytes = load_charged_bytes(bucket, charge.volume);
+    if (stored_bytes == previous_bytes || stored_bytes < charge.byte_count) store_charge(bucket, charge);
+  }
+}
+
 TenantQuota describe_quota(Bucket& bucket, const TenantRecord& record) {
   return {record.total_quota, bucket.get_state().tenant_quota, record.provisioned_bytes, record.added_bytes};
 }
@@ -53,7 +79,7 @@ bool add_hold(Bucket& bucket, TenantRecord& record, const QuotaHold& hold) {
   const std::uint64_t taken_bytes = state.reserved_bytes + record.count_held_bytes(bucket.get_time_ms()) +
                                     (record.total_quota != 0 ? record.provisioned_bytes : 0);
   if (quota != 0 && hold.byte_count > quota - std::min(quota, taken_bytes)) return false;
-  record.holds.push_back({hold.id, hold.byte_count, expiry_ms});
+  record.holds.push_back({hold.id, hold.byte_count, expiry_ms, hold.volumes, hold.snapshot_volume});
   return true;
 }
 
@@ -71,8 +97,19 @@ Handled<NoReply> handle_command(Bucket& bucket, SetTenantQuota& command) {
   return {};
 }
 
-Handled<TenantQuota> handle_command(Bucket& bucket, GetTenantQuota&) {
-  return describe_quota(bucket, load_tenant(bucket));
+Handled<TenantQuota> handle_command(Bucket& bucket, GetTenantQuota& command) {
+  const TenantRecord record = load_tenant(bucket);
+  TenantQuota quota = describe_quota(bucket, record);
+  if (!command.precedes_recount) return quota;
+  for (const HoldRecord& hold : record.holds) std::ranges::copy(hold.volumes, std::back_inserter(quota.held_volumes));
+  const std::string table = make_key(Table::tenant);
+  for (std::string start = table + '\0';;) {
+    const std::vector<KeyValue> rows = bucket.get_transaction().scan_keys(start, get_prefix_end(table), kMaxPageSize);
+    for (const KeyValue& row : rows)
+      quota.snapshot_charges.push_back(bucket.parse<ChargeRecord>(row.value).value_or(ChargeRecord{}).charge);
+    if (rows.size() < kMaxPageSize) return quota;
+    start = rows.back().key + '\0';
+  }
 }
 
 Handled<TenantQuota> handle_command(Bucket& bucket, UpdateTenantQuota& command) {
@@ -82,10 +119,12 @@ Handled<TenantQuota> handle_command(Bucket& bucket, UpdateTenantQuota& command) 
     if (hold.id != command.ended_hold && hold.expiry_ms > bucket.get_time_ms()) return false;
     record.provisioned_bytes += hold.byte_count;
     record.added_bytes += hold.byte_count;
+    if (const VolumeId volume = hold.snapshot_volume)
+      store_charge(bucket, {volume, load_charged_bytes(bucket, volume) + hold.byte_count});
     return true;
   });
   if (const auto& recount = command.recount; recount && recount->added_bytes <= record.added_bytes)
-    record.provisioned_bytes = recount->provisioned_bytes + (record.added_bytes - recount->added_bytes);
+    apply_recount(bucket, record, *recount);
   const bool is_hold_refused = command.hold && !add_hold(bucket, record, *command.hold);
   // A quota of 0 would be unlimited.
   if (record.total_quota != 0)
