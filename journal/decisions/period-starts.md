@@ -12,7 +12,7 @@ everything. Only the chosen options were built; the others were rejected by anal
 |---|---|
 | The median of the owner's, the gateway's and the retention clock | A gateway on the owner's machine shares its error, and the two outvote the right clock |
 | Correct the clock that dates objects | It keeps a lead over each step back. Corrected and uncorrected readings would alternate, and each pair would add to that lead |
-| **The later of the owner's clock and the retention clock** | Chosen. The age ends by the retention clock too, which cannot jump, so it lasts its length whatever the wall clocks do. A fast owner postpones the expiration of what it stores meanwhile |
+| **The later of the owner's clock and the retention clock** | Chosen. The age ends by the retention clock too, which cannot jump, so it lasts its length whatever the wall clocks do. A fast owner postponed the expiration of what it stored, so it now [counts only](../bugs/s3/fast_owner_clock_postpones_rules.md) within a minute of one other clock |
 
 A default retention is a date that users read, and nobody can shorten a compliance retention. It therefore starts at the median.
 
@@ -44,8 +44,9 @@ The median latency of a put on one connection, in three alternating runs with th
 
 ## What remains
 
-Each of these takes two wrong clocks.
+Each of these takes two wrong clocks. Those look the same as one clock that is wrong in the other direction, and following it could delete an object early.
 
+- An owner and a gateway that are both fast postpone the expiration of what they store.
 - A creator and a first owner that are both slow start a slow clock.
 - An owner and a gateway that are both slow when a retention is set postpone the range's periods.
 - A creator and an owner that are both fast, and stay so, leave the gateway's clock as the only guard of a retention.

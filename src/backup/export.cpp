@@ -238,7 +238,8 @@ Task<Status> export_snapshot(Client& client, snapshot::SnapshotPath path, std::s
                       .tenant = properties.tenant,
                       .iops_limit = properties.iops_limit,
                       .bandwidth_limit = properties.bandwidth_limit,
-                      .kind = properties.kind};
+                      .kind = properties.kind,
+                      .is_kept_whole = properties.is_kept_whole};
   if (is_tree) {
     const snapshot::ListTreeChanges command{.later_cut = exported.cut, .start = {.space = Address::Space::end}};
     FHV_TRY_VALUE(co_return, changes, co_await snapshot::execute_command(*root, command));

@@ -91,7 +91,10 @@ Task<Status> import_new_volume(Transport& transport, StreamInput& input, const S
   spec.properties.bandwidth_limit = header.bandwidth_limit;
   if (spec.properties.tenant.empty()) spec.properties.tenant = header.tenant;
   FHV_TRY(co_return, validate_visible_text("tenant", spec.properties.tenant));
-  if (spec.properties.shard_size == 0 && !spec.properties.is_kept_whole) spec.properties.shard_size = header.shard_size;
+  if (spec.properties.shard_size == 0 && !spec.properties.is_kept_whole) {
+    spec.properties.shard_size = header.shard_size;
+    spec.properties.is_kept_whole = header.is_kept_whole;
+  }
   if (options.admission != nullptr)
     FHV_TRY(co_return, co_await options.admission->admit_volume(spec.properties, std::nullopt));
   if (header.kind == VolumeKind::bucket) {

@@ -101,10 +101,12 @@ Result<StreamHeader> parse_header(std::string_view text, VolumeKind kind) {
   nlohmann::json object = parse_json_object<nlohmann::json>("", text).value_or(nullptr);
   if (!object.is_object()) return error;
   object.emplace("tenant", "");
+  object.emplace("is_kept_whole", false);
   for (const char* key : {"iops_limit", "bandwidth_limit"}) object.emplace(key, 0U);
   if (kind != VolumeKind::file) object["id_bound"] = 0U;
   if (kind != VolumeKind::bucket) object["large_object_bytes"] = 0U;
-  if (!object["volume"].is_string() || !object["tenant"].is_string()) return error;
+  if (!object["volume"].is_string() || !object["tenant"].is_string() || !object["is_kept_whole"].is_boolean())
+    return error;
   for (const char* key :
        {"size", "shard_size", "created_unix_ms", "iops_limit", "bandwidth_limit", "id_bound", "large_object_bytes"}) {
     if (!object[key].is_number_unsigned()) return error;
@@ -122,7 +124,8 @@ Result<StreamHeader> parse_header(std::string_view text, VolumeKind kind) {
                       .bandwidth_limit = object["bandwidth_limit"].get<std::uint64_t>(),
                       .kind = kind,
                       .id_bound = object["id_bound"].get<std::uint64_t>(),
-                      .large_object_bytes = object["large_object_bytes"].get<std::uint64_t>()};
+                      .large_object_bytes = object["large_object_bytes"].get<std::uint64_t>(),
+                      .is_kept_whole = object["is_kept_whole"].get<bool>()};
   if (header.id_bound > kMaxIdBound) return error;
   if (!validate_properties({.name = header.volume_name, .kind = kind, .size_bytes = header.size_bytes})) return error;
   return header;
@@ -145,6 +148,7 @@ Status StreamEncoder::append_header(ByteChain& output, const StreamHeader& heade
                            {"tenant", header.tenant},
                            {"iops_limit", header.iops_limit},
                            {"bandwidth_limit", header.bandwidth_limit}};
+  if (header.is_kept_whole) object["is_kept_whole"] = true;
   if (header.kind == VolumeKind::file) object["id_bound"] = header.id_bound;
   if (header.kind == VolumeKind::bucket) object["large_object_bytes"] = header.large_object_bytes;
   // Version 0.4 accepted a tenant that is not UTF-8.

@@ -38,6 +38,7 @@ struct StreamHeader {
   // Of a bucket. The first is an estimate, from which an import derives the number of data shards.
   std::uint64_t large_object_bytes = 0;
   bucket::ImportSettings bucket_settings;
+  bool is_kept_whole = false;  // As in VolumeProperties. A stream of version 0.5 has none.
   bool operator==(const StreamHeader&) const = default;
 };
 

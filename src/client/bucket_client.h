@@ -16,20 +16,21 @@ struct ClientResult : CommandResult<Reply> {
 };
 
 // Runs `operation` on the bucket `volume`, which must outlive the task, on behalf of `key` or else of an administrator.
-// Errors are those of VolumeClient::execute; the bucket's own answer is the result's `outcome`. `connection` is as
-// in IoCall, and `settings_epoch` and `billing` as in Command.
+// Errors are those of VolumeClient::execute; the bucket's own answer is the result's `outcome`. `connection` and
+// `may_take_effect` are as in IoCall, and `settings_epoch` and `billing` as in Command.
 template <typename Operation>
 Task<Result<ClientResult<typename Operation::Reply>>> execute_operation(
     VolumeClient& volume, Operation operation, Bytes data = {}, std::optional<KeyId> key = std::nullopt,
     CallerConnection* connection = nullptr, std::optional<SettingsEpoch> settings_epoch = std::nullopt,
-    Billing billing = {}) {
+    Billing billing = {}, bool* may_take_effect = nullptr) {
   using Reply = typename Operation::Reply;
   Result<IoReply> reply = co_await volume.execute(
       {.command = encode(Command{
            .key = key, .operation = std::move(operation), .settings_epoch = settings_epoch, .billing = billing}),
        .data = std::move(data),
        .is_mutation = Operation::kIsMutation,
-       .connection = connection});
+       .connection = connection,
+       .may_take_effect = may_take_effect});
   if (!reply) co_return std::unexpected(std::move(reply.error()));
   Result<CommandResult<Reply>> decoded = decode<CommandResult<Reply>>(reply->result);
   if (!decoded) co_return make_error(ErrorCode::unknown, "malformed bucket reply of {} bytes", reply->result.size());

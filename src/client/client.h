@@ -39,6 +39,9 @@ struct IoCall {
   // retry timeout. The result is then `unknown` only if the volume is deleted or damaged, the credential is refused,
   // `connection` is closed, or 12 hours pass. A refusal before any such attempt is returned as usual.
   bool awaits_outcome = false;
+  // For a mutation. The call sets it to false while no attempt can have taken effect, so that a cancellation then has a
+  // known outcome, and otherwise to true. It must outlive the call.
+  bool* may_take_effect = nullptr;
 };
 
 // Routes one volume's I/O to its current owner. Any number of calls may be in progress. Not thread-safe.

@@ -13,6 +13,9 @@ constexpr int kDirectoryAttemptCount = 2;
 // An unavailable range must not delay the keys of the others, whose answers count at once.
 constexpr Duration kSurveyWait = 100ms;
 constexpr std::size_t kMaxNewRangeCount = 16;
+// Requests also stall under load, which the queries for them must not increase.
+constexpr Duration kStallRefreshInterval = 1s;
+constexpr Duration kStallSurveyInterval = 10s;
 
 template <typename Key, typename T>
 Future<T> join_or_start(std::map<Key, Future<T>>& queries, Key key, TaskScope& scope, Task<T> query) {
@@ -54,6 +57,30 @@ bool RangeRouter::follow_hint(std::string_view key, std::uint32_t index, const S
 }
 
 void RangeRouter::start_refresh() { std::ignore = join_or_start(refreshes_, false, scope_, query_directory()); }
+
+bool RangeRouter::has_key_left(std::string_view key, std::uint32_t index) {
+  if (const std::uint32_t other_index = find_range(key); other_index != index) {
+    // The directory lags during a split, so it alone would draw requests away from a recipient that is only slow.
+    const auto description = descriptions_.find(other_index);
+    if (description != descriptions_.end() && description->second.is_ready()) {
+      const Result<RangeStatus>& status = description->second.get_value();
+      if (status && status->serves_key(key)) return true;
+    }
+    std::ignore = join_or_start(descriptions_, other_index, scope_, query_range(other_index));
+    return false;
+  }
+  if (get_time() < next_stall_refresh_time_) return false;
+  next_stall_refresh_time_ = get_time() + kStallRefreshInterval;
+  const auto refresh = refreshes_.find(false);
+  const bool is_root_silent =
+      refresh != refreshes_.end() && (!refresh->second.is_ready() || !refresh->second.get_value());
+  start_refresh();
+  if (is_root_silent && get_time() >= next_stall_survey_time_) {
+    next_stall_survey_time_ = get_time() + kStallSurveyInterval;
+    std::ignore = join_or_start(refreshes_, true, scope_, query_all_ranges());
+  }
+  return false;
+}
 
 void RangeRouter::connect_new_ranges() {
   const VolumeProperties& properties = root_->get_configuration().properties;
@@ -107,7 +134,9 @@ Task<Status> RangeRouter::query_all_ranges() {
     FHV_TRY(co_return, co_await describe_range(index));
     co_return Status();
   };
-  co_return co_await visit_ranges(*root_, describe_visited);
+  // The root can be down.
+  std::ignore = join_or_start(descriptions_, 0U, scope_, query_range(0));
+  co_return co_await visit_range_shards(*root_, describe_visited);
 }
 
 }  // namespace fhv::bucket

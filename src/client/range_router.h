@@ -9,6 +9,8 @@ namespace fhv::bucket {
 // One thread's guess of which range has each key of a split bucket. A wrong guess is refused, and so costs only time.
 class RangeRouter {
  public:
+  static constexpr Duration kStallInterval = 200ms;
+
   explicit RangeRouter(std::shared_ptr<VolumeClient> root) : root_(std::move(root)) {}
 
   // Returns the index of a shard.
@@ -21,6 +23,9 @@ class RangeRouter {
   bool follow_hint(std::string_view key, std::uint32_t index, const SliceHint& hint);
   // Starts to read the directory. Call it after a range has failed, since such a range corrects no wrong guess.
   void start_refresh();
+  // Call it for each kStallInterval in which range `index` has not answered for `key`. It starts the queries that can
+  // correct the guess, and returns true once find_range names another range, which has confirmed that it has the key.
+  bool has_key_left(std::string_view key, std::uint32_t index);
   // Starts to locate the newest range shards and to connect to their owners, so that no request waits for that when
   // they receive their first keys. The first call also starts to read the directory.
   void connect_new_ranges();
@@ -39,6 +44,8 @@ class RangeRouter {
   std::map<std::string, std::uint32_t, std::less<>> ranges_{{"", 0}};
   bool has_read_directory_ = false;
   std::uint32_t connected_shard_count_ = 0;
+  Instant next_stall_refresh_time_ = Instant::min();
+  Instant next_stall_survey_time_ = Instant::min();
   std::map<std::uint32_t, Future<Result<RangeStatus>>> descriptions_;
   std::map<bool, Future<Status>> refreshes_;
   TaskScope scope_;

@@ -89,6 +89,7 @@ Task<Result<IoReply>> RoutedVolume::execute(IoCall call) {
   for (int failure_count = 1; !get_configuration().is_deleted; ++failure_count) {
     const std::uint64_t report_count = tracker_.get_report_count();
     const Instant send_time = get_time();
+    if (call.may_take_effect != nullptr) *call.may_take_effect = true;
     Result<IoReply> reply =
         co_await (call.is_mutation && call.connection != nullptr
                       ? send_for_connection(request, request_class, *call.connection, probe_lock, reroute_delay)
@@ -108,6 +109,7 @@ Task<Result<IoReply>> RoutedVolume::execute(IoCall call) {
     count_failure(error.code);
     const bool may_still_arrive = call.is_mutation && is_outcome_unknown(error.code);
     may_have_executed |= may_still_arrive;
+    if (call.may_take_effect != nullptr) *call.may_take_effect = may_have_executed;
     // The resend fences the attempt, which could otherwise arrive after the slot has been reused.
     if (may_still_arrive) epoch_ = std::max(epoch_, request.client_epoch + 1);
     const bool awaits_outcome = call.awaits_outcome && may_have_executed;

@@ -312,7 +312,10 @@ Status inherit_clone_properties(CloneSpec& clone, const VolumeProperties& source
                       get_kind_name(properties.kind), get_kind_name(*clone.expected_kind));
   }
   if (properties.size_bytes == 0) properties.size_bytes = snapshot_size;
-  if (properties.shard_size == 0 && !properties.is_kept_whole) properties.shard_size = source.shard_size;
+  if (properties.shard_size == 0 && !properties.is_kept_whole) {
+    properties.shard_size = source.shard_size;
+    properties.is_kept_whole = source.is_kept_whole;
+  }
   return {};
 }
 

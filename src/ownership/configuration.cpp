@@ -19,11 +19,9 @@ std::string_view get_name(const std::string_view (&names)[Count], std::size_t in
 }  // namespace
 
 Configuration copy_without_history(const Configuration& configuration) {
-  VolumeProperties properties = configuration.properties;
-  properties.is_kept_whole = false;
   return {.volume = configuration.volume,
           .generation = configuration.generation,
-          .properties = std::move(properties),
+          .properties = configuration.properties,
           .owner = configuration.owner,
           .mirror = configuration.mirror,
           .witness = configuration.witness,

@@ -61,7 +61,7 @@ struct VolumeProperties {
   std::uint64_t created_unix_ms = 0;
   // Read these through ownership/shards.h. They need FeatureLevel::shards.
   std::uint64_t shard_size = 0;  // 0 is the default.
-  bool is_kept_whole = false;    // Omitted by copy_without_history, so that older clients can open the volume.
+  bool is_kept_whole = false;    // A node of release 0.5 reports it only with the history.
   std::uint64_t root_size = 0;   // The length of the range that the root of a sharded disk holds itself.
   std::vector<ShardGroup> shard_groups;
   std::optional<ShardParent> parent;  // `name` is then the root's, and serves only for authorization.

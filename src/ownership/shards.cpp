@@ -171,7 +171,7 @@ Result<VolumeProperties> apply_update(const Configuration& current, const Volume
   }
   Configuration next{.generation = current.generation, .properties = stored};
   VolumeProperties& properties = next.properties;
-  // A caller's copy of the properties lacks is_kept_whole, so only an explicit choice changes either field.
+  // A caller's copy of the properties can lack is_kept_whole, so only an explicit choice changes either field.
   if (requested.is_kept_whole || (requested.shard_size != 0 && requested.shard_size != stored.shard_size)) {
     if (is_sharded(stored)) {
       return make_error(ErrorCode::invalid_argument, "volume '{}' already has shards of {} bytes", stored.name,

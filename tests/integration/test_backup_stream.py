@@ -130,6 +130,18 @@ def list_invalid_variants(path):
         yield variant, message
 
 
+@pytest.mark.parametrize("method", ["import", "clone"])
+def test_copy_of_a_whole_disk_stays_whole(shared_cluster, gateway, method):
+    disk, name = ModelDisk(shared_cluster, gateway, 16 * MIB, shard_size=0), make_name("copy")
+    disk.create_snapshot("a")
+    if method == "import":
+        import_stream(shared_cluster, name, disk.export_stream("a"))
+    else:
+        shared_cluster.run("volume", "create", name, "--from-snapshot", f"{disk.name}@a")
+    shared_cluster.run("volume", "resize", name, "--size", "1T")
+    assert len(shared_cluster.wait_until_healthy(name)["shards"]) == 1
+
+
 @LAYOUTS
 def test_invalid_full_stream_creates_nothing(shared_cluster, gateway, shard_size):
     disk = create_chain(shared_cluster, gateway, shard_size)

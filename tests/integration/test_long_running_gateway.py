@@ -41,6 +41,31 @@ def test_slow_copy_starts_its_response_before_it_ends(cluster, root_name):
         assert client.get_object(Bucket="media", Key="target")["Body"].read() == data
 
 
+def test_slow_copy_announces_the_id_of_its_version(cluster):
+    endpoint = S3Endpoint(cluster, "--retry-timeout", "60s")
+    key = endpoint.create_bucket("media")
+    client, data = endpoint.create_client(key), os.urandom(32 * MIB)
+    client.put_bucket_versioning(Bucket="media", VersioningConfiguration={"Status": "Enabled"})
+    source_id = client.put_object(Bucket="media", Key="source", Body=data)["VersionId"]
+    cluster.run("volume", "limit", "media", "--bandwidth", "1M")
+
+    connection = endpoint.connect()
+    request = endpoint.sign_request(key, "PUT", "/media/target", {"x-amz-copy-source": "media/source"})[0]
+    connection.request("PUT", "/media/target", None, dict(request.headers))
+    response = connection.getresponse()
+    concurrent_id = client.put_object(Bucket="media", Key="target", Body=b"concurrent")["VersionId"]
+    cluster.run("volume", "limit", "media", "--bandwidth", "0")
+    assert xml.etree.ElementTree.fromstring(response.read()).tag.endswith("CopyObjectResult")
+    assert response.headers["x-amz-copy-source-version-id"] == source_id
+    copy_id = response.headers["x-amz-version-id"]
+    next_id = client.put_object(Bucket="media", Key="target", Body=b"next")["VersionId"]
+    versions = client.list_object_versions(Bucket="media", Prefix="target")["Versions"]
+    listed_ids = [entry["VersionId"] for entry in versions]
+    # The copy can have ended before the concurrent put.
+    assert listed_ids in ([next_id, copy_id, concurrent_id], [next_id, concurrent_id, copy_id])
+    assert client.get_object(Bucket="media", Key="target", VersionId=copy_id)["Body"].read() == data
+
+
 def test_renewed_certificate_is_served_once_its_key_matches(cluster, tmp_path):
     def fetch_certificate():
         return ssl.get_server_certificate((gateway.host, gateway.port)).split()

@@ -5,7 +5,6 @@ import contextlib
 import hashlib
 import os
 import re
-import shutil
 import time
 import urllib.request
 from pathlib import Path
@@ -72,9 +71,9 @@ def test_stalled_get_survives_an_overwrite(endpoint):
     wait_for_allocated_bytes(endpoint.cluster, "overwritten", 3 * MIB)
 
 
-def test_get_outlasts_a_stall_of_its_gateway_and_a_deletion(cluster):
-    if shutil.disk_usage(cluster.root).free < 10 << 30:
-        pytest.skip("nodes with less than 8 GiB free keep a deleted object for only 4 s")
+@pytest.mark.parametrize("arguments", [[], ["--capacity", "1G"]], ids=["default", "short_grace_period"])
+def test_get_outlasts_a_stall_of_its_gateway_and_a_deletion(create_cluster, arguments):
+    cluster = create_cluster(4, arguments=arguments)
     reader, writer = S3Endpoint(cluster), S3Endpoint(cluster)
     key = reader.create_bucket("data")
     client, content = writer.create_client(key), os.urandom(64 * MIB)
@@ -82,7 +81,7 @@ def test_get_outlasts_a_stall_of_its_gateway_and_a_deletion(cluster):
     with contextlib.closing(reader.connect()) as connection:
         connection.request("GET", "/data/key", headers=dict(reader.sign_request(key, "GET", "/data/key")[0].headers))
         response = connection.getresponse()
-        with freeze_gateway(reader.gateway):  # Before the get has taken a lease.
+        with freeze_gateway(reader.gateway):  # In the get's first second.
             client.delete_object(Bucket="data", Key="key")
             time.sleep(6)
         assert response.read() == content

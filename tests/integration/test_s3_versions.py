@@ -4,6 +4,7 @@ import datetime
 import os
 import random
 import subprocess
+import time
 
 import pytest
 
@@ -175,3 +176,35 @@ def test_lifecycle_rules_expire_in_every_range(endpoint, client):
             sorted(kept_keys), []], "the expirations", 120)
     assert [entry["Key"] for entry in client.list_multipart_uploads(Bucket=name)["Uploads"]] == ["2/upload"]
     assert client.head_object(Bucket=name, Key="2/2")["Expiration"].endswith('rule-id="late"')
+
+
+@pytest.mark.parametrize("cause", ["deletion", "restore"])
+def test_date_conditions_see_a_rollback(endpoint, client, key, cause):
+    name = f"rollback-{cause}"
+    client.create_bucket(Bucket=name)
+    if cause == "deletion":
+        set_versioning(client, name, "Enabled")
+    old_content, target = os.urandom(4096), f"/{name}/page"
+    client.put_object(Bucket=name, Key="page", Body=old_content)
+    connection = endpoint.connect()
+
+    def get_page(headers=None):
+        connection.request("GET", target, headers=dict(endpoint.sign_request(key, "GET", target, headers)[0].headers))
+        response = connection.getresponse()
+        return response.status, response.read(), response.headers["Last-Modified"]
+
+    old_date = get_page()[2]  # The gateway's cache has this version from now on.
+    endpoint.cluster.run("snapshot", "create", f"{name}@first")
+    time.sleep(1.1)
+    version_id = client.put_object(Bucket=name, Key="page", Body=b"new").get("VersionId")
+    new_date = endpoint.send_signed(key, "HEAD", target).headers["Last-Modified"]
+    if cause == "deletion":
+        client.delete_object(Bucket=name, Key="page", VersionId=version_id)
+    else:
+        endpoint.cluster.run("snapshot", "restore", f"{name}@first")
+    assert get_page({"If-Modified-Since": new_date}) == (200, old_content, old_date)
+    assert get_page({"If-Unmodified-Since": new_date})[0] == 412
+    assert get_page({"If-Modified-Since": old_date})[0] == 304
+    assert get_page({"If-Unmodified-Since": old_date})[:2] == (200, old_content)
+    with expect_s3_error("PreconditionFailed"):
+        client.copy_object(Bucket=name, Key="copy", CopySource=f"{name}/page", CopySourceIfUnmodifiedSince=new_date)

@@ -1,6 +1,6 @@
 # An accepted loss can leave blobs of a bucket that nothing frees
 
-**Status:** fixed for blobs that have an expiration, open for the others. The rest costs space, and gives no wrong answer.
+**Status:** fixed for blobs that have a record, open for the others. The rest costs space, and gives no wrong answer.
 
 **Found by:** `build/simulate --replay 720259` at `c2ac4ca0`, which ends with "the reclamation does not end". The check had ignored every range whose next expiry was days away, until `4387b435` restored it.
 
@@ -24,6 +24,10 @@ Reclamation also waits for the end of the recount. Otherwise the blob of the fir
 
 **Test:** The seed, the seven tests from `BucketLoss.BlobWhoseReclamationIsLostIsFreed` on, and `BucketSplit.RecountDoesNotFreeADepartedBlobThatLacksItsRow`.
 
+**Second fix:** A published blob stayed if the deletion of its object was lost and a later write of the key survived. Its record now names its key and ordinal, at the cost of those bytes, and the recount retires it
+unless that row refers to it. A marking pass was rejected: it writes every blob's record, and a mark that a concurrent slice or an owner of 0.5 drops would free a live object. The recount also restores a lost entry of the expirations.
+The tests are `BlobWhoseObjectsDeletionIsLostIsFreed`, `RecountRetiresNoBlobOfAnyVersion` and `BlobWhoseExpirationIsLostIsFreed`.
+
 **Open:**
-- A published blob stays if the deletion of its object is lost and a later write of the key survives. A unit test that reverts the blob's rows shows it. The record does not name its object, so a fix needs a marking pass over all objects and versions.
-- By the code, so do a blob that has lost its entry in the expirations, and manifests and locations without a blob record. The sweep takes every location for a reference.
+- A blob whose record an owner of 0.5 has written names no version.
+- By the code, extents, manifests and locations stay if no record refers to them, as when the deletion of an object of up to 1 MiB is lost. The sweep takes every location for a reference.

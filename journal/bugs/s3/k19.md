@@ -1,6 +1,6 @@
 # A short partition or a clock jump cut a get short
 
-**Status:** fixed in 0.5.0, on nodes with 8 GiB free.
+**Status:** fixed in 0.5.0 on nodes with 8 GiB free, and [later](get_cut_short.md) on the others.
 
 **Found by:** a model-run review of the source.
 

@@ -11,6 +11,6 @@
 **Fix:** A router follows hints only once it has read the directory, and reads it again after any failure of a range. The first version read it only at the first refusal, which
 made a split's pause longer than a move's (2.6 against 2.2 ms in `SplitInterruption`). It is now read as soon as the bucket has ranges.
 
-**Cost:** Each thread reads a split bucket's directory once. A gateway that missed a split still fails the requests that it had already sent to the down range.
+**Cost:** Each thread reads a split bucket's directory once. A gateway that missed a split still [failed the requests](stale_route_fails_healthy_keys_for_retry_timeout.md) that it had already sent to the down range.
 
 **Test:** `test_down_range_fails_no_key_of_another`.

@@ -149,10 +149,16 @@ Task<S3Result<bool>> BucketHandle::check_version(const std::string& object_key, 
   if (configuration.volume != version.volume || !bucket::allows_version_checks(configuration.properties))
     co_return false;
   Attempts attempts{.range = volume_.get()};
-  if (has_range_shards(configuration.properties)) FHV_TRY(co_return, co_await route_key(object_key, attempts));
+  const bool has_ranges = has_range_shards(configuration.properties);
+  if (has_ranges) FHV_TRY(co_return, co_await route_key(object_key, attempts));
   const std::shared_ptr<VolumeClient> range(volume_, attempts.range);
-  const Result<bool> is_current =
-      co_await gateway_.version_checker.check_version(range, requester, {object_key, version});
+  Task<Result<bool>> check = gateway_.version_checker.check_version(range, requester, {object_key, version});
+  Result<bool> is_current;
+  if (has_ranges) {
+    is_current = (co_await await_range(std::move(check), object_key, attempts.range_index)).value_or(false);
+  } else {
+    is_current = co_await std::move(check);
+  }
   if (!is_current && is_retryable(is_current.error())) co_return translate_error(is_current.error(), name_, false);
   if (!is_current.value_or(false)) co_return false;
   bill_.is_request_counted = true;
@@ -174,12 +180,14 @@ Task<S3Status> BucketHandle::route_key(const std::string& object_key, Attempts& 
   while (true) {
     bucket::RangeRouter& router = gateway_.routers.get_router(volume_);
     router.connect_new_ranges();
-    const auto range = co_await bucket::open_bucket_shard(*volume_, router.find_range(object_key));
-    if (range) {
-      attempts.range = range->get();
+    const std::uint32_t index = attempts.range_index = router.find_range(object_key);
+    const auto range = co_await await_range(bucket::open_bucket_shard(*volume_, index), object_key, index);
+    if (!range) continue;
+    if (*range) {
+      attempts.range = (*range)->get();
       co_return S3Status();
     }
-    FHV_TRY(co_return, co_await recover_from_shard_error(nullptr, range.error(), attempts));
+    FHV_TRY(co_return, co_await recover_from_shard_error(nullptr, range->error(), attempts));
   }
 }
 
@@ -250,6 +258,13 @@ Task<S3Status> BucketHandle::update_shard_settings(Attempts& attempts) {
 Task<S3Status> BucketHandle::reconcile_settings(Attempts& attempts) {
   if (get_time() >= get_range_deadline(attempts)) co_return translate_outcome(Outcome::settings_differ, name_);
   const VolumeClient* const root = volume_.get();
+  if (attempts.range != root) {  // The root can be down.
+    Result<SettingsCache::Settings> copy = co_await gateway_.settings.fetch_settings({volume_, attempts.range});
+    if (copy && *copy && (*copy)->epoch > attempts.requester.settings_epoch) {
+      access_.set_settings(std::move(*copy));
+      co_return S3Status();
+    }
+  }
   FHV_TRY(co_return, co_await refresh_settings(attempts.step));
   if (volume_.get() != root || access_.get_epoch() != attempts.requester.settings_epoch) co_return S3Status();
   if (attempts.range != root) {
@@ -368,8 +383,9 @@ Task<S3Result<std::optional<Bytes>>> BucketHandle::follow_redirect(const bucket:
 }
 
 // A short get writes nothing. A longer one holds a lease before its object is replaced, so it outlasts a partition.
-Task<> BucketHandle::renew_reader_lease(bucket::BlobId blob, std::string object_key) {
-  co_await sleep_for(kFirstRenewalDelay);
+Task<> BucketHandle::renew_reader_lease(bucket::BlobId blob, std::string object_key,
+                                        std::optional<Future<bool>> first_renewal) {
+  if (!first_renewal) co_await sleep_for(kFirstRenewalDelay);
   const bucket::RenewBlob renewal{.blob = blob, .reader = draw_random(), .key = std::move(object_key)};
   bucket::BucketRange range = get_range();
   const std::shared_ptr<void> release_guard(nullptr, [&reclaimer = gateway_.reclaimer, &range, &renewal](void*) {
@@ -378,6 +394,7 @@ Task<> BucketHandle::renew_reader_lease(bucket::BlobId blob, std::string object_
   while (true) {
     const auto renewed = co_await execute(renewal, {}, Step::continuation);
     range = get_range();
+    if (first_renewal && !first_renewal->is_ready()) first_renewal->set_value(renewed.has_value());
     co_await sleep_for(renewed ? kRenewalInterval : kFirstRenewalDelay);
   }
 }

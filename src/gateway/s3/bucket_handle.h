@@ -66,19 +66,30 @@ class BucketHandle {
       attempts.requester = get_requester();
       if (is_foreign_key()) FHV_TRY(co_return, co_await check_tenant_key(gateway_, key_));
       attempts.range = volume_.get();
-      if (has_range_shards(volume_->get_configuration().properties)) {
-        if (const std::optional<std::string> key = bucket::find_routing_key(operation)) {
-          FHV_TRY(co_return, co_await route_key(*key, attempts));
-        }
-      }
+      const std::optional<std::string> routing_key = has_range_shards(volume_->get_configuration().properties)
+                                                         ? bucket::find_routing_key(operation)
+                                                         : std::nullopt;
+      if (routing_key) FHV_TRY(co_return, co_await route_key(*routing_key, attempts));
       if constexpr (std::is_same_v<Operation, bucket::PutObject>)
         operation.may_wait = gateway_.routers.may_pace(volume_->get_configuration().volume);
       CallerConnection* const connection = kIsStaging<Operation> ? nullptr : connection_;
       const std::optional<bucket::KeyId> key_id = attempts.omits_key ? std::nullopt : attempts.requester.key;
       const bucket::Billing marks = bill_.mark_command(operation, billing);
-      auto result = co_await bucket::execute_operation(*attempts.range, operation, data, key_id, connection,
-                                                       attempts.requester.settings_epoch, marks);
+      bool may_take_effect = Operation::kIsMutation;
+      auto call = bucket::execute_operation(*attempts.range, operation, data, key_id, connection,
+                                            attempts.requester.settings_epoch, marks,
+                                            Operation::kIsMutation ? &may_take_effect : nullptr);
+      Result<bucket::ClientResult<typename Operation::Reply>> result;
+      bool is_rerouted = false;
+      if (routing_key) {
+        auto answer = co_await await_range(std::move(call), *routing_key, attempts.range_index, &may_take_effect);
+        is_rerouted = !answer;
+        result = answer ? std::move(*answer) : make_error(ErrorCode::busy, "the key has left its range");
+      } else {
+        result = co_await std::move(call);
+      }
       bill_.record_result<Operation>(marks, data.size(), result);
+      if (is_rerouted) continue;
       if (result && result->outcome == bucket::Outcome::wrong_range) {
         FHV_TRY(co_return,
                 co_await locate_key(bucket::find_routing_key(operation).value_or(""), result->slice_hint, attempts));
@@ -150,8 +161,10 @@ class BucketHandle {
     }
   }
 
-  // Keeps `blob` readable after its object is replaced, until the task is cancelled, which releases the lease.
-  Task<> renew_reader_lease(bucket::BlobId blob, std::string object_key);
+  // Keeps `blob` readable after its object is replaced, until the task is cancelled, which releases the lease. With
+  // `first_renewal`, the lease starts at once instead of after a second, and that receives whether it has.
+  Task<> renew_reader_lease(bucket::BlobId blob, std::string object_key,
+                            std::optional<Future<bool>> first_renewal = std::nullopt);
 
   // Closes the bucket, unless it has an object.
   Task<S3Status> close_bucket();
@@ -175,6 +188,7 @@ class BucketHandle {
     bool is_mutation = false;
     bucket::Billing billing;
     VolumeClient* range = nullptr;        // The receiver of the latest attempt.
+    std::uint32_t range_index = 0;        // Of that receiver, after route_key.
     VersionChecker::Requester requester;  // Of the latest attempt.
     bool has_added_key = false;
     bool has_copied_settings = false;
@@ -201,6 +215,19 @@ class BucketHandle {
   void resume_lifecycle();
   // Completes the authorization of a read. Also fails for a delete marker.
   S3Status admit_object(const bucket::GetObject& command, const bucket::CommandResult<bucket::ObjectReply>& result);
+  // Runs `call` to the range `index`, which corrects no wrong guess while it is down. Cancels the call and yields
+  // nullopt once another range serves `object_key`, except while `*may_take_effect`.
+  template <typename T>
+  Task<std::optional<T>> await_range(Task<T> call, const std::string& object_key, std::uint32_t index,
+                                     const bool* may_take_effect = nullptr) {
+    TaskScope scope;
+    const Future<T> answer = start_task(scope, std::move(call));
+    while (!co_await answer.wait_for(bucket::RangeRouter::kStallInterval)) {
+      const bool has_left = gateway_.routers.get_router(volume_).has_key_left(object_key, index);
+      if (has_left && (may_take_effect == nullptr || !*may_take_effect)) co_return std::nullopt;
+    }
+    co_return std::move(answer.get_value());
+  }
   // Sets attempts.range to the range that probably has `object_key`.
   Task<S3Status> route_key(const std::string& object_key, Attempts& attempts);
   // The end of a command's wait for a slice in transit, or for the result of a closing attempt.

@@ -92,6 +92,10 @@ void Context::add_version_headers(HttpResponse& response, const bucket::ObjectIn
   }
 }
 
+void Context::add_source_version_header(HttpResponse& response) const {
+  if (source_version) response.headers.push_back({"x-amz-copy-source-version-id", format_version_id(*source_version)});
+}
+
 HttpResponse Context::create_response(int status) const {
   HttpResponse response{.status = status};
   response.headers.reserve(8);
@@ -126,8 +130,12 @@ Task<> Context::send_keepalives() {
     exchange.send_probe(ProbeKind::acceleration);
   }
   co_await sleep_for(kPrefixInterval);
+  while (early_headers && !early_headers->is_ready) co_await sleep_for(kInterval);
   has_started_document = true;
   HttpResponse response = create_response();
+  if (early_headers && early_headers->version)
+    response.headers.push_back({"x-amz-version-id", format_version_id(*early_headers->version)});
+  add_source_version_header(response);
   response.headers.push_back({"Content-Type", "application/xml"});
   exchange.start_response(response, std::nullopt);
   if (!co_await exchange.write_body({Bytes::copy_from(kXmlDeclaration)})) co_return;

@@ -48,11 +48,16 @@ void LifecycleRunner::schedule_pass(const bucket::BucketRange& range, std::uint6
 
 Task<> LifecycleRunner::start_passes(std::shared_ptr<VolumeClient> root) {
   // NOLINTNEXTLINE(*-capturing-lambda-coroutines): the closure outlives its tasks.
-  const bucket::RangeVisitor start_pass = [&](std::uint32_t, VolumeClient& range) -> Task<Status> {
+  const bucket::RangeVisitor schedule_range = [&](std::uint32_t, VolumeClient& range) -> Task<Status> {
     schedule_pass({root, &range}, 0);
     co_return Status();
   };
-  std::ignore = co_await bucket::visit_ranges(*root, start_pass);
+  std::ignore = co_await bucket::visit_ranges(*root, schedule_range);
+}
+
+// After a failure, the next scan finds the range.
+Task<> LifecycleRunner::start_pass(std::shared_ptr<VolumeClient> root, std::uint32_t index) {
+  if (const auto range = co_await bucket::open_bucket_shard(*root, index)) schedule_pass({root, range->get()}, 0);
 }
 
 void LifecycleRunner::resume_rules(const std::shared_ptr<VolumeClient>& root) {
@@ -85,6 +90,7 @@ Task<> LifecycleRunner::run_steps(bucket::BucketRange range, Schedule& schedule)
       failure_count = 0;
       expired_count += result->reply.expired_count;
       reclaimer_.observe_result(range, *result);
+      for (const std::uint32_t index : result->reply.recipients) scope_.spawn(start_pass(range.root, index));
       co_await sleep_for(pause);
       if (result->reply.delay_ms) schedule_pass(range, *result->reply.delay_ms);
     } else if ((result || result.error().code != ErrorCode::not_found) && ++failure_count < kMaxFailureCount) {

@@ -27,6 +27,7 @@ class LifecycleRunner {
     Signal changed;
   };
 
+  Task<> start_pass(std::shared_ptr<VolumeClient> root, std::uint32_t index);
   Task<> run_steps(bucket::BucketRange range, Schedule& schedule);
   Task<> run_resumption(std::shared_ptr<VolumeClient> root);
 

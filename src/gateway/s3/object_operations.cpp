@@ -40,7 +40,9 @@ Task<S3Result<ObjectResult>> fetch_object(Context& context, bucket::GetObject co
   const std::shared_ptr<const ObjectCache::Entry> cached = cache.find_entry(name);
   if (cached) command.cached_version = bucket::get_content_version(cached->volume, cached->info);
   const bool selects_all_data = command.includes_data && !command.range && command.part_number == 0;
-  if (cached && selects_all_data && evaluate_conditions(command.conditions, cached->info) == ReadVerdict::met) {
+  // A rollback, which the cache does not know of, can only make an object count as modified.
+  if (cached && selects_all_data && !command.conditions.unmodified_since &&
+      evaluate_conditions(command.conditions, cached->info, 0) == ReadVerdict::met) {
     FHV_TRY_VALUE(co_return, is_current, co_await context.bucket.check_version(command.key, *cached));
     if (is_current) co_return make_cached_result(*cached, {.info = cached->info, .selection = {0, cached->info.size}});
   }
@@ -106,15 +108,16 @@ Task<bool> send_chunk(HttpExchange& exchange, Bytes chunk) {
 }
 
 // After the first chunk, a failure can only be reported by closing the connection short of Content-Length.
-Task<> stream_object(Context& context, ObjectResult& object) {
+Task<S3Status> stream_object(Context& context, ObjectResult& object) {
   ObjectReader reader(context.bucket, context.request.key, object);
-  while (true) {
+  for (bool is_first = true;; is_first = false) {
     S3Result<Bytes> chunk = co_await reader.read_chunk(bucket::kChunkSize);
+    if (!chunk && is_first) co_return std::unexpected(std::move(chunk.error()));
     if (!chunk) {
       log_message(LogLevel::warning, "S3 request {} was cut short: {}", context.request_id, chunk.error().message);
       context.exchange.abort_response();
     }
-    if (!chunk || chunk->empty() || !co_await send_chunk(context.exchange, std::move(*chunk))) co_return;
+    if (!chunk || chunk->empty() || !co_await send_chunk(context.exchange, std::move(*chunk))) co_return S3Status();
   }
 }
 
@@ -155,11 +158,9 @@ Task<S3Status> send_object(Context& context, std::optional<int> page_status) {
   }
   context.exchange.start_response(describe_object(context, command, object->reply, page_status.value_or(200)),
                                   object->reply.selection.length);
-  if (!object->reply.remainder.empty() || object->data.size() > kSmallChunkSize) {
-    co_await stream_object(context, *object);
-  } else if (!object->data.empty()) {
-    co_await send_chunk(context.exchange, std::move(object->data));
-  }
+  if (!object->reply.remainder.empty() || object->data.size() > kSmallChunkSize)
+    co_return co_await stream_object(context, *object);
+  if (!object->data.empty()) co_await send_chunk(context.exchange, std::move(object->data));
   co_return S3Status();
 }
 

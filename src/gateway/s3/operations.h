@@ -25,6 +25,13 @@ struct Context {
   BucketHandle bucket{gateway, authentication.key, request.bucket, &connection};
   DocumentMemory memory{authentication.key};
   bool has_started_document = false;  // The status 200 is sent, so an error must follow as the document.
+  // What send_keepalives announces for a CopyObject, since no header can follow the document's start.
+  struct EarlyHeaders {
+    bool is_ready = false;  // False while `version` is unknown, or may differ from the one that is being published.
+    std::optional<bucket::VersionId> version;
+  };
+  std::optional<EarlyHeaders> early_headers;
+  std::optional<bucket::VersionId> source_version;  // Of a copy.
 
   // Every later command of `bucket` needs it.
   void require_permission(Permission permission);
@@ -39,6 +46,7 @@ struct Context {
 
   // Adds x-amz-version-id, if the bucket has versions, and x-amz-expiration, if a rule applies and `is_current`.
   void add_version_headers(HttpResponse& response, const bucket::ObjectInfo& info, bool is_current) const;
+  void add_source_version_header(HttpResponse& response) const;
   // Returns a response with the headers that every response has.
   HttpResponse create_response(int status = 200) const;
   // A client that has disconnected is not an error.

@@ -95,7 +95,8 @@ S3Result<bucket::GetObject> prepare_source(const Context& context, const ObjectA
 }
 
 // `source_bucket` has the request's own key, so a copy reads nothing that a get could not.
-Task<S3Result<ObjectResult>> open_copy_source(BucketHandle& source_bucket, bucket::GetObject command) {
+Task<S3Result<ObjectResult>> open_copy_source(Context& context, BucketHandle& source_bucket,
+                                              bucket::GetObject command) {
   const bucket::RecordCopy record{command.key};
   auto recorded = co_await source_bucket.execute(record);
   // That is a write, which a stranger may make only once its read is permitted.
@@ -119,6 +120,9 @@ Task<S3Result<ObjectResult>> open_copy_source(BucketHandle& source_bucket, bucke
     co_return make_s3_error(kInvalidRequest, "The copy source has {} bytes; one request can copy at most {}.",
                             source.reply.selection.length, bucket::kMaxBlobSize);
   }
+  if (context.has_started_document && context.source_version != source.reply.info.version)
+    co_return make_s3_error(kSlowDown, "The source was replaced after the response had named its version.");
+  context.source_version = source.reply.info.version;
   co_return std::move(source);
 }
 
@@ -130,14 +134,13 @@ std::vector<bucket::Header> copy_headers(const S3Request& request, std::vector<b
   return headers;
 }
 
-Task<S3Status> send_copy_result(Context& context, bool is_part, const bucket::ObjectInfo& stored,
-                                const bucket::ObjectInfo& source) {
+Task<S3Status> send_copy_result(Context& context, bool is_part, const bucket::ObjectInfo& stored) {
   XmlWriter writer(is_part ? "CopyPartResult" : "CopyObjectResult");
   writer.add_text("LastModified", format_iso_date(stored.modified_unix_ms));
   add_checksum_element(writer.add_text("ETag", format_etag(stored.attributes.etag)), stored.attributes.checksum);
   HttpResponse response = context.create_response();
   if (!is_part) context.add_version_headers(response, stored, true);
-  if (source.version) response.headers.push_back({"x-amz-copy-source-version-id", format_version_id(*source.version)});
+  context.add_source_version_header(response);
   return context.send_xml(writer, std::move(response));
 }
 
@@ -156,7 +159,13 @@ Task<S3Result<bucket::ObjectInfo>> store_object(Context& context, Content conten
   if (!attributes.tags.empty() || attributes.acl != bucket::CannedAcl::owner_only || attributes.lock)
     FHV_TRY(co_return, co_await context.admit_attributes(attributes));
   FHV_TRY(co_return, co_await context.bucket.open_volume());  // Before "100 Continue".
+  std::optional<Context::EarlyHeaders>& early_headers = context.early_headers;
   ContentWriter writer(context.bucket);
+  if (early_headers && !context.has_started_document) {
+    writer.observe_reservation = [&](std::optional<bucket::VersionId> version) {
+      if (!context.has_started_document) early_headers = {.is_ready = true, .version = version};
+    };
+  }
   S3Result<bucket::ObjectInfo> stored = verify_content(
       content, co_await writer.write_content(content.source, {key, content.size, 0, condition}, content.algorithm));
   if (!stored) co_return stored;
@@ -167,9 +176,17 @@ Task<S3Result<bucket::ObjectInfo>> store_object(Context& context, Content conten
   command.elapsed_ms = (get_time() - context.start_time) / 1ms;
   command.start_unix_ms = get_unix_milliseconds() - command.elapsed_ms;
   if (stored->size != content.size) command.size = stored->size;
+  // Two reserved ids can conflict, so only a copy that has announced its id uses it.
+  if (early_headers && early_headers->version) {
+    early_headers->is_ready = context.has_started_document;
+    if (context.has_started_document) command.version = early_headers->version;
+  }
+  const std::optional<bucket::VersionId> announced_version = command.version;
   FHV_TRY(co_return,
           finish_publication(writer, co_await context.bucket.execute(std::move(command), writer.get_unstaged_data()),
                              *stored));
+  if (announced_version && stored->version != announced_version)
+    co_return make_s3_error(kInternalError, "An owner of release 0.5 has stored the copy with another version id.");
   co_return stored;
 }
 
@@ -209,9 +226,10 @@ Task<S3Status> copy_object(Context& context) {
   FHV_TRY_VALUE(co_return, source_command, prepare_source(context, address, source_bucket));
   // A copy in place would erase a write that lands between its read and its publication, so it starts again after one.
   std::optional<bucket::ObjectInfo> previous_source;
+  context.early_headers = Context::EarlyHeaders{};
   TaskScope keepalive_scope;
   for (int attempt = 0; attempt < kMaxCopyAttempts; ++attempt) {
-    FHV_TRY_VALUE(co_return, source, co_await open_copy_source(source_bucket, source_command));
+    FHV_TRY_VALUE(co_return, source, co_await open_copy_source(context, source_bucket, source_command));
     const bucket::ObjectInfo& info = source.reply.info;
     // A named version is restored over whatever is current. A write can still replace it, if it is the null version.
     const bool must_be_current = !address.version_id || source_bucket.get_settings().versioning.status ==
@@ -231,11 +249,12 @@ Task<S3Status> copy_object(Context& context) {
     auto stored = co_await store_object(context, content, attributes, {is_same_key ? &info : nullptr, must_be_current});
     if (stored) {
       keepalive_scope.cancel();
-      co_return co_await send_copy_result(context, /*is_part=*/false, *stored, info);
+      co_return co_await send_copy_result(context, /*is_part=*/false, *stored);
     }
     if (!is_same_key || !stored.error().has_kind(kPreconditionFailed))
       co_return std::unexpected(std::move(stored.error()));
     previous_source = info;
+    context.early_headers->is_ready = context.has_started_document;
   }
   co_return make_s3_error(kConditionalRequestConflict, "The object was replaced during each of {} attempts to copy it.",
                           kMaxCopyAttempts);
@@ -252,7 +271,7 @@ Task<S3Status> copy_part(Context& context) {
   BucketHandle source_bucket(context.gateway, context.authentication.key, address.bucket);
   FHV_TRY_VALUE(co_return, source_command, prepare_source(context, address, source_bucket));
   source_command.range = range;
-  FHV_TRY_VALUE(co_return, source, co_await open_copy_source(source_bucket, source_command));
+  FHV_TRY_VALUE(co_return, source, co_await open_copy_source(context, source_bucket, source_command));
   if (range && *range->last >= source.reply.info.size) {
     co_return make_s3_error(kInvalidArgument, "The range '{}' is outside the source's {} bytes.", *range_text,
                             source.reply.info.size);
@@ -262,7 +281,7 @@ Task<S3Status> copy_part(Context& context) {
   ObjectReader reader(source_bucket, address.key, source);
   FHV_TRY_VALUE(co_return, stored, co_await store_part(context, {reader, source.reply.selection.length}));
   keepalive_scope.cancel();
-  co_return co_await send_copy_result(context, /*is_part=*/true, stored, source.reply.info);
+  co_return co_await send_copy_result(context, /*is_part=*/true, stored);
 }
 
 }  // namespace fhv::s3

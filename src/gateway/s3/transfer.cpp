@@ -63,6 +63,14 @@ Task<S3Result<Bytes>> ChunkPipeline::take_result() {
   co_return result;
 }
 
+Task<S3Status> ChunkPipeline::wait_for_results() const {
+  for (const Future<S3Result<Bytes>>& result : pending_) {
+    co_await result.wait_until(Instant::max());
+    if (!result.get_value()) co_return std::unexpected(result.get_value().error());
+  }
+  co_return S3Status();
+}
+
 Task<S3Result<bucket::ClientResult<bucket::ObjectReply>>> open_object(BucketHandle& bucket, bucket::GetObject command) {
   for (int attempt_count = 0; attempt_count < kMaxOpenCount; ++attempt_count) {
     const Instant start_time = get_time();
@@ -88,6 +96,7 @@ ObjectReader::ObjectReader(BucketHandle& bucket, const std::string& key,
     : bucket_(bucket),
       key_(key),
       info_(object.reply.info),
+      is_unsecured_(object.reply.has_short_grace),
       unread_(std::exchange(object.data, {})),
       remainder_(object.reply.remainder.begin(), object.reply.remainder.end()) {
   // What exceeds the budget is dropped, and read again when the client is ready for it.
@@ -97,7 +106,23 @@ ObjectReader::ObjectReader(BucketHandle& bucket, const std::string& key,
     remainder_.push_front({offset + kSmallChunkSize, length - kSmallChunkSize});
     is_first_segment_billed_ = true;
   }
-  if (!remainder_.empty() && bucket::has_blob_record(info_)) scope_.spawn(bucket_.renew_reader_lease(info_.blob, key_));
+  if (!remainder_.empty() && bucket::has_blob_record(info_) && !is_unsecured_)
+    scope_.spawn(bucket_.renew_reader_lease(info_.blob, key_));
+}
+
+// A selection that fits into the pipeline needs no write.
+Task<S3Status> ObjectReader::secure_remainder() {
+  if (remainder_.empty()) {
+    TaskScope lease_scope;
+    lease_scope.spawn(bucket_.renew_reader_lease(info_.blob, key_));
+    co_return co_await pipeline_.wait_for_results();
+  }
+  const Future<bool> first_renewal;
+  scope_.spawn(bucket_.renew_reader_lease(info_.blob, key_, first_renewal));
+  co_await first_renewal.wait_until(Instant::max());
+  // A bucket that takes no write must stay readable, so the get fails only if the blob is gone.
+  if (!first_renewal.get_value()) FHV_TRY(co_return, co_await fetch_chunk({}, bucket::kUnbilled));
+  co_return S3Status();
 }
 
 Task<S3Result<Bytes>> ObjectReader::read_chunk(std::size_t max_length) {
@@ -113,6 +138,7 @@ Task<S3Result<Bytes>> ObjectReader::read_chunk(std::size_t max_length) {
     remainder_.pop_front();
     is_first_segment_billed_ = false;
   }
+  if (std::exchange(is_unsecured_, false)) FHV_TRY(co_return, co_await secure_remainder());
   if (unread_.empty() && !pipeline_.is_empty()) {
     FHV_TRY_VALUE(co_return, chunk, co_await pipeline_.take_result());
     unread_ = std::move(chunk);
@@ -177,6 +203,7 @@ Task<S3Status> ContentWriter::stage_blob(bucket::StageBlob stage) {
     FHV_TRY_VALUE(co_return, staged, co_await request_blob(unavailable_shards.avoid_shards(root, stage)));
     blob_ = staged.blob;
     shard_blob_ = staged.shard_blob;
+    if (observe_reservation) observe_reservation(staged.reserved_version);
     if (!shard_blob_) co_return S3Status();
     report_step("staged");
     TaskScope opening_renewal;
@@ -211,6 +238,7 @@ Task<S3Result<ContentDigests>> ContentWriter::write_content(ContentSource& sourc
                             bucket::kMaxBlobSize);
   }
   key_ = stage.key;
+  stage.reserves_version = observe_reservation != nullptr;
   ContentHasher hasher(algorithm);
   const Configuration& root = bucket_.get_volume()->get_configuration();
   // A staged put waits for the first data shard, whereas any other would overfill the root meanwhile.

@@ -27,6 +27,8 @@ class ChunkPipeline {
   bool is_empty() const { return pending_.empty(); }
   // Yields the result of the oldest command. Precondition: !is_empty().
   Task<S3Result<Bytes>> take_result();
+  // Yields the first failure, or success once every command has a result.
+  Task<S3Status> wait_for_results() const;
 
  private:
   std::size_t slot_count_ = 0;
@@ -40,8 +42,9 @@ Task<S3Result<bucket::ClientResult<bucket::ObjectReply>>> open_object(BucketHand
 
 // An owner of release 0.5 evaluates no condition.
 inline bucket::ReadVerdict get_read_verdict(const bucket::GetObject& command, const bucket::ObjectReply& reply) {
-  return reply.verdict != bucket::ReadVerdict::met ? reply.verdict
-                                                   : evaluate_conditions(command.conditions, reply.info);
+  return reply.verdict != bucket::ReadVerdict::met
+             ? reply.verdict
+             : evaluate_conditions(command.conditions, reply.info, reply.rollback_unix_ms);
 }
 
 // Reads the selection of one GetObject. If the object is replaced meanwhile, it keeps the old version's blob alive.
@@ -53,12 +56,15 @@ class ObjectReader final : public ContentSource {
   Task<S3Result<Bytes>> read_chunk(std::size_t max_length) override;
 
  private:
+  // Yields once no stall or partition of this gateway can lose the rest of the selection to a short grace period.
+  Task<S3Status> secure_remainder();
   Task<S3Result<Bytes>> fetch_chunk(bucket::Segment segment, bucket::Billing billing);
   Task<S3Result<Bytes>> fetch_range(bucket::Segment segment, bucket::Billing billing);
 
   BucketHandle& bucket_;
   const std::string& key_;
   const bucket::ObjectInfo& info_;
+  bool is_unsecured_;
   Bytes unread_;
   std::deque<bucket::Segment> remainder_;
   bool is_first_segment_billed_ = false;
@@ -80,6 +86,9 @@ class ContentWriter {
   bucket::BlobId get_blob() const { return blob_; }
   Bytes get_unstaged_data() const { return Bytes::concatenate(unstaged_); }
   void mark_published();
+
+  // If it is set, it receives BlobReply::reserved_version before the content is read.
+  std::function<void(std::optional<bucket::VersionId>)> observe_reservation;
 
  private:
   // Sets blob_, unless the root takes the content with its PutObject.

@@ -7,9 +7,14 @@ namespace {
 
 using Verdict = AttachSlice::Verdict;
 
-Task<Result<ClientResult<ReadSlice::Reply>>> read_page(VolumeClient& donor, ReadSlice command) {
+// The versions of one key are one slice, of any size. After this long, its further pages leave their data in the donor.
+constexpr Duration kMaxCopyDuration = 1s;
+
+Task<Result<ClientResult<ReadSlice::Reply>>> read_page(VolumeClient& donor, ReadSlice command, bool omits_data) {
+  PinSlice pin{command.version, command.cursor, omits_data};
+  if (omits_data) FHV_TRY(co_return, co_await run_operation(donor, pin));
   auto page = co_await execute_operation(donor, command);
-  for (PinSlice pin{command.version, command.cursor}; !pin.includes_small_objects;) {
+  while (!pin.includes_small_objects) {
     pin.includes_small_objects = !page && page.error().code == ErrorCode::corrupt;
     if (!pin.includes_small_objects && !(page && page->reply.needs_pinning)) break;
     FHV_TRY(co_return, co_await run_operation(donor, pin));
@@ -20,8 +25,9 @@ Task<Result<ClientResult<ReadSlice::Reply>>> read_page(VolumeClient& donor, Read
 }
 
 Task<Result<AttachSlice::Reply>> send_pages(VolumeClient& donor, VolumeClient& recipient, Slice slice) {
+  const Instant copy_deadline = get_time() + kMaxCopyDuration;
   for (ReadSlice read{slice.version};;) {
-    FHV_TRY_VALUE(co_return, page, co_await read_page(donor, read));
+    FHV_TRY_VALUE(co_return, page, co_await read_page(donor, read, get_time() > copy_deadline));
     const AttachSlice attach{slice, page.reply.records, page.data, read.cursor.empty(), page.reply.next_cursor.empty()};
     FHV_TRY_VALUE(co_return, reply, co_await run_operation(recipient, attach));
     if (reply.verdict != Verdict::undecided || attach.is_last) co_return reply;

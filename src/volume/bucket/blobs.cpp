@@ -177,9 +177,10 @@ void release_blob(Bucket& bucket, BlobId id, BlobRecord& blob, State state, std:
   store_blob(bucket, id, blob, expiry_ms);
 }
 
+bool has_short_grace(Bucket& bucket) { return bucket.get_transaction().get_free_bytes() < kMinFreeBytesForGrace; }
+
 std::uint64_t get_grace_end_ms(Bucket& bucket, const BlobRecord& blob) {
-  const bool has_space = bucket.get_transaction().get_free_bytes() >= kMinFreeBytesForGrace;
-  return blob.retired_ms + (has_space ? kRetirementGraceMs : kMinRetirementGraceMs);
+  return blob.retired_ms + (has_short_grace(bucket) ? kMinRetirementGraceMs : kRetirementGraceMs);
 }
 
 void retire_blob(Bucket& bucket, std::string_view key, const ObjectInfo& info) {
@@ -202,12 +203,14 @@ Handled<BlobReply> handle_command(Bucket& bucket, StageBlob& command) {
   const bool fits_one_put = command.upload == 0 && command.size <= kChunkSize;
   Handled<BlobRecord> upload;
   std::uint64_t credited_bytes = 0;
+  std::optional<VersionId> reserved_version;
   if (command.upload != 0) {
     upload = load_upload(bucket, command.key, command.upload);
     if (!upload) return std::unexpected(upload.error());
   } else {
     const auto replaced = find_replaced_object(bucket, command.key, command.condition);
     if (!replaced) return std::unexpected(replaced.error());
+    if (command.reserves_version) reserved_version = reserve_version(bucket, command.key, *replaced);
     if (fits_one_put && get_replaced_charge(bucket, command.key, *replaced) != 0)
       credited_bytes = get_charge(std::min(command.size, (*replaced)->info.size));
   }
@@ -240,7 +243,8 @@ Handled<BlobReply> handle_command(Bucket& bucket, StageBlob& command) {
   return BlobReply{.blob = id,
                    .shard_blob = shard_blob,
                    .shard_size = needs_size_check ? get_shard_size(bucket.get_transaction().get_properties()) : 0,
-                   .counts_snapshots = true};
+                   .counts_snapshots = true,
+                   .reserved_version = reserved_version};
 }
 
 Handled<WriteChunk::Reply> handle_command(Bucket& bucket, WriteChunk& command) {

@@ -117,6 +117,8 @@ class Bucket {
   }
   const std::optional<Error>& get_error() const { return error_; }
 
+  std::uint64_t sender_unix_ms = 0;  // For get_age_start_ms; 0 if the command does not state it.
+
  private:
   Transaction& transaction_;
   const Bytes& data_;
@@ -172,6 +174,8 @@ void free_object_data(Bucket& bucket, std::string_view key, const ObjectRecord& 
 // Dates the key's later objects after `record`. Call it while that is still the current object.
 void record_deletion(Bucket& bucket, std::string_view key, const ObjectRecord& record);
 const ObjectClock& advance_object_clock(Bucket& bucket);
+// For a restore or an accepted loss: date conditions then count every existing object as changed now.
+void record_rollback(Bucket& bucket);
 // The ObjectInfo::published_unix_ms of this mutation, after advance_object_clock.
 std::uint64_t get_publication_time_ms(Bucket& bucket);
 // `info` is null if there is no object.
@@ -184,6 +188,7 @@ Handled<void> check_attributes(Bucket& bucket, const Attributes& attributes);
 Handled<std::optional<ObjectRecord>> find_replaced_object(Bucket& bucket, std::string_view key,
                                                           const Condition& condition);
 // Stores `record`, whose upload began at `start_ms`, as the successor of `replaced`. `copied_ms` is as in UploadRecord.
+// A record.info.version must have passed can_use_reserved_version.
 StoredReply publish_object(Bucket& bucket, std::string_view key, ObjectRecord record,
                            const std::optional<ObjectRecord>& replaced, std::uint64_t start_ms,
                            std::uint64_t copied_ms = 0);
@@ -222,6 +227,7 @@ void erase_blob(Bucket& bucket, BlobId id, const BlobRecord& blob);
 void release_blob(Bucket& bucket, BlobId id, BlobRecord& blob, BlobRecord::State state, std::uint64_t expiry_ms);
 // Keeps the blob of a replaced or deleted object for the gets in progress.
 void retire_blob(Bucket& bucket, std::string_view key, const ObjectInfo& info);
+bool has_short_grace(Bucket& bucket);
 // Until then, a get that has no lease yet can still read the retired `blob`.
 std::uint64_t get_grace_end_ms(Bucket& bucket, const BlobRecord& blob);
 Handled<BlobReply> handle_command(Bucket& bucket, StageBlob& command);
@@ -275,6 +281,8 @@ void reclaim_expired_blobs(Bucket& bucket);
 
 // recount.cpp
 bool needs_recount(Bucket& bucket);
+// True from an accepted loss until the end of its recount.
+bool is_loss_uncounted(Bucket& bucket);
 // Returns the recount in progress if it has passed the stored key `key`. Whoever changes that record updates its
 // totals.
 Recount* find_recount(Bucket& bucket, std::string_view key);

@@ -93,6 +93,7 @@ enum class Outcome : std::uint8_t {
   invalid_versioning,  // Object lock and versioning that is not enabled exclude each other.
   has_snapshots,       // The bucket cannot be closed.
   restored,            // A restore has intervened. The caller lists the blobs again.
+  version_outdated,    // PutObject::version cannot be the key's newest version any more.
 };
 
 // True if the reclamation of expired data can change `outcome`.
@@ -241,6 +242,7 @@ struct PutObject {
   std::optional<std::uint64_t> start_unix_ms;
   bool may_wait = false;              // Permits `range_full`.
   std::optional<std::uint64_t> size;  // Of the content, if `blob` was staged with an upper bound.
+  std::optional<VersionId> version;   // BlobReply::reserved_version. An owner of release 0.5 ignores it.
 };
 
 // An HTTP byte range. Without `first`, `last` is the length of a suffix.
@@ -279,6 +281,9 @@ struct ObjectReply {
   // Of GetObject::conditions, which an owner of release 0.5 ignores. No data is returned unless they are met.
   ReadVerdict verdict = ReadVerdict::met;
   bool is_range_ignored = false;
+  // Unless 0, the key can have had other content until then, although `info` was published earlier.
+  std::uint64_t rollback_unix_ms = 0;
+  bool has_short_grace = false;  // A deletion would keep `remainder` for only kMinRetirementGraceMs.
 };
 
 // Returns at most the first kChunkSize selected bytes, as inline_data or as attached data. The version can be a
@@ -369,6 +374,7 @@ struct ApplyLifecycle {
   struct Reply {
     std::optional<std::uint64_t> delay_ms;  // Until this runner's next step; absent if the bucket has no rules.
     std::uint32_t expired_count = 0;
+    std::vector<std::uint32_t> recipients;  // The shards that have taken keys since the last step. Each needs a step.
   };
   std::uint64_t runner = 0;  // A random id, not 0.
   std::uint64_t sender_unix_ms = 0;
@@ -430,6 +436,8 @@ struct BlobReply {
   std::uint64_t shard_size = 0;   // For OpenShardBlob.
   bool needs_assignment = false;  // Nothing was staged. The caller runs AssignShard, and sets may_overfill.
   bool counts_snapshots = false;  // For OpenShardBlob. A root of release 0.5 ignores the reports of their bytes.
+  // An id that later puts of the key stay below, unless they have reserved theirs too. Absent for a null version.
+  std::optional<VersionId> reserved_version;
 };
 
 // Reserves `size` bytes of quota for an object, or for a part of `upload`. `condition` is checked early for `key`.
@@ -446,6 +454,7 @@ struct StageBlob {
   std::vector<std::uint32_t> avoided_shards;
   bool is_required = false;
   std::optional<ShardBlob> assigned;  // From AssignShard. Without it, a range shard holds the bytes itself.
+  bool reserves_version = false;
 };
 
 // To the root of a split bucket, before a StageBlob above kMaxRootOnlySize. The fields are as in that command.

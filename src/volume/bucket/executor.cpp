@@ -14,11 +14,10 @@ Handled<BucketInfo> handle_command(Bucket& bucket, GetBucket&) {
                       .last_restore = state.last_restore,
                       .snapshot_bytes = bucket.get_transaction().get_snapshot_bytes()};
   const SplitState split = state.split.value_or(SplitState{});
-  const Generation loss_generation = bucket.get_transaction().get_loss_generation();
   return BucketInfo{state.object_count + split.departed_object_count,
                     state.used_bytes + split.departed_bytes,
                     state.tenant_quota,
-                    (loss_generation != 0 && state.counted_generation != loss_generation) ||
+                    is_loss_uncounted(bucket) ||
                         (is_split(bucket.get_transaction().get_properties()) && !describe_range(bucket).is_repaired()),
                     get_lifecycle_delay_ms(bucket),
                     state.last_restore,
@@ -43,8 +42,7 @@ bool accepts_command(const VolumeProperties& properties) {
   if (kIsOneOf<Operation, BeginClosing>) return has_range_shards(properties);
   if (!has_parent(properties)) return !kIsOneOf<Operation, ApplySettings>;
   return !kIsOneOf<Operation, PutKey, SetTenantQuota, RequestAllowance, AdmitCreation, AssignShard, ReportShardUsage,
-                   ListRetainingShards, PublishRange, PutSetting, SetVersioning, GetSettings, ReadSettings,
-                   CancelClosing>;
+                   ListRetainingShards, PublishRange, PutSetting, SetVersioning, ReadSettings, CancelClosing>;
 }
 
 template <typename Operation>

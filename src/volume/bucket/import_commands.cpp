@@ -83,6 +83,7 @@ ObjectRecord store_content(Bucket& bucket, VersionChange& change) {
   }
   std::vector<Segment> layout = compute_blob_layout(change);
   BlobRecord blob{.state = BlobRecord::State::published, .range = {id, 0, layout.back().offset + layout.back().length}};
+  blob.set_version(change.version.key, change.version.id);
   store_blob(bucket, id, blob, 0);
   record.info.part_count = static_cast<std::uint32_t>(change.part_sizes.size());
   record.info.is_small_shard_blob = change.part_sizes.empty() && change.version.size <= kChunkSize;
@@ -112,6 +113,8 @@ Handled<BlobId> apply_change(Bucket& bucket, VersionChange& change, const LockAu
   if (stored && !is_update) free_object_data(bucket, version.key, stored->record);
   if (change.type == Type::removal) return 0;
 
+  // A reader here has seen the key's earlier content until now, whenever the source has changed it.
+  const bool changes_content = is_current && stored && !(is_update && stored->is_current());
   ObjectRecord record = is_update ? std::move(stored->record) : store_content(bucket, change);
   ObjectInfo& info = record.info;
   if (is_update) info.revision = make_range_shard_id(bucket.get_transaction());
@@ -121,6 +124,7 @@ Handled<BlobId> apply_change(Bucket& bucket, VersionChange& change, const LockAu
   info.version = version.id;
   info.is_delete_marker = version.is_delete_marker;
   record.noncurrent_unix_ms = version.noncurrent_unix_ms;
+  if (changes_content) record.rollback_unix_ms = advance_object_clock(bucket).time_ms;
   if (version.id || !is_current) bucket.edit_features();
   store_row(bucket,
             is_current ? make_key(Table::objects, version.key) : make_version_key(version.key, version.get_ordinal()),

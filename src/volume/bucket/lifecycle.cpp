@@ -13,6 +13,8 @@ constexpr std::int64_t kDeletionCost = 8;
 constexpr std::int64_t kScanCost = 4;
 constexpr std::size_t kRulesPerRowCost = 128;
 constexpr std::size_t kBatchSize = 128;
+constexpr std::size_t kMinCountBatchSize = 16;
+constexpr std::uint64_t kSlicePollMs = 1000;
 constexpr std::uint64_t kRunnerLeaseMs = 30'000;
 constexpr std::uint64_t kMinFreeBytesForMarker = kMiB;
 
@@ -44,13 +46,15 @@ std::uint64_t get_delay_ms(Bucket& bucket, const LifecycleRecord& progress, std:
     return expiry_ms - std::min(expiry_ms, bucket.get_time_ms());
   }
   if (progress.settings_epoch != get_named_settings_epoch(bucket)) return 0;
-  return progress.next_pass_unix_ms - std::min(progress.next_pass_unix_ms, now_ms);
+  const std::uint64_t delay_ms = progress.next_pass_unix_ms - std::min(progress.next_pass_unix_ms, now_ms);
+  if (!progress.has_skipped_slice) return delay_ms;
+  return bucket.get_range().outgoing.is_empty() ? 0 : std::min(delay_ms, kSlicePollMs);
 }
 
 class PassStep {
  public:
-  PassStep(Bucket& bucket, const LifecycleRules& rules, std::uint64_t now_ms)
-      : bucket_(bucket), rules_(rules), now_ms_(now_ms) {}
+  PassStep(Bucket& bucket, const LifecycleRules& rules, std::uint64_t now_ms, VersionCount& count)
+      : bucket_(bucket), rules_(rules), now_ms_(now_ms), count_(count) {}
 
   // Returns the next cursor, which is empty at the end of the pass.
   std::string advance_cursor(std::string cursor) {
@@ -63,7 +67,9 @@ class PassStep {
         if (budget_ <= 0) return std::move(row.key);
         budget_ -=
             static_cast<std::int64_t>(1 + rules_.rules.size() / kRulesPerRowCost + row.value.size() / (2 * kKiB));
-        if (!expire_row(row)) continue;
+        const bool is_removed = expire_row(row);
+        if (is_count_unfinished_) return std::move(row.key);
+        if (!is_removed) continue;
         budget_ -= kDeletionCost;
         expired_count += 1;
       }
@@ -122,7 +128,8 @@ class PassStep {
     const auto record = bucket_.parse<UploadRecord>(row.value);
     const auto is_due = [&](const LifecycleRule& rule) {
       return key.starts_with(rule.prefix) &&
-             has_passed(std::max(record->created_unix_ms, record->age_start_unix_ms), rule.upload_day_count);
+             has_passed(record->age_start_unix_ms != 0 ? record->age_start_unix_ms : record->created_unix_ms,
+                        rule.upload_day_count);
     };
     if (!record || std::ranges::none_of(rules_.rules, is_due)) return false;
     const BlobId id = parse_number(std::string_view(row.key).substr(key.size() + 2));
@@ -160,34 +167,44 @@ class PassStep {
     return kept_count && has_newer_versions(key, version.row_key, *kept_count);
   }
 
-  // Counts from the stored rows, since a client can delete versions between two steps. Markers do not count.
+  // A client can delete versions between two steps, so each step reads the counted ones again.
+  void resume_count(std::string_view key) {
+    const std::string start = make_key(Table::versions, key) + '\0';
+    if (!count_.cursor.starts_with(start)) count_ = {.cursor = start};
+    if (std::exchange(is_count_checked_, true)) return;
+    budget_ -= std::ssize(count_.ordinals);
+    std::erase_if(count_.ordinals, [&](std::uint64_t ordinal) {
+      const auto record = bucket_.load<ObjectRecord>(make_version_key(key, ordinal));
+      return !record || record->info.is_delete_marker;
+    });
+  }
+
+  // Markers do not count, so a count can take any number of steps.
   bool has_newer_versions(std::string_view key, const std::string& row_key, std::uint32_t min_count) {
-    if (counted_key_ != key) {
-      counted_key_ = key;
-      count_cursor_ = make_key(Table::versions, key);
-      newer_count_ = 0;
-    }
-    while (newer_count_ < min_count && count_cursor_ < row_key && budget_ > -kStepBudget) {
-      const std::size_t batch_size = min_count - newer_count_;
-      const std::vector<KeyValue> rows = bucket_.get_transaction().scan_keys(count_cursor_, row_key, batch_size);
-      count_cursor_ = rows.size() < batch_size ? row_key : rows.back().key + '\0';
+    if (min_count == 0) return true;
+    resume_count(key);
+    while (count_.ordinals.size() < min_count && count_.cursor < row_key) {
+      is_count_unfinished_ = budget_ <= -kStepBudget;
+      if (is_count_unfinished_) return false;
+      const std::size_t batch_size = std::max(min_count - count_.ordinals.size(), kMinCountBatchSize);
+      const std::vector<KeyValue> rows = bucket_.get_transaction().scan_keys(count_.cursor, row_key, batch_size);
+      count_.cursor = rows.size() < batch_size ? row_key : rows.back().key + '\0';
       budget_ -= static_cast<std::int64_t>(1 + rows.size());
       for (const KeyValue& row : rows) {
         const auto record = bucket_.parse<ObjectRecord>(row.value);
-        if (record && !record->info.is_delete_marker) newer_count_ += 1;
+        if (record && !record->info.is_delete_marker) count_.ordinals.push_back(record->info.get_version_id().ordinal);
       }
     }
-    return newer_count_ >= min_count;
+    return count_.ordinals.size() >= min_count;
   }
 
   Bucket& bucket_;
   const LifecycleRules& rules_;
   const std::uint64_t now_ms_;
   std::int64_t budget_ = kStepBudget;
-  // newer_count_ covers the rows of counted_key_ below count_cursor_.
-  std::string counted_key_;
-  std::string count_cursor_;
-  std::uint32_t newer_count_ = 0;
+  VersionCount& count_;
+  bool is_count_checked_ = false;
+  bool is_count_unfinished_ = false;  // The next step repeats the current row.
 };
 
 }  // namespace
@@ -197,24 +214,58 @@ std::optional<std::uint64_t> get_lifecycle_delay_ms(Bucket& bucket) {
   return get_delay_ms(bucket, load_progress(bucket), 0, get_agreed_time_ms(bucket, UINT64_MAX));
 }
 
+std::uint64_t get_slice_pass_time_ms(Bucket& bucket) {
+  if (!load_rules(bucket)) return UINT64_MAX;
+  const LifecycleRecord progress = load_progress(bucket);
+  const bool is_complete = progress.cursor.empty() && !progress.has_skipped_slice &&
+                           progress.settings_epoch == get_named_settings_epoch(bucket);
+  return is_complete ? progress.next_pass_unix_ms : 0;
+}
+
+void require_pass(Bucket& bucket, std::uint64_t unix_ms) {
+  if (!load_rules(bucket)) return;
+  LifecycleRecord progress = load_progress(bucket);
+  if (progress.next_pass_unix_ms <= unix_ms) return;
+  progress.next_pass_unix_ms = unix_ms;
+  bucket.store(make_key(Table::lifecycle), progress);
+}
+
+void record_slice_recipient(Bucket& bucket, std::uint32_t recipient) {
+  if (!load_rules(bucket)) return;
+  LifecycleRecord progress = load_progress(bucket);
+  if (std::ranges::count(progress.recipients, recipient) != 0) return;
+  progress.recipients.push_back(recipient);
+  bucket.store(make_key(Table::lifecycle), progress);
+}
+
 Handled<ApplyLifecycle::Reply> handle_command(Bucket& bucket, ApplyLifecycle& command) {
   const std::optional<LifecycleRules> rules = load_rules(bucket);
   if (!rules) return ApplyLifecycle::Reply{};
   if (!bucket.are_bounds_confirmed() || bucket.get_range().is_deleted) return std::unexpected(Outcome::wrong_range);
   const std::uint64_t now_ms = get_agreed_time_ms(bucket, command.sender_unix_ms);
   LifecycleRecord progress = load_progress(bucket);
-  if (const std::uint64_t delay_ms = get_delay_ms(bucket, progress, command.runner, now_ms); delay_ms != 0)
-    return ApplyLifecycle::Reply{delay_ms};
+  ApplyLifecycle::Reply reply{.delay_ms = get_delay_ms(bucket, progress, command.runner, now_ms),
+                              .recipients = std::exchange(progress.recipients, {})};
+  if (reply.delay_ms != 0) {
+    if (!reply.recipients.empty()) bucket.store(make_key(Table::lifecycle), progress);
+    return reply;
+  }
   if (progress.cursor.empty()) {
     progress.settings_epoch = get_named_settings_epoch(bucket);
     progress.next_pass_unix_ms = rules->compute_due_time(now_ms, 0);
+    progress.has_skipped_slice = false;
   }
-  PassStep step(bucket, *rules, now_ms);
+  progress.has_skipped_slice = progress.has_skipped_slice || !bucket.get_range().outgoing.is_empty();
+  bucket.sender_unix_ms = command.sender_unix_ms;
+  PassStep step(bucket, *rules, now_ms, progress.version_count);
   progress.cursor = step.advance_cursor(std::move(progress.cursor));
+  if (progress.cursor.empty()) progress.version_count = {};
   progress.runner = command.runner;
   progress.lease_expiry_ms = bucket.get_time_ms() + kRunnerLeaseMs;
   bucket.store(make_key(Table::lifecycle), progress);
-  return ApplyLifecycle::Reply{get_delay_ms(bucket, progress, command.runner, now_ms), step.expired_count};
+  reply.delay_ms = get_delay_ms(bucket, progress, command.runner, now_ms);
+  reply.expired_count = step.expired_count;
+  return reply;
 }
 
 }  // namespace fhv::bucket

@@ -10,8 +10,8 @@ bool LifecycleRule::matches_object(std::string_view key, const ObjectInfo& info)
 
 std::optional<LifecycleRules::Expiration> LifecycleRules::find_expiration(std::string_view key,
                                                                           const ObjectInfo& info) const {
-  // A writer's slow clock can make modified_unix_ms too early.
-  const std::uint64_t start_unix_ms = std::max(info.modified_unix_ms, info.published_unix_ms);
+  // A writer's slow clock can make modified_unix_ms too early, and an owner's fast one too late.
+  const std::uint64_t start_unix_ms = info.published_unix_ms != 0 ? info.published_unix_ms : info.modified_unix_ms;
   std::optional<Expiration> earliest;
   for (const LifecycleRule& rule : rules) {
     if ((rule.expiration_day_count == 0 && !rule.expiration_unix_ms) || !rule.matches_object(key, info)) continue;

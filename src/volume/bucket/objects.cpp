@@ -89,10 +89,14 @@ Handled<StoredReply> put_staged_object(Bucket& bucket, PutObject& command,
   const std::uint64_t freed_bytes = blob->charged_bytes + get_replaced_charge(bucket, command.key, replaced);
   if (auto fits = bucket.check_quota(get_charge(size, command.key, command.attributes), freed_bytes); !fits)
     return std::unexpected(fits.error());
-  release_blob(bucket, command.blob, *blob, BlobRecord::State::published, 0);
-  ObjectInfo info{.attributes = std::move(command.attributes), .size = size, .blob = command.blob};
+  ObjectInfo info{
+      .attributes = std::move(command.attributes), .size = size, .blob = command.blob, .version = command.version};
   info.is_small_shard_blob = info.size <= kChunkSize;
-  return publish_object(bucket, command.key, {.info = std::move(info)}, replaced, get_start_time(bucket, command));
+  const StoredReply reply =
+      publish_object(bucket, command.key, {.info = std::move(info)}, replaced, get_start_time(bucket, command));
+  blob->set_version(command.key, reply.version);
+  release_blob(bucket, command.blob, *blob, BlobRecord::State::published, 0);
+  return reply;
 }
 
 // Returns nullopt if no byte of an object of `size` bytes is in `range` (RFC 9110, section 14.1.1).
@@ -145,6 +149,13 @@ bool can_use_cache(const Transaction& transaction, const ContentVersion& cached_
   return is_current_version(transaction, cached_version, info) && transaction.get_properties().bandwidth_limit == 0;
 }
 
+// As in ObjectReply. The bytes of a version with an id of its own never change.
+std::uint64_t get_rollback_time_ms(Bucket& bucket, const GetObject& command, const ObjectRecord& record) {
+  if (command.version && !command.version->is_null()) return 0;
+  const std::uint64_t range_ms = is_loss_uncounted(bucket) ? bucket.get_unix_ms() : bucket.get_state().rollback_unix_ms;
+  return std::max(record.rollback_unix_ms, range_ms >= record.info.published_unix_ms ? range_ms : 0);
+}
+
 Handled<void> attach_first_chunk(Bucket& bucket, std::uint64_t extent_object, ObjectReply& reply) {
   if (reply.remainder.empty()) return {};
   Segment& first = reply.remainder.front();
@@ -179,6 +190,8 @@ const ObjectClock& advance_object_clock(Bucket& bucket) {
   }
   return clock = {wall_ms + lead_ms, lead_ms, generation};
 }
+
+void record_rollback(Bucket& bucket) { bucket.get_state().rollback_unix_ms = advance_object_clock(bucket).time_ms; }
 
 std::uint64_t get_publication_time_ms(Bucket& bucket) {
   return get_age_start_ms(bucket, bucket.get_state().object_clock.time_ms);
@@ -306,6 +319,9 @@ Handled<StoredReply> handle_command(Bucket& bucket, PutObject& command) {
   if (auto valid = check_attributes(bucket, command.attributes); !valid) return std::unexpected(valid.error());
   const auto replaced = find_replaced_object(bucket, command.key, command.condition);
   if (!replaced) return std::unexpected(replaced.error());
+  if (command.version &&
+      (command.blob == 0 || !can_use_reserved_version(bucket, command.key, *replaced, *command.version)))
+    return std::unexpected(Outcome::version_outdated);
   start_retention(bucket, command.attributes, command.start_unix_ms ? *command.start_unix_ms + command.elapsed_ms : 0);
   if (command.blob != 0) return put_staged_object(bucket, command, *replaced);
 
@@ -341,8 +357,9 @@ Handled<ObjectReply> handle_command(Bucket& bucket, GetObject& command) {
   if (record->info.is_delete_marker) return ObjectReply{.info = std::move(record->info)};
 
   const std::uint64_t extent_object = record->get_extent().object;
-  ObjectReply reply{.info = std::move(record->info)};
-  reply.verdict = evaluate_conditions(command.conditions, reply.info);
+  const std::uint64_t rollback_unix_ms = get_rollback_time_ms(bucket, command, *record);
+  ObjectReply reply{.info = std::move(record->info), .rollback_unix_ms = rollback_unix_ms};
+  reply.verdict = evaluate_conditions(command.conditions, reply.info, rollback_unix_ms);
   reply.is_range_ignored = command.range && is_range_outdated(command.conditions, reply.info);
   reply.selection = {0, reply.info.size};
   std::vector<Segment> layout{reply.selection};
@@ -368,6 +385,7 @@ Handled<ObjectReply> handle_command(Bucket& bucket, GetObject& command) {
     reply.is_cached = true;
   } else {
     reply.remainder = map_selection(layout, reply.selection);
+    reply.has_short_grace = has_blob_record(reply.info) && has_short_grace(bucket);
     if (command.defers_data) return reply;
     if (auto attached = attach_first_chunk(bucket, extent_object, reply); !attached)
       return std::unexpected(attached.error());

@@ -150,7 +150,7 @@ struct PinSlice {
   using Reply = RangeStatus;
   BoundsVersion version;
   std::string cursor;
-  bool includes_small_objects = false;  // For a page with a lost sector, which cannot be read.
+  bool includes_small_objects = false;  // For a page with a lost sector, or of a slice that takes too long.
 };
 
 // Stores one page of a slice. With the last page, the receiver serves the slice.

@@ -29,8 +29,9 @@ struct ReadConditions {
 
 enum class ReadVerdict : std::uint8_t { met, not_modified, failed, redirected };
 
-// In the order of RFC 9110, section 13.2.2.
-ReadVerdict evaluate_conditions(const ReadConditions& conditions, const ObjectInfo& info);
+// In the order of RFC 9110, section 13.2.2. `rollback_unix_ms` is as in ObjectReply.
+ReadVerdict evaluate_conditions(const ReadConditions& conditions, const ObjectInfo& info,
+                                std::uint64_t rollback_unix_ms);
 // True if the whole object replaces the requested range.
 bool is_range_outdated(const ReadConditions& conditions, const ObjectInfo& info);
 

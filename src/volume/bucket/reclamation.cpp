@@ -128,8 +128,7 @@ bool is_suspension_unrecorded(Bucket& bucket) {
 void reclaim_expired_blobs(Bucket& bucket) {
   record_suspension(bucket);
   // After an accepted loss, an object can refer to a blob that still has an expiration, until the recount reaches it.
-  const Generation loss_generation = bucket.get_transaction().get_loss_generation();
-  if (loss_generation != 0 && bucket.get_state().counted_generation != loss_generation) return;
+  if (is_loss_uncounted(bucket)) return;
   const std::uint64_t now_ms = bucket.get_time_ms();
   std::uint64_t& next_expiry_ms = bucket.get_state().next_expiry_ms;
   std::int64_t budget = kStepBudget;

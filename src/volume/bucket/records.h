@@ -146,7 +146,8 @@ struct FeatureState {
   bool has_imported_suspension = false;  // An import or a range shard's loss has suspended the grants.
   // The lead of the retention clock over the volume's at clock_lead_time_ms. Only one of the two leads is not 0.
   std::uint64_t clock_lag_ms = 0;
-  std::uint64_t compliance_until_ms = 0;  // The latest end of a retention in compliance mode, since release 0.6.
+  std::uint64_t compliance_until_ms = 0;        // The latest end of a retention in compliance mode, since release 0.6.
+  std::optional<bool> copied_grant_suspension;  // Of a range shard: SettingsPage::are_grants_suspended.
   bool operator==(const FeatureState&) const = default;
 };
 
@@ -187,6 +188,7 @@ struct StateRecord {
   bool is_clock_confirmed = false;  // A sender's clock has shown that the retention clock is not fast.
   // No upload expires before it. UINT64_MAX while the latest mutation has found the tenant suspended.
   std::uint64_t min_upload_expiry_ms = 0;
+  std::uint64_t rollback_unix_ms = 0;  // Of the latest restore or accepted loss, which can have changed any key.
   bool operator==(const StateRecord&) const = default;
 };
 
@@ -198,10 +200,12 @@ struct ObjectRecord {
   std::uint8_t version = kFormatVersion;
   ObjectInfo info;
   Bytes inline_data;
-  std::uint64_t copied_unix_ms = 0;  // Of the latest RecordCopy of it or a predecessor, to the second.
+  // Of the latest RecordCopy of it or a predecessor, to the second, or the date of a deleted successor.
+  std::uint64_t copied_unix_ms = 0;
   // Unless 0, the extents of an object without a BlobRecord are in this one, and info.blob only names the version.
   std::uint64_t extent_object = 0;
   std::uint64_t noncurrent_unix_ms = 0;  // When a successor was stored; 0 for the current version.
+  std::uint64_t rollback_unix_ms = 0;    // When it last became current other than by its publication.
 
   ExtentRange get_extent() const { return {extent_object != 0 ? extent_object : info.blob, 0, info.size}; }
 };
@@ -209,6 +213,12 @@ struct ObjectRecord {
 struct NullVersionRecord {
   std::uint8_t version = kFormatVersion;
   std::uint64_t ordinal = 0;
+};
+
+// The newest noncurrent versions of one key, as far as a pass has counted them.
+struct VersionCount {
+  std::string cursor;                   // The key's rows in Table::versions below it are counted.
+  std::vector<std::uint64_t> ordinals;  // Of those that are no delete markers.
 };
 
 // The latest pass of the lifecycle rules.
@@ -219,6 +229,9 @@ struct LifecycleRecord {
   std::string cursor;  // The next stored key; empty once the pass has ended.
   std::uint64_t runner = 0;
   std::uint64_t lease_expiry_ms = 0;
+  VersionCount version_count;
+  bool has_skipped_slice = false;         // A step ran while a slice was detached, which can return.
+  std::vector<std::uint32_t> recipients;  // For the next ApplyLifecycle::Reply.
 };
 
 struct BlobRecord {
@@ -246,6 +259,14 @@ struct BlobRecord {
   bool is_fenced = false;               // A restore may have undone chunks of this staged blob, so it can only expire.
   bool is_restored = false;             // A restore may have undone the completion of this upload.
   std::uint64_t completed_unix_ms = 0;  // ObjectInfo::published_unix_ms of a completed upload, since release 0.5.
+  // The version that a published blob belongs to, since release 0.6.
+  std::string version_key;
+  std::uint64_t version_ordinal = 0;
+
+  void set_version(std::string_view key, const std::optional<VersionId>& id) {
+    version_key = key;
+    version_ordinal = id.value_or(VersionId()).ordinal;
+  }
 };
 
 // A range of the root's extents that is a hole, because a data shard holds its bytes. Manifests and parts thus address

@@ -11,6 +11,19 @@ namespace {
 
 constexpr std::size_t kMaxRecordsPerStep = 256;
 
+// A loss can omit the deletion of an object, and keep a later write of its key.
+bool is_orphaned(Bucket& bucket, BlobId id, const BlobRecord& blob) {
+  if (blob.state != BlobRecord::State::published || blob.version_key.empty() || !is_loss_uncounted(bucket) ||
+      !bucket.serves_key(blob.version_key))
+    return false;
+  const auto refers_to_blob = [&](const std::string& row_key) {
+    const auto record = bucket.load<ObjectRecord>(row_key);
+    return record && record->info.blob == id;
+  };
+  return !refers_to_blob(make_key(Table::objects, blob.version_key)) &&
+         !refers_to_blob(make_version_key(blob.version_key, blob.version_ordinal));
+}
+
 // No listing shows an upload without its row, and it can lack its expiration too. No trimming finds a blob without its
 // row.
 void count_record(Bucket& bucket, Recount& recount, std::string_view key, BlobRecord& blob) {
@@ -24,8 +37,13 @@ void count_record(Bucket& bucket, Recount& recount, std::string_view key, BlobRe
     erase_blob(bucket, id, blob);  // Another range can refer to its bytes (R23).
   } else if (lacks_row && is_upload) {
     abort_upload(bucket, id, blob);
+  } else if (is_orphaned(bucket, id, blob)) {
+    retire_blob(bucket, blob.version_key, {.size = blob.range.length, .blob = id});
   } else {
     recount.used_bytes += blob.charged_bytes;
+    std::string expiration_key = make_key(Table::expirations, blob.expiry_ms, id);
+    if (blob.expiry_ms != 0 && !bucket.get_transaction().get_value(expiration_key))
+      bucket.get_transaction().put_value(std::move(expiration_key), {});
   }
 }
 
@@ -39,11 +57,12 @@ void check_expiration(Bucket& bucket, std::string_view key) {
 
 // A loss can omit a publication and keep a later write of the object's row, or omit a deletion and keep a later write
 // of the retired blob. That blob must not expire.
-void keep_referenced_blob(Bucket& bucket, const ObjectInfo& info) {
+void keep_referenced_blob(Bucket& bucket, std::string_view key, const ObjectInfo& info) {
   if (!has_blob_record(info) || bucket.get_transaction().get_loss_generation() == 0) return;
   auto blob = bucket.load<BlobRecord>(make_key(Table::blobs, info.blob));
   if (!blob || (blob->state != BlobRecord::State::staged && blob->state != BlobRecord::State::retired)) return;
   blob->is_fenced = false;
+  blob->set_version(key, info.version);
   release_blob(bucket, info.blob, *blob, BlobRecord::State::published, 0);
 }
 
@@ -54,7 +73,7 @@ void count_record(Bucket& bucket, Recount&, std::string_view key, UploadRecord&)
 }
 
 void count_record(Bucket& bucket, Recount& recount, std::string_view key, ObjectRecord& object) {
-  keep_referenced_blob(bucket, object.info);
+  keep_referenced_blob(bucket, get_object_key(key), object.info);
   recount.object_count += 1;
   recount.used_bytes += get_charge(get_object_key(key), object.info);
   *recount.movable_bytes += get_movable_bytes(get_object_key(key), object.info);
@@ -89,6 +108,11 @@ bool needs_recount(Bucket& bucket) {
          transaction.get_allocated_bytes() >= get_shard_size(properties) / 2;
 }
 
+bool is_loss_uncounted(Bucket& bucket) {
+  const Generation loss_generation = bucket.get_transaction().get_loss_generation();
+  return loss_generation != 0 && bucket.get_state().counted_generation != loss_generation;
+}
+
 Recount* find_recount(Bucket& bucket, std::string_view key) {
   std::optional<Recount>& recount = bucket.get_state().recount;
   return recount && key < recount->cursor ? &*recount : nullptr;
@@ -107,6 +131,7 @@ void advance_recount(Bucket& bucket) {
       !count_table<UploadRecord>(bucket, recount, Table::uploads) ||
       !count_table<ObjectRecord>(bucket, recount, Table::versions))
     return;
+  if (is_loss_uncounted(bucket)) record_rollback(bucket);
   state.object_count = recount.object_count;
   state.used_bytes = recount.used_bytes;
   state.movable_bytes = recount.movable_bytes;

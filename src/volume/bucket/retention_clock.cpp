@@ -34,6 +34,7 @@ std::uint64_t get_retention_time_ms(Bucket& bucket) {
 }
 
 void compare_clocks(Bucket& bucket, std::uint64_t sender_unix_ms, bool sets_retention) {
+  bucket.sender_unix_ms = sender_unix_ms;
   bool& is_confirmed = bucket.get_state().is_clock_confirmed;
   // A wrong correction postpones every period, so only a retention is reason enough to doubt a confirmed clock.
   if (sender_unix_ms == 0 || (is_confirmed && !sets_retention)) return;
@@ -56,7 +57,10 @@ void adopt_retention_time(Bucket& bucket, std::uint64_t donor_unix_ms) {
 
 // The age ends only once the retention clock has advanced by its length, and that clock cannot jump.
 std::uint64_t get_age_start_ms(Bucket& bucket, std::uint64_t unix_ms) {
-  return std::max(unix_ms, get_retention_time_ms(bucket));
+  const std::uint64_t retention_ms = get_retention_time_ms(bucket);
+  const std::uint64_t limit_ms = std::max(retention_ms, bucket.sender_unix_ms);
+  const bool is_owner_fast = bucket.sender_unix_ms != 0 && is_ahead(unix_ms, limit_ms);
+  return is_owner_fast ? limit_ms : std::max(unix_ms, retention_ms);
 }
 
 std::uint64_t get_median_time_ms(Bucket& bucket, std::uint64_t sender_unix_ms) {

@@ -168,7 +168,12 @@ Handled<SettingsEpoch> handle_command(Bucket& bucket, SetVersioning& command) {
 
 Handled<GetSettings::Reply> handle_command(Bucket& bucket, GetSettings& command) {
   GetSettings::Reply reply{.epoch = get_named_settings_epoch(bucket)};
-  reply.are_grants_suspended = are_grants_suspended(bucket);
+  const std::optional<bool> is_suspended = has_parent(bucket.get_transaction().get_properties())
+                                               ? bucket.get_features().copied_grant_suspension
+                                               : are_grants_suspended(bucket);
+  if (!is_suspended || (has_parent(bucket.get_transaction().get_properties()) && !bucket.are_bounds_confirmed()))
+    return GetSettings::Reply{};
+  reply.are_grants_suspended = *is_suspended;
   if (reply.epoch == command.known_epoch) return reply;
   for (KeyValue& row : list_named_settings(bucket)) reply.settings.push_back({row.key.substr(1), std::move(row.value)});
   return reply;
@@ -179,7 +184,8 @@ Handled<SettingsPage> handle_command(Bucket& bucket, ReadSettings& command) {
                     .start = command.start,
                     .closing_attempt = bucket.get_split_state().closing_attempt,
                     .is_metered = bucket.is_metered(),
-                    .named_epoch = get_named_settings_epoch(bucket)};
+                    .named_epoch = get_named_settings_epoch(bucket),
+                    .are_grants_suspended = are_grants_suspended(bucket)};
   const std::vector<KeyValue> rows = scan_settings(bucket, command.start, "", kMaxPageSize);
   if (rows.size() == kMaxPageSize) page.end = rows.back().key + '\0';
   for (const KeyValue& row : rows) {
@@ -205,8 +211,10 @@ Handled<ApplySettings::Reply> handle_command(Bucket& bucket, ApplySettings& comm
   for (const auto& [key, value] : stored) bucket.get_transaction().delete_key(key);
   // A revocation must reach a full node, and check_space admits whatever writes the RangeRecord.
   if (std::exchange(state.settings_epoch, page.epoch) != page.epoch) bucket.edit_range();
-  if (page.start.empty() && page.named_epoch != get_named_settings_epoch(bucket))
+  if (page.start.empty() && page.named_epoch != get_named_settings_epoch(bucket)) {
     bucket.edit_features().named_settings_epoch = page.named_epoch;
+    bucket.edit_features().copied_grant_suspension = page.are_grants_suspended;
+  }
   bucket.get_split_state().closing_attempt = page.closing_attempt;
   if (page.is_metered && !state.allowance) {
     state.allowance.emplace();

@@ -44,7 +44,8 @@ struct SetVersioning {
   std::optional<LockRules> lock;
 };
 
-// To the root. A gateway that caches the result passes its epoch in Command::settings_epoch.
+// A gateway that caches the result passes its epoch in Command::settings_epoch. A range shard answers from its copy,
+// which can be out of date, or else with the default epoch.
 struct GetSettings {
   static constexpr bool kIsMutation = false;
   struct Reply {
@@ -64,7 +65,8 @@ struct SettingsPage {
   std::vector<Setting> rows;
   std::optional<SettingsEpoch> closing_attempt;
   bool is_metered = false;
-  SettingsEpoch named_epoch;  // As in GetSettings. The first page has all named values.
+  SettingsEpoch named_epoch;                 // As in GetSettings. The first page has all named values.
+  std::optional<bool> are_grants_suspended;  // As in GetSettings. A program of release 0.5 omits it.
 };
 
 struct ReadSettings {

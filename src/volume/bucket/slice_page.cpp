@@ -17,9 +17,11 @@ LocationRecord make_pinned_location(Bucket& bucket, const ExtentRange& address) 
 
 class PageCollector {
  public:
-  explicit PageCollector(Bucket& bucket) : bucket_(bucket) {}
+  PageCollector(Bucket& bucket, bool is_for_conversion) : bucket_(bucket), is_for_conversion_(is_for_conversion) {}
 
-  bool is_full() const { return page.records.size() >= kMaxPageRecordCount || byte_count_ >= kMaxPageBytes; }
+  bool is_full() const {
+    return page.records.size() + future_record_count_ >= kMaxPageRecordCount || byte_count_ >= kMaxPageBytes;
+  }
 
   void add_row(KeyValue row) {
     const Table table = get_table(row.key);
@@ -48,7 +50,11 @@ class PageCollector {
     if (!record) return;
     const ObjectInfo& info = page.objects.emplace_back(page.records.size(), std::move(*record)).record.info;
     add_record(std::move(row));
-    if (has_own_extent(info)) byte_count_ += info.size;
+    if (has_own_extent(info) && is_for_conversion_) {
+      future_record_count_ += kRecordsPerLargeObject - 1;
+    } else if (has_own_extent(info)) {
+      byte_count_ += info.size;
+    }
     if (!has_blob_record(info)) return;
     if (auto blob = load_blob(bucket_, info.blob, State::published)) add_blob(info.blob, std::move(*blob));
   }
@@ -102,7 +108,9 @@ class PageCollector {
   }
 
   Bucket& bucket_;
+  const bool is_for_conversion_;
   std::uint64_t byte_count_ = 0;
+  std::size_t future_record_count_ = 0;  // What the conversion adds.
 };
 
 void import_object(Bucket& bucket, const SliceRecord& row, Bytes& data) {
@@ -136,8 +144,8 @@ void import_blob(Bucket& bucket, const SliceRecord& row, std::uint64_t donor_tim
 
 }  // namespace
 
-SlicePage collect_page(Bucket& bucket, const KeyBounds& bounds, const std::string& cursor) {
-  PageCollector collector(bucket);
+SlicePage collect_page(Bucket& bucket, const KeyBounds& bounds, const std::string& cursor, bool is_for_conversion) {
+  PageCollector collector(bucket, is_for_conversion);
   for (const Table table : kKeyedTables) {
     const std::string end = make_key(table, bounds.end);
     for (std::string start = std::max(cursor, make_key(table, bounds.start)); start < end;) {
@@ -167,6 +175,7 @@ void convert_small_objects(Bucket& bucket, SlicePage& page) {
   for (auto& [record_index, record] : page.objects) {
     if (!has_own_extent(record.info)) continue;
     BlobRecord blob{.state = State::published, .range = {record.info.blob, 0, record.info.size}};
+    blob.set_version(get_object_key(page.records[record_index].key), record.info.version);
     store_blob(bucket, record.info.blob, blob, 0);
     page.unpinned.push_back({blob.range, record.get_extent()});
     const std::string key = page.records[record_index].key;
@@ -189,9 +198,10 @@ Bytes export_page(Bucket& bucket, SlicePage page) {
     page.records[record_index].has_data = true;
   }
   const StateRecord& state = bucket.get_state();
-  return encode(SliceRecords{
-      std::move(page.records), bucket.get_time_ms(), state.object_clock.time_ms, state.deleted_unix_ms,
-      state.features ? std::optional(get_named_settings_epoch(bucket)) : std::nullopt, get_retention_time_ms(bucket)});
+  return encode(SliceRecords{std::move(page.records), bucket.get_time_ms(), state.object_clock.time_ms,
+                             state.deleted_unix_ms,
+                             state.features ? std::optional(get_named_settings_epoch(bucket)) : std::nullopt,
+                             get_retention_time_ms(bucket), get_slice_pass_time_ms(bucket), state.rollback_unix_ms});
 }
 
 bool import_page(Bucket& bucket, const SliceRecords& page, Bytes data) {
@@ -204,6 +214,7 @@ bool import_page(Bucket& bucket, const SliceRecords& page, Bytes data) {
   if (page.named_settings_epoch > get_named_settings_epoch(bucket)) return false;
   if (page.named_settings_epoch) bucket.edit_features();
   adopt_retention_time(bucket, page.retention_time_ms);
+  require_pass(bucket, page.next_pass_unix_ms);
   for (const SliceRecord& row : page.records) {
     const Table table = get_table(row.key);
     if (is_object_table(table)) {
@@ -219,6 +230,7 @@ bool import_page(Bucket& bucket, const SliceRecords& page, Bytes data) {
   }
   StateRecord& state = bucket.get_state();
   state.deleted_unix_ms = std::max(state.deleted_unix_ms, page.deleted_unix_ms);
+  state.rollback_unix_ms = std::max(state.rollback_unix_ms, page.rollback_unix_ms);
   // Without a generation, the next reading treats it as another owner's.
   if (page.object_time_ms > state.object_clock.time_ms) state.object_clock = {.time_ms = page.object_time_ms};
   return true;

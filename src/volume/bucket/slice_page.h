@@ -10,6 +10,8 @@ namespace fhv::bucket {
 inline constexpr std::size_t kMaxPageRecordCount = 2048;
 inline constexpr std::uint64_t kMaxPageBytes = kMiB;
 inline constexpr std::size_t kScanBatchSize = 129;
+// The records of an object with a blob in a data shard.
+inline constexpr std::size_t kRecordsPerLargeObject = 3;
 
 // True if the object's bytes move with its key.
 inline bool has_own_extent(const ObjectInfo& info) { return info.blob != 0 && !has_blob_record(info); }
@@ -29,6 +31,8 @@ struct SliceRecords {
   // Present if the donor has a FeatureState.
   std::optional<SettingsEpoch> named_settings_epoch;
   std::uint64_t retention_time_ms = 0;
+  std::uint64_t next_pass_unix_ms = 0;  // When the lifecycle rules must next be applied to these keys.
+  std::uint64_t rollback_unix_ms = 0;
 };
 
 struct SlicePage {
@@ -50,8 +54,10 @@ struct SlicePage {
   std::string next_cursor;                 // Empty at the end.
 };
 
-// `cursor` is empty, or the next_cursor of the previous page.
-SlicePage collect_page(Bucket& bucket, const KeyBounds& bounds, const std::string& cursor);
+// `cursor` is empty, or the next_cursor of the previous page. With `is_for_conversion`, the page ends where it will
+// after convert_small_objects.
+SlicePage collect_page(Bucket& bucket, const KeyBounds& bounds, const std::string& cursor,
+                       bool is_for_conversion = false);
 // Stores a location and a ShardBlobRecord for each of page.unpinned. Their ids depend only on the addresses, so a range
 // that has lost this mutation recreates the blobs that the recipient refers to.
 void pin_blobs(Bucket& bucket, SlicePage& page);

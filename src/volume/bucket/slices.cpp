@@ -2,6 +2,7 @@
 
 #include "ownership/shards.h"
 #include "volume/bucket/slice_page.h"
+#include "volume/bucket/versions.h"
 
 namespace fhv::bucket {
 namespace {
@@ -10,8 +11,6 @@ using Verdict = AttachSlice::Verdict;
 
 // A small shard still splits in several slices, so that it can stop at its half.
 constexpr std::uint64_t kMinSlicesPerShard = 8;
-// The records of an object with a blob in a data shard.
-constexpr std::size_t kRecordsPerLargeObject = 3;
 
 // Returns the first key of `table` in `bounds` that follows about one page of rows. Otherwise it raises `last_key`.
 std::optional<std::string> find_page_end(Bucket& bucket, Table table, const KeyBounds& bounds,
@@ -196,7 +195,7 @@ Handled<ReadSlice::Reply> handle_command(Bucket& bucket, ReadSlice& command) {
 Handled<RangeStatus> handle_command(Bucket& bucket, PinSlice& command) {
   if (!has_outgoing_slice(bucket, command.version)) return std::unexpected(Outcome::wrong_range);
   // A full node must be able to give keys away, and check_space admits whatever writes the RangeRecord.
-  SlicePage page = collect_page(bucket, bucket.edit_range().outgoing, command.cursor);
+  SlicePage page = collect_page(bucket, bucket.edit_range().outgoing, command.cursor, command.includes_small_objects);
   if (command.includes_small_objects) convert_small_objects(bucket, page);
   pin_blobs(bucket, page);
   return describe_range(bucket);
@@ -214,6 +213,7 @@ Handled<RangeStatus> handle_command(Bucket& bucket, FinishSlice& command) {
   RangeState& range = bucket.edit_range();
   KeyBounds slice = std::exchange(range.outgoing, {});
   if (command.is_accepted) {
+    record_slice_recipient(bucket, range.recipient);
     discard_slice(bucket, std::move(slice));
   } else {
     range.bounds = join_bounds(range.bounds, slice);

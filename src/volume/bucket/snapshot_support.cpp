@@ -165,6 +165,7 @@ Status restore_state(Transaction& transaction, std::optional<Sequence> source, s
                   state.last_restore = restore_number;
                   // It has deleted the later objects. The grantor learns the new usage before the shard grows again.
                   state.deleted_unix_ms = std::max(state.deleted_unix_ms, state.object_clock.time_ms);
+                  record_rollback(bucket);
                   state.is_allowance_suspended = state.allowance.has_value();
                   if (state.split) state.split->recalled_quota.reset();
                 }));

@@ -154,6 +154,7 @@ Handled<StoredReply> handle_command(Bucket& bucket, CompleteUpload& command) {
   const StoredReply reply = publish_object(bucket, command.key, {.info = std::move(info)}, *replaced, start_ms,
                                            record ? record->copied_unix_ms : 0);
   if (may_be_repeated) upload->completed_unix_ms = get_publication_time_ms(bucket);
+  upload->set_version(command.key, reply.version);
   release_blob(bucket, command.upload, *upload, State::published, 0);
   return reply;
 }

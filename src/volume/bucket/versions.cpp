@@ -11,6 +11,8 @@ namespace {
 
 // Bounds the size of a mutation that moves records between the two tables.
 constexpr std::uint64_t kMaxMovedBytes = 256 * kKiB;
+// Any other put takes the next ordinal or its time in milliseconds, so none reaches a reserved one within 49 days.
+constexpr std::uint64_t kReservedOrdinalDistance = 1ULL << 32;
 
 std::optional<StoredVersion> load_row(Bucket& bucket, std::string row_key) {
   auto record = bucket.load<ObjectRecord>(row_key);
@@ -50,6 +52,12 @@ bool is_next_version_null(Bucket& bucket, std::string_view key, const std::optio
   if (current && current->info.get_version_id().is_null()) return !current->info.attributes.lock;
   const auto null_version = bucket.may_have_versions() ? find_listed_version(bucket, key, {}) : std::nullopt;
   return !null_version || !null_version->record.info.attributes.lock;
+}
+
+std::uint64_t get_newest_ordinal(Bucket& bucket, std::string_view key, const std::optional<ObjectRecord>& current) {
+  if (current) return current->info.get_version_id().ordinal;
+  const std::optional<StoredVersion> marker = find_current_marker(bucket, key);
+  return marker ? marker->record.info.get_version_id().ordinal : 0;
 }
 
 // Returns true if `key` is deleted with a marker.
@@ -116,6 +124,19 @@ std::uint64_t get_replaced_charge(Bucket& bucket, std::string_view key, const st
   return is_freed ? get_charge(key, current->info) : 0;
 }
 
+std::optional<VersionId> reserve_version(Bucket& bucket, std::string_view key,
+                                         const std::optional<ObjectRecord>& current) {
+  if (is_next_version_null(bucket, key, current)) return std::nullopt;
+  const std::uint64_t ordinal = std::max(get_newest_ordinal(bucket, key, current), bucket.get_unix_ms());
+  return VersionId{ordinal + kReservedOrdinalDistance, make_range_shard_id(bucket.get_transaction())};
+}
+
+bool can_use_reserved_version(Bucket& bucket, std::string_view key, const std::optional<ObjectRecord>& current,
+                              VersionId id) {
+  return !id.is_null() && !is_next_version_null(bucket, key, current) &&
+         id.ordinal > get_newest_ordinal(bucket, key, current);
+}
+
 void push_version(Bucket& bucket, std::string_view key, ObjectRecord& record,
                   const std::optional<ObjectRecord>& current, std::optional<StoredVersion> marker) {
   std::string object_key = make_key(Table::objects, key);
@@ -146,11 +167,11 @@ void push_version(Bucket& bucket, std::string_view key, ObjectRecord& record,
       free_object_data(bucket, key, replaced->record);
     }
   }
-  if (!is_null || previous || needs_marker(bucket, current)) {
+  if (!record.info.version && (!is_null || previous || needs_marker(bucket, current))) {
     record.info.version = {std::max(previous_ordinal + 1, record.info.published_unix_ms),
                            is_null ? 0 : make_range_shard_id(bucket.get_transaction())};
-    bucket.edit_features();
   }
+  if (record.info.version) bucket.edit_features();
   const bool is_marker = record.info.is_delete_marker;
   store_row(bucket, is_marker ? make_version_key(key, record.info.get_version_id().ordinal) : std::move(object_key),
             record);
@@ -184,6 +205,9 @@ bool delete_version(Bucket& bucket, const StoredVersion& version, const LockAuth
   std::optional<StoredVersion> previous = find_previous_version(bucket, key, record.info.get_version_id());
   if (!previous) return true;
   previous->record.noncurrent_unix_ms = 0;
+  previous->record.rollback_unix_ms = advance_object_clock(bucket).time_ms;
+  // The next version must not get the date of the deleted one.
+  previous->record.copied_unix_ms = std::max(previous->record.copied_unix_ms, record.info.modified_unix_ms);
   if (previous->record.info.is_delete_marker) {
     bucket.store(previous->row_key, previous->record);
   } else {
@@ -200,6 +224,7 @@ Handled<DeleteObjects::Reply> handle_command(Bucket& bucket, DeleteObjects& comm
     return bucket.reject("cannot delete {} objects at once; the limit is {}", command.keys.size(), max_count);
   }
   command.versions.resize(command.keys.size());
+  bucket.sender_unix_ms = command.authority.sender_unix_ms;
   DeleteObjects::Reply reply{static_cast<std::uint32_t>(command.keys.size())};
   for (std::size_t index = 0; index < command.keys.size(); ++index, --reply.skipped_count) {
     const std::string& key = command.keys[index];

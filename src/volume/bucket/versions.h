@@ -25,8 +25,13 @@ std::uint64_t get_replaced_charge(Bucket& bucket, std::string_view key, const st
 // Returns the current version of a key that has no row in Table::objects. Only after an accepted loss can that be
 // other than a delete marker.
 std::optional<StoredVersion> find_current_marker(Bucket& bucket, std::string_view key);
-// Gives `record` its version id, and stores it as the successor of `current`, or else of `marker`. A null version
-// replaces the key's null version.
+// As in BlobReply. It writes nothing.
+std::optional<VersionId> reserve_version(Bucket& bucket, std::string_view key,
+                                         const std::optional<ObjectRecord>& current);
+bool can_use_reserved_version(Bucket& bucket, std::string_view key, const std::optional<ObjectRecord>& current,
+                              VersionId id);
+// Gives `record` a version id unless it has a reserved one, and stores it as the successor of `current`, or else of
+// `marker`. A null version replaces the key's null version.
 void push_version(Bucket& bucket, std::string_view key, ObjectRecord& record,
                   const std::optional<ObjectRecord>& current, std::optional<StoredVersion> marker);
 // Returns the id of the delete marker, if the bucket keeps versions.
@@ -46,11 +51,13 @@ void list_versions(Bucket& bucket, const ListEntries& command, const std::string
 // The clock of retentions and lifecycle rules (R39): the volume's clock, less any error that other clocks have
 // revealed.
 std::uint64_t get_retention_time_ms(Bucket& bucket);
-// Precedes the start of an age or a retention. Confirms the retention clock, or sets it back if it is fast.
+// Precedes the start of an age or a retention. Confirms the retention clock, or sets it back if it is fast. It also
+// sets Bucket::sender_unix_ms.
 void compare_clocks(Bucket& bucket, std::uint64_t sender_unix_ms, bool sets_retention = false);
 // Precedes the arrival of keys from a range whose retention clock showed `donor_unix_ms`.
 void adopt_retention_time(Bucket& bucket, std::uint64_t donor_unix_ms);
-// The start of an age that begins at `unix_ms` by the owner's clock. No slow wall clock shortens the age.
+// The start of an age that begins at `unix_ms` by the owner's clock. No slow wall clock shortens the age, and no
+// single fast one extends it.
 std::uint64_t get_age_start_ms(Bucket& bucket, std::uint64_t unix_ms);
 // The median of the retention clock, the owner's wall clock and the sender's. It must not end a period.
 std::uint64_t get_median_time_ms(Bucket& bucket, std::uint64_t sender_unix_ms);
@@ -69,6 +76,12 @@ Handled<FindComplianceLock::Reply> handle_command(Bucket& bucket, FindCompliance
 // lifecycle.cpp
 // The time until ApplyLifecycle has work for a new runner, if the bucket has rules.
 std::optional<std::uint64_t> get_lifecycle_delay_ms(Bucket& bucket);
+// When the rules must next be applied to the keys of the outgoing slice; 0 if that is due already.
+std::uint64_t get_slice_pass_time_ms(Bucket& bucket);
+// For arriving keys: makes a whole pass due by `unix_ms`, also if one is in progress.
+void require_pass(Bucket& bucket, std::uint64_t unix_ms);
+// Makes the next step name `recipient`, since no gateway knows that it has work.
+void record_slice_recipient(Bucket& bucket, std::uint32_t recipient);
 Handled<ApplyLifecycle::Reply> handle_command(Bucket& bucket, ApplyLifecycle& command);
 
 }  // namespace fhv::bucket

@@ -160,12 +160,60 @@ TEST_F(BucketLoss, RecountRemovesTheRowOfAnUploadWhoseAbortIsLost) {
   EXPECT_TRUE(execute_ok(ListEntries{.lists_uploads = true}).reply.entries.empty());
 }
 
+TEST_F(BucketLoss, RevertedObjectCountsAsChangedAtTheLoss) {
+  execute_ok(PutObject{"key"}, make_data(1, 'a'));
+  const std::vector<KeyValue> rows = list_tables({Table::objects});
+  scheduler_.advance_time(10s);
+  execute_ok(PutObject{"key"}, make_data(1, 'b'));
+  EXPECT_EQ(execute_ok(GetObject{"key"}).reply.rollback_unix_ms, 0U);
+  revert_rows(rows);
+  const std::uint64_t loss_ms = get_unix_milliseconds();
+  EXPECT_EQ(execute_ok(GetObject{"key"}).reply.rollback_unix_ms, loss_ms);
+  reclaim_after(0);
+  scheduler_.advance_time(10s);
+  EXPECT_EQ(execute_ok(GetObject{"key"}).reply.rollback_unix_ms, loss_ms);
+  execute_ok(PutObject{"key"});
+  EXPECT_EQ(execute_ok(GetObject{"key"}).reply.rollback_unix_ms, 0U);
+}
+
 TEST_F(BucketLoss, BlobWhoseReclamationIsLostIsFreed) {
   stage_blob(2 * kChunkSize, 'a');
   const std::vector<KeyValue> staged_rows = list_blob_rows();
   reclaim_after(kDayMs);
   expect_empty();
   revert_and_reclaim(staged_rows);
+  expect_empty();
+}
+
+TEST_F(BucketLoss, BlobWhoseObjectsDeletionIsLostIsFreed) {
+  const BlobId blob = stage_blob(2 * kChunkSize, 'a');
+  execute_ok(PutObject{.key = "key", .blob = blob});
+  const std::vector<KeyValue> published_rows = list_blob_rows();
+  execute_ok(DeleteObjects{{"key"}});
+  execute_ok(PutObject{"key"});
+  revert_and_reclaim(published_rows);
+  execute_ok(DeleteObjects{{"key"}});
+  EXPECT_TRUE(list_tables({Table::blobs}).empty());
+  EXPECT_LT(bucket_.get_allocated_bytes(), kKiB);
+}
+
+TEST_F(BucketLoss, RecountRetiresNoBlobOfAnyVersion) {
+  std::vector<BlobId> blobs;
+  for (const auto status : {VersioningStatus::enabled, VersioningStatus::enabled, VersioningStatus::suspended}) {
+    execute_ok(PutObject{.key = "key", .blob = blobs.emplace_back(stage_blob(2 * kChunkSize, 'a'))});
+    execute_ok(SetVersioning{status});
+  }
+  revert_rows({});
+  // The second pass, over the objects, would publish a retired blob again, so it must not be reached.
+  for (int index = 0; index < 300; ++index) execute_ok(PutObject{std::to_string(index)});
+  execute_ok(ReclaimSpace{});
+  for (const BlobId blob : blobs) EXPECT_FALSE(execute_ok(ReadChunk{blob}).reply.is_retired);
+}
+
+TEST_F(BucketLoss, BlobWhoseExpirationIsLostIsFreed) {
+  stage_blob(2 * kChunkSize, 'a');
+  bucket_.apply_operation({.type = Operation::Type::delete_key, .key = list_tables({Table::expirations}).at(0).key});
+  revert_and_reclaim({});
   expect_empty();
 }
 

@@ -88,6 +88,18 @@ TEST_F(PeriodStart, SlowFirstOwnerExtendsNoRetention) {
   EXPECT_TRUE(try_delete(id, get_true_time_ms()));
 }
 
+TEST_F(PeriodStart, FastOwnerPostponesNoExpiration) {
+  execute_ok(SetVersioning{VersioningStatus::enabled});
+  put_rule({.expiration_day_count = 3, .noncurrent_day_count = 3, .upload_day_count = 3});
+  scheduler_.wall_clock_offset = kClockError;
+  put_version("key", get_true_time_ms());
+  put_version("key", get_true_time_ms());
+  execute_ok(CreateUpload{.key = "key", .sender_unix_ms = get_true_time_ms()});
+  scheduler_.wall_clock_offset = 0s;
+  EXPECT_EQ(run_pass_after(3), 0U);
+  EXPECT_EQ(run_pass_after(1), 3U);
+}
+
 TEST_F(PeriodStart, FastCreatorPostponesNoExpiration) {
   bucket_.edit_configuration().properties.created_unix_ms += kClockErrorMs;
   put_rule({.expiration_day_count = kDayCount});

@@ -3,12 +3,34 @@
 #include "bucket_fixture.h"
 #include "client/bucket_settings.h"
 #include "gateway/s3/lifecycle_runner.h"
+#include "node/ranges/slice_transfer.h"
 #include "volume/bucket/lifecycle_rules.h"
 
 namespace fhv::bucket {
 namespace {
 
 using Verdict = AttachSlice::Verdict;
+
+// Forwards each call to `volume` over a link of `bytes_per_second`, and opens `shard` as any of its shards.
+class LinkedVolume final : public VolumeClient {
+ public:
+  LinkedVolume(VolumeClient& volume, VolumeClient& shard, std::int64_t bytes_per_second = INT64_MAX)
+      : volume_(volume), shard_(shard), bytes_per_second_(bytes_per_second) {}
+  Task<Result<IoReply>> execute(IoCall call) override {
+    co_await sleep_for(Duration(1s) * std::ssize(call.command) / bytes_per_second_);
+    co_return co_await volume_.execute(std::move(call));
+  }
+  Task<Status> wait_until_attached(Duration timeout) override { return volume_.wait_until_attached(timeout); }
+  const Configuration& get_configuration() const override { return volume_.get_configuration(); }
+  Task<Result<std::shared_ptr<VolumeClient>>> open_shard(VolumeId) override {
+    co_return std::shared_ptr<VolumeClient>(std::shared_ptr<void>(), &shard_);
+  }
+
+ private:
+  VolumeClient& volume_;
+  VolumeClient& shard_;
+  const std::int64_t bytes_per_second_;
+};
 
 class BucketSplit : public BucketTest {
  protected:
@@ -164,6 +186,95 @@ TEST_F(BucketSplit, SpareShardWithASlowClockTakesThatOfItsDonor) {
   EXPECT_TRUE(execute_on_shard(deletion).reply.results.at(0).is_locked);
   scheduler_.advance_time(2h);
   EXPECT_FALSE(execute_on_shard(deletion).reply.results.at(0).is_locked);
+}
+
+TEST_F(BucketSplit, SliceWithManyVersionsLeavesItsDataBehindOnASlowLink) {
+  constexpr int kVersionCount = 1000;
+  execute_ok(SetVersioning{VersioningStatus::enabled});
+  EXPECT_TRUE(scheduler_.run_task(copy_settings(bucket_, shard_)));
+  std::vector<std::optional<VersionId>> ids(kVersionCount);
+  const auto make_content = [](int index) { return make_data(32 * kKiB, static_cast<char>(index)); };
+  for (int index = 0; index < kVersionCount; ++index)
+    ids[index] = execute_ok(PutObject{"key"}, make_content(index)).reply.version;
+  const RangeState state = execute_ok(DetachSlice{{}, 1, "b"}).reply.state;
+  LinkedVolume recipient(shard_, shard_, 2 * kMiB);
+  const SliceObserver ignore_step = [](std::string_view) {};
+  const Instant start_time = get_time();
+  TaskScope scope;
+  const auto result = start_task(scope, transfer_slice(bucket_, recipient, state, true, ignore_step));
+  while (!result.is_ready()) scheduler_.advance_time(10ms);
+  EXPECT_TRUE(result.get_value().value().is_accepted);
+  EXPECT_LT(get_time() - start_time, 2s);  // The data would take 15 s of this simulated time.
+  while (!execute_ok(TrimRange{}).reply.state.stale.empty()) continue;
+  for (int index = 0; index < kVersionCount; ++index) {
+    const auto object = execute_on_shard(GetObject{.key = "key", .version = ids[index]});
+    const std::optional<ShardSegment>& location = object.reply.redirect;
+    ASSERT_EQ(location ? execute_ok(ReadShardChunk{location->blob.id, location->segment}).data : object.data,
+              make_content(index));
+  }
+}
+
+TEST_F(BucketSplit, RangeReportsItsCopyOfTheSettingsOnlyWithTheSuspensionOfGrants) {
+  execute_ok(PutSetting{{"name", make_data(1, 'a')}});
+  execute_ok(RecordProgress{.suspends_grants = true});
+  EXPECT_TRUE(scheduler_.run_task(copy_settings(bucket_, shard_)));
+  EXPECT_TRUE(execute_on_shard(GetSettings{}).reply.are_grants_suspended);
+  EXPECT_EQ(encode(execute_on_shard(GetSettings{}).reply), encode(execute_ok(GetSettings{}).reply));
+  execute_ok(PutSetting{{"name", make_data(1, 'b')}});
+  SettingsPage page = execute_ok(ReadSettings{}).reply;
+  page.are_grants_suspended.reset();  // As a gateway of release 0.5 forwards it.
+  execute_on_shard(ApplySettings{page});
+  EXPECT_EQ(execute_on_shard(GetSettings{}).reply.epoch, SettingsEpoch());
+}
+
+// "key" is due in the root. The shard has the keys from "x" on, and has ended today's pass.
+class SliceDuringPass : public BucketSplit {
+ protected:
+  SliceDuringPass() {
+    const LifecycleRules rules{{{.expiration_day_count = 1}}};
+    execute_ok(PutSetting{{std::string(kLifecycleSetting), encode(rules)}});
+    EXPECT_TRUE(scheduler_.run_task(copy_settings(bucket_, shard_)));
+    execute_ok(PutObject{"key"});
+    finish_slice(detach_slice("x"));
+    scheduler_.advance_time(60h);
+    start_pass(shard_);
+  }
+
+  void finish_slice(const AttachSlice& page) {
+    execute_ok(FinishSlice{page.slice.version, execute_on_shard(page).reply.verdict == Verdict::accepted});
+  }
+  void start_pass(VolumeClient& range) {
+    runner_.schedule_pass({root_, &range}, 0);
+    scheduler_.advance_time(10s);
+  }
+
+  const std::shared_ptr<VolumeClient> root_ = std::make_shared<LinkedVolume>(bucket_, shard_);
+  const StepObserver observer_;
+  Reclaimer reclaimer_{observer_};
+  s3::LifecycleRunner runner_{reclaimer_};
+};
+
+TEST_F(SliceDuringPass, RecipientRepeatsItsPassForKeysThatTheDonorHasNotVisited) {
+  finish_slice(detach_slice("b"));
+  start_pass(bucket_);
+  EXPECT_EQ(execute_on_shard(GetObject{"key"}).outcome, Outcome::no_such_object);
+}
+
+TEST_F(SliceDuringPass, RecipientVisitsKeysThatWereInTransitDuringTheDonorsWholePass) {
+  const RangeState state = execute_ok(DetachSlice{execute_ok(DescribeRange{}).reply.state.version, 1, "b"}).reply.state;
+  start_pass(bucket_);
+  const auto page = execute_ok(ReadSlice{state.version});
+  finish_slice({{0, state.version, state.outgoing}, page.reply.records, page.data, true, true});
+  scheduler_.advance_time(10s);
+  EXPECT_EQ(execute_on_shard(GetObject{"key"}).outcome, Outcome::no_such_object);
+}
+
+TEST_F(SliceDuringPass, DonorVisitsARefusedSlice) {
+  const AttachSlice page = detach_slice("b");
+  start_pass(bucket_);
+  finish_slice({page.slice});
+  scheduler_.advance_time(10s);
+  EXPECT_EQ(get_outcome(GetObject{"key"}), Outcome::no_such_object);
 }
 
 // The shard has "key", and a rule by which that is due. It misses every later change of the root.

@@ -112,6 +112,66 @@ TEST_F(BucketVersions, PassKeepsTheNewestVersionsInBoundedSteps) {
   EXPECT_EQ(get_outcome(GetObject{.key = "key", .version = ids[ids.size() - 4]}), Outcome::ok);
 }
 
+TEST_F(BucketVersions, PassCountsVersionsBelowAnyNumberOfMarkers) {
+  for (int index = 0; index < 20; ++index) put_version("key");
+  for (int index = 0; index < 3000; ++index) execute_ok(DeleteObjects{{"key"}});
+  put_rule({.noncurrent_day_count = 1, .kept_version_count = 3});
+  scheduler_.advance_time(48h);
+  run_pass();
+  EXPECT_EQ(count_versions(), 3003U);
+}
+
+TEST_F(BucketVersions, VersionThatIsDeletedBetweenTwoStepsNoLongerCounts) {
+  std::vector<VersionId> ids(3);
+  for (VersionId& id : ids) id = put_version("key");
+  for (int index = 0; index < 3000; ++index) execute_ok(DeleteObjects{{"key"}});
+  const VersionId counted_id = put_version("key");
+  put_version("key");
+  put_rule({.noncurrent_day_count = 1, .kept_version_count = 2});
+  scheduler_.advance_time(48h);
+  for (int index = 0; index < 2; ++index)
+    ASSERT_EQ(execute_ok(ApplyLifecycle{1, get_unix_milliseconds()}).reply.delay_ms, 0U);
+  ASSERT_TRUE(try_delete(counted_id));
+  run_pass();
+  EXPECT_EQ(get_outcome(GetObject{.key = "key", .version = ids[0]}), Outcome::no_such_version);
+  EXPECT_EQ(get_outcome(GetObject{.key = "key", .version = ids[1]}), Outcome::ok);
+  EXPECT_EQ(get_outcome(GetObject{.key = "key", .version = ids[2]}), Outcome::ok);
+}
+
+TEST_F(BucketVersions, ReservedVersionFollowsTheWritesSinceItsReservation) {
+  const StageBlob stage{.key = "key", .size = 1, .is_required = true, .reserves_version = true};
+  const BlobReply earlier = execute_ok(stage).reply;
+  scheduler_.advance_time(1s);
+  const BlobReply later = execute_ok(stage).reply;
+  scheduler_.advance_time(1s);
+  const VersionId concurrent_id = put_version("key");
+  const PutObject publication{.key = "key", .blob = later.blob, .version = later.reserved_version};
+  EXPECT_EQ(execute_ok(publication).reply.version, later.reserved_version.value());
+  EXPECT_EQ(get_outcome(PutObject{.key = "key", .blob = earlier.blob, .version = earlier.reserved_version}),
+            Outcome::version_outdated);
+  const VersionId next_id = put_version("key");
+  const BlobReply last = execute_ok(stage).reply;
+  execute_ok(PutObject{.key = "key", .blob = last.blob, .version = last.reserved_version});
+  std::vector<std::optional<VersionId>> listed_ids;
+  for (const ListEntry& entry : execute_ok(ListEntries{.lists_versions = true}).reply.entries)
+    listed_ids.push_back(entry.version);
+  EXPECT_EQ(listed_ids, (decltype(listed_ids){last.reserved_version, next_id, later.reserved_version, concurrent_id}));
+}
+
+TEST_F(BucketVersions, UploadIsDatedAfterAVersionThatIsDeletedBeforeItsCompletion) {
+  put_version("key");
+  scheduler_.advance_time(10s);
+  const BlobId upload = execute_ok(CreateUpload{"key"}).reply.blob;
+  put_part(upload, 1, 1, 'a');
+  const VersionId deleted_id = put_version("key");
+  const std::uint64_t deleted_ms = execute_ok(GetObject{"key"}).reply.info.modified_unix_ms;
+  scheduler_.advance_time(10s);
+  ASSERT_TRUE(try_delete(deleted_id));
+  const PartsReply parts = execute_ok(ListParts{"key", upload}).reply;
+  const CompleteUpload completion{"key", upload, parts.revision, {parts.parts.at(0).segment}};
+  EXPECT_EQ(execute_ok(completion).reply.modified_unix_ms / 1000, deleted_ms / 1000 + 1);
+}
+
 TEST_F(BucketVersions, PassReadsOnlyItsPrefixAndHasOneRunner) {
   for (int index = 0; index < 1200; ++index) put_version(fmt::format("kept/{}", index));
   put_rule({.prefix = "log/", .expiration_day_count = 1});
