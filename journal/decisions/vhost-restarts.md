@@ -35,6 +35,9 @@ zeros. `vhost_user_read_header` fails without closing the socket, and `vhost_vir
 request were the first idea, but a failure while QEMU starts its logging aborts it. The gateway receives each header into shared memory, so the child also knows a
 `GET_VRING_BASE` that was in progress.
 
+The first version closed the socket once the stop had emptied the log. A guest that then resumed on the source had lost its disk, since QEMU 7.2 ignores the
+close of a stopped device and never reconnects. The child now stays until QEMU fails to start the device, and closes the socket itself.
+
 The guest's requests wait for up to one pass, or until the migration ends if another device keeps marking the same pages. The loss remains if the child is
 killed too, or if the gateway dies within its handling of another message. That fix belongs in `vhost_user_async_close`, which clears `started` before the log
 is read, in 7.2 as in QEMU's current branch.
@@ -61,8 +64,21 @@ completes requests and leaves the file as it is.
 A false match now needs the same head, type and range, and either a driver that submits the status `0xf4`, or a kill between those two
 stores followed by a multiple of 65,536 completions.
 
-The file stays on its host, and a placeholder has no room for an id. So the destination of a migration without a source gateway can still
-execute a write twice.
+## The write has taken effect on another host
+
+The file stays on its host, so the destination of a migration without a source gateway has no id for a write with the status `0xf4`.
+
+| option | outcome |
+|---|---|
+| Put the id into the placeholder | Its bits are all in use, and a gateway of 0.5 would lose the requests of another format |
+| Derive the id from the guest's memory | Equal guests have equal ring addresses, and the indexes wrap. A false match would drop an ordinary write |
+| Fail the write unless the disk has its data | A guest that has the disk to itself would get I/O errors for writes that never ran |
+| Do so only if the disk records a third writer | One that has written and closed leaves no record |
+| Store a tag as the write's result, and search the stored results for it | Chosen. The tag is a hash of the ring's address, the head, the range and the first 64 KiB of the data |
+
+A write whose tag is found is a possible resend ([nbd-resends.md](nbd-resends.md)), since an earlier equal write has that tag too. So a false match can fail a
+write, but never drops one. A write of several parts that has run in part fails as well. Each write carries 8 more bytes, and so does its stored result. An owner
+of 0.5 ignores the tag and refuses the search, and the write then runs again.
 
 ## Cost
 

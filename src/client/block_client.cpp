@@ -374,6 +374,7 @@ Task<Status> DiskClient::execute_modification(std::uint32_t index, Modification 
                                               std::optional<ModificationId> id) {
   FHV_TRY(co_return, co_await open_shard(index));
   Shard& shard = shards_[index];
+  if (id) command.tag = id->tag;
   for (std::uint64_t attempt_index = 0;; ++attempt_index) {
     while (is_attaching_) co_await attach_finished_.wait();
     if (!is_writable()) co_return make_fenced_error();
@@ -394,12 +395,15 @@ Task<Status> DiskClient::execute_modification(std::uint32_t index, Modification 
     }
     Result<IoReply> reply = co_await shard.volume->execute(std::move(call));
     // An earlier process has passed this attempt, or has left its rejection, whose attachment can be outdated.
-    if (reply ? id && reply->is_repeat && !reply->result.empty()
+    if (reply ? id && reply->is_repeat && is_rejection(reply->result)
               : may_be_superseded && reply.error().code == ErrorCode::fenced)
       continue;
     if (!reply) co_return std::unexpected(std::move(reply.error()));
     shard.epoch = command.epoch;
-    if (reply->result.empty()) co_return Status{};
+    if (!is_rejection(reply->result)) {
+      if (id && id->is_repeat != nullptr && reply->is_repeat) *id->is_repeat = true;
+      co_return Status{};
+    }
     FHV_TRY_VALUE(co_return, attachment, decode<Attachment>(reply->result));
     shard.epoch = attachment.epoch;
     if (attachment.unconfirmed_loss != 0) {
@@ -440,6 +444,23 @@ Task<Status> DiskClient::zero_range(std::uint64_t offset, std::uint64_t length, 
     length -= range.length;
   } while (length > 0);
   co_return co_await await_parts(std::move(parts));
+}
+
+Task<Result<bool>> DiskClient::find_tag(std::uint64_t offset, std::uint64_t length, WriteTag tag) {
+  for (const std::uint64_t end = offset + length; offset < end;) {
+    FHV_TRY_VALUE(co_return, range, find_range(offset, end - offset));
+    FHV_TRY(co_return, co_await open_shard(range.index));
+    for (FindTag command{tag};;) {
+      Result<TagSearch> search = co_await execute_command<TagSearch>(*shards_[range.index].volume, command);
+      if (!search && search.error().code == ErrorCode::invalid_argument) break;
+      if (!search) co_return std::unexpected(std::move(search.error()));
+      if (search->is_found) co_return true;
+      if (search->cursor.empty()) break;
+      command.cursor = std::move(search->cursor);
+    }
+    offset += range.length;
+  }
+  co_return false;
 }
 
 Task<Result<std::vector<Extent>>> DiskClient::map_extents(MapExtents command) {

@@ -27,6 +27,8 @@ struct ModificationId {
   RequestId first_request;  // Of the first attempt of the first part. Each further part has the next odd client id.
   // The highest number that any part has sent. It starts at that of `first_request`, and must outlast the process.
   std::uint64_t* last_number = nullptr;
+  WriteTag tag;               // For DiskClient::find_tag.
+  bool* is_repeat = nullptr;  // If not null, it is set when a part succeeds with IoReply::is_repeat.
 };
 
 // One writer's access to a block volume, such as one NBD connection. Any number of calls may be in progress. Errors are
@@ -102,6 +104,8 @@ class DiskClient {
   Task<Status> write_range(std::uint64_t offset, Bytes data, std::optional<ModificationId> id = {});
   // A long range is zeroed in parts, so a failure can leave some of them zeroed.
   Task<Status> zero_range(std::uint64_t offset, std::uint64_t length, std::optional<ModificationId> id = {});
+  // Whether a shard of the range stores the result of a modification with `tag`. An owner of 0.5 finds none.
+  Task<Result<bool>> find_tag(std::uint64_t offset, std::uint64_t length, WriteTag tag);
   Task<Result<std::vector<Extent>>> map_extents(MapExtents command);
   // Like map_extents, for what was written or discarded since the snapshot `earlier`.
   Task<Result<std::vector<snapshot::ChangedExtent>>> map_changes(snapshot::SnapshotInfo earlier, MapExtents command);

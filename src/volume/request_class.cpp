@@ -16,7 +16,7 @@ bool holds_any(const auto& variant) {
 
 RequestClass classify_command(const block::Command& command) {
   using namespace block;
-  return holds_any<Read, Write, Zero, MapExtents>(command) ? RequestClass::data : RequestClass::control;
+  return holds_any<Read, Write, Zero, MapExtents, FindTag>(command) ? RequestClass::data : RequestClass::control;
 }
 
 RequestClass classify_command(const file::FileRequest& request) {

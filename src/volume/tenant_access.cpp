@@ -18,7 +18,7 @@ bool holds_any(const auto& variant) {
 bool is_permitted(const block::Command& command) {
   using namespace block;
   return holds_any<Describe, Attach, Read, Write, Zero, MapExtents, Share, Fence, ConfirmFence, RecordWriter,
-                   RemoveWriter, ResetWriters>(command);
+                   RemoveWriter, ResetWriters, FindTag>(command);
 }
 
 // What a mount or an NFS gateway sends. Only an operator decides which NFS clients the tree admits.

@@ -23,7 +23,9 @@ bool holds_any(const auto& variant) {
 Measure accept_result(const IoReply&) { return UsageCounters{}; }
 
 // A client resends a modification whose epoch was rejected.
-Measure measure_modification(const IoReply& reply) { return reply.result.empty() ? UsageCounters{} : Measure(); }
+Measure measure_modification(const IoReply& reply) {
+  return block::is_rejection(reply.result) ? Measure() : UsageCounters{};
+}
 
 // A tenant's credential can set `is_continued` too, so it holds only where a client must divide a request.
 TenantRequest inspect_block_command(const VolumeProperties& properties, const block::Command& command,
@@ -38,6 +40,7 @@ TenantRequest inspect_block_command(const VolumeProperties& properties, const bl
     return {true, measure_modification, {count_request(*write, data_bytes), 0, data_bytes}};
   if (const auto* zero = std::get_if<block::Zero>(&command))
     return {true, measure_modification, {count_request(*zero, zero->length)}};
+  if (holds_any<block::FindTag>(command)) return {.is_refused_if_suspended = true};
   return holds_any<block::MapExtents>(command) ? TenantRequest{true, accept_result, {1}} : TenantRequest{};
 }
 

@@ -5,6 +5,7 @@ import mmap
 import os
 import re
 import select
+import socket
 import struct
 import termios
 from pathlib import Path
@@ -12,8 +13,9 @@ from pathlib import Path
 import pytest
 
 from harness import vhost, wait_until
-from harness.gateway import freeze_gateway
-from harness.nbd_client import connect_export
+from harness.gateway import UnixGateway, freeze_gateway
+from harness.nbd_client import (DISCONNECT_REQUEST, connect_export, connect_unix_socket, encode_write_request,
+                                run_raw_handshake)
 from harness.vhost import IO_ERROR, OK, PENDING, READ, WRITE, FrontEnd, VhostGateway, send_verb
 
 BLOCK = 4096
@@ -201,11 +203,14 @@ def test_socket_outlasts_the_gateway_until_the_dirty_log_is_read(cluster, end_ga
         guest.send_message(vhost.GET_QUEUE_BASE, bytes(8))
     if event.endswith("stop"):
         assert guest.socket.recv(12) == bytes(12)
+        log[:] = bytes(len(log))  # The socket of a stopped device stays open even then.
     assert not has_hung_up(200)
     if event == "cancellation":
         guest.send_message(vhost.SET_FEATURES, bytes(8))
-    else:
+    elif event == "pass":
         log[:] = bytes(len(log))
+    else:
+        guest.socket.shutdown(socket.SHUT_WR)
     assert has_hung_up(60_000)
 
 
@@ -271,6 +276,57 @@ def test_restarted_gateway_does_not_repeat_a_write_that_has_taken_effect(cluster
     guest.submit_request(1, WRITE, 0, b"a" * BLOCK)
     guest.wait_for_completions()
     assert other.pread(BLOCK, 0) == b"a" * BLOCK
+
+
+def test_write_with_a_tag_as_its_result_is_billed(cluster):
+    cluster.run("volume", "create", "disk", "--kind", "block", "--size", "1M", "--tenant", "acme")
+    guest = FrontEnd(VhostGateway(cluster).start().add_export("disk"))
+    assert guest.execute_request(WRITE, 0, b"a" * BLOCK) == OK
+    usage = cluster.run_json("tenant", "usage", "acme")
+    assert (usage["request_count"], usage["received_bytes"]) == (1, BLOCK)
+
+
+def store_many_results(cluster):
+    """Leaves several times as many as one FindTag examines. Each connection has its own, one for each request."""
+    gateway = UnixGateway(cluster).start()
+    requests = b"".join(encode_write_request(index, BLOCK + index, b"x") for index in range(512))
+    for _ in range(8):
+        with run_raw_handshake(connect_unix_socket(gateway), "disk") as client:
+            client.sendall(requests + DISCONNECT_REQUEST)
+            assert len(client.makefile("rb").read()) == 512 * 16
+
+
+@pytest.mark.parametrize("outcome", ["overwritten", "executed", "not_executed"])
+def test_write_is_not_repeated_on_another_host(cluster, outcome):
+    gateway, guest = start_gateway(cluster, "--retry-timeout", "60s")
+    other = connect_export(cluster.start_gateway("nbd", "--retry-timeout", "60s"), "disk")
+    guest.submit_request(1, WRITE, 0, b"0" * BLOCK)  # Its stored result differs only by the data.
+    guest.wait_for_completions()
+    if outcome == "overwritten":
+        store_many_results(cluster)
+    if outcome == "not_executed":
+        send_verb(cluster, "detach")
+        guest.submit_request(1, WRITE, 0, b"a" * BLOCK)
+        wait_until(lambda: guest.get_status(1) == vhost.STARTED, "the start of the write")
+        gateway.kill()
+        send_verb(cluster, "attach")
+    else:
+        vhost.execute_write_without_reply(cluster, guest, b"a" * BLOCK)
+        wait_until(lambda: other.pread(BLOCK, 0) == b"a" * BLOCK, "the effect of the write")
+        gateway.kill()
+    if outcome != "executed":
+        other.pwrite(b"b" * BLOCK, 0)
+    cluster.kill(cluster.wait_until_healthy("disk")["owner"])
+    guest.path = VhostGateway(cluster, "--retry-timeout", "60s", name="other").start().add_export("disk")
+    guest.connect()
+    guest.wait_for_completions()
+    expected_status, expected_byte = (IO_ERROR, b"b") if outcome == "overwritten" else (OK, b"a")
+    assert (guest.get_status(1), other.pread(BLOCK, 0)) == (expected_status, expected_byte * BLOCK)
+
+    other.pwrite(b"c" * BLOCK, 0)
+    guest.submit_request(1, WRITE, 0, b"a" * BLOCK)
+    guest.wait_for_completions()
+    assert (guest.get_status(1), other.pread(BLOCK, 0)) == (OK, b"a" * BLOCK)
 
 
 @pytest.mark.parametrize("sector", [0, 8], ids=["identical_write", "other_sector"])

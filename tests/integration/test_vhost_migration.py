@@ -4,6 +4,8 @@ import json
 import os
 import socket
 
+import pytest
+
 from harness import vhost, wait_until
 from harness.guest import Guest, format_shared_memory_arguments
 from harness.nbd_client import connect_export
@@ -24,6 +26,7 @@ echo second read complete
 read -r line
 echo "wrong bytes=$(read_blocks 15 | tr -d B | wc -c) end"
 read -r line
+dd if=/dev/vda of=/dev/null count=1 iflag=direct status=none
 """
 
 
@@ -36,7 +39,8 @@ def execute_qmp(path, command, **arguments):
         return reply["return"]
 
 
-def test_read_survives_a_migration_that_ends_without_the_gateway(cluster):
+@pytest.mark.parametrize("event", ["completion", "cancellation", "pause"])
+def test_read_survives_the_end_of_the_gateway_during_a_migration(cluster, event):
     def start_guest(name, *arguments):
         (ballast_path := cluster.root / f"{name}.ballast").write_bytes(os.urandom(BALLAST_SIZE))
         return Guest(cluster.root, READER_SCRIPT, arguments=[
@@ -65,8 +69,17 @@ def test_read_survives_a_migration_that_ends_without_the_gateway(cluster):
         source.wait_for_output("second read complete")
         gateways["h1"].kill()
         # QEMU handles a close between two commands. Up to 8.2, it can miss an emulated CPU's stores after a pass.
-        for command in ("query-status", "query-status", "stop"):
+        for command in ("query-status", "query-status", "migrate_cancel" if event == "cancellation" else "stop"):
             execute_qmp(monitor, command)
+        if event != "completion":
+            gateways["h1"].start()
+            for command in ("migrate_cancel", "cont"):
+                execute_qmp(monitor, command)
+            source.send_line("")
+            source.wait_for_output("wrong bytes=0 end")
+            source.send_line("")
+            source.wait_for_success(120)
+            return
         set_bandwidth(1000 * MIB)
         wait_until(lambda: execute_qmp(cluster.root / "h2.qmp", "query-status")["status"] == "paused", "the migration",
                    120)

@@ -1,31 +1,12 @@
-"""Limits of `fhv map` and of the vhost gateway that come from Linux and from QEMU."""
+"""A limit of `fhv map` that comes from Linux."""
 
 import json
 
 import pytest
 
-from harness import vhost, wait_until
 from harness.client_host import ClientHost
 from harness.guest import fetch_recent_kernel
-from harness.nbd_client import connect_export
 from known_bugs.expectations import expect_equal, parametrize_trigger
-
-
-@parametrize_trigger("the id of a write is recorded on its host, since the guest's memory has no room for it")
-def test_write_is_not_repeated_on_another_host(cluster, has_trigger):
-    cluster.create_volume("disk", size="1M")
-    gateway = vhost.VhostGateway(cluster, "--retry-timeout", "60s").start()
-    guest = vhost.FrontEnd(gateway.add_export("disk"))
-    other = connect_export(cluster.start_gateway("nbd"), "disk")
-    vhost.execute_write_without_reply(cluster, guest, b"a" * 512)
-    wait_until(lambda: other.pread(512, 0) == b"a" * 512, "the effect of the write")
-    other.pwrite(b"b" * 512, 0)
-    gateway.kill()
-    successor = vhost.VhostGateway(cluster, "--retry-timeout", "60s", name="other") if has_trigger else gateway
-    guest.path = successor.start().add_export("disk")
-    guest.connect()
-    guest.wait_for_completions()
-    expect_equal(bytes(other.pread(1, 0)), b"b")
 
 
 @pytest.mark.root

@@ -84,6 +84,12 @@ Task<Result<Bytes>> DiskAccess::read_range(std::uint64_t offset, std::uint64_t l
   co_return co_await source->negotiation.disk->read_range(offset, length);
 }
 
+Task<Result<bool>> DiskAccess::find_tag(std::uint64_t offset, std::uint64_t length, block::WriteTag tag) {
+  if (!current_) FHV_TRY(co_return, co_await open_export());
+  const std::shared_ptr<Export> source = current_;
+  co_return co_await source->negotiation.disk->find_tag(offset, length, tag);
+}
+
 Task<Status> DiskAccess::modify_range(Modification modification) {
   if (!current_ || current_->has_failed_write) FHV_TRY(co_return, co_await open_export());
   if (is_read_only()) co_return make_error(ErrorCode::permission_denied, "the export is read-only");

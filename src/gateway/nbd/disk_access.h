@@ -37,7 +37,8 @@ class DiskAccess {
   // Makes get_size current, if the disk has grown and is available. Otherwise it sends nothing.
   Task<> follow_growth();
 
-  // Both open the export if necessary.
+  // These open the export if necessary.
+  Task<Result<bool>> find_tag(std::uint64_t offset, std::uint64_t length, block::WriteTag tag);
   Task<Result<Bytes>> read_range(std::uint64_t offset, std::uint64_t length);
   // As in execute_modification. After a failure, the write never overwrites a later one.
   Task<Status> modify_range(Modification modification);

@@ -13,8 +13,12 @@ Task<Status> start_modification(block::DiskClient& disk, Modification modificati
 }
 
 Task<Status> execute_possible_resend(block::DiskClient& disk, Modification modification) {
-  if (modification.repetition == Repetition::possible)
+  if (modification.repetition == Repetition::possible) {
+    bool is_repeat = false;
+    modification.id->is_repeat = &is_repeat;
     FHV_TRY(co_return, co_await start_modification(disk, modification));
+    if (!is_repeat) co_return Status();
+  }
   for (std::uint64_t position = 0; position < modification.length; position += kComparisonSize) {
     const std::uint64_t length = std::min(kComparisonSize, modification.length - position);
     FHV_TRY_VALUE(co_return, content, co_await disk.read_range(modification.offset + position, length));

@@ -4,11 +4,11 @@
 
 namespace fhv::nbd {
 
-// Whether a modification's id can belong to an earlier, similar request instead.
+// Whether a modification can be either an earlier, equal request or a new one.
 enum class Repetition : std::uint8_t {
   none,
-  possible,
-  expired,  // The same, and the volume may have dropped the result of that id.
+  possible,    // It has the id of the earlier one.
+  without_id,  // That id is unknown, or the volume may have dropped its result.
 };
 
 struct Modification {
@@ -19,7 +19,7 @@ struct Modification {
   Repetition repetition = Repetition::none;
 };
 
-// If the id has run already and can be another request's, executing the modification could repeat it, and skipping it
+// If the earlier request has or may have run, executing the modification could repeat it, and skipping it
 // could lose it. It then succeeds if the range has its content, and otherwise fails with `exists`.
 Task<Status> execute_modification(block::DiskClient& disk, Modification modification);
 

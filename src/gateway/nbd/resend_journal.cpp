@@ -80,7 +80,7 @@ std::optional<ResendJournal::Entry> ResendJournal::record_request(ConnectionId c
     const Slot slot = *match;
     finished_slots_.erase(match);
     const bool is_expired = now - file_->records[slot].start_time > kMutationOutcomeTimeout;
-    return make_entry(slot, is_expired ? Repetition::expired : Repetition::possible);
+    return make_entry(slot, is_expired ? Repetition::without_id : Repetition::possible);
   }
   // A client that overwrites a range has finished with its earlier writes there.
   free_finished_slots([&](Slot slot) {

@@ -4,6 +4,7 @@
 
 #include "base/bytes.h"
 #include "gateway/vhost/virtqueue.h"
+#include "volume/block/commands.h"
 
 namespace fhv::vhost {
 
@@ -24,6 +25,9 @@ Result<BlockRequest> parse_request(const GuestMemory& memory, const DescriptorCh
 // Copies a part of the data of a write, so that its checksums and both copies see the same bytes.
 Result<Bytes> copy_payload(const GuestMemory& memory, const DescriptorChain& chain, std::uint64_t offset,
                            std::uint64_t length);
+// Identifies a modification by what the guest's memory has on every host. A later release must compute the same.
+block::WriteTag compute_tag(const GuestMemory& memory, std::uint64_t queue_address, const DescriptorChain& chain,
+                            const BlockRequest& request);
 // Stores a part of the reply's data. Precondition: it ends within the request's length.
 Status write_reply_data(GuestMemory& memory, const DescriptorChain& chain, std::uint64_t offset, std::string_view data);
 // Stores a status that no completion has, to show the next gateway that the request has a record in the WriteJournal.

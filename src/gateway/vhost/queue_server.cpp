@@ -121,8 +121,18 @@ Task<Result<std::uint64_t>> QueueServer::execute_request(const DescriptorChain& 
   }
   if (request.type == flush || request.length == 0) co_return 0;
   FHV_TRY(co_return, resources_.disk.check_access(request.offset, request.length));
-  journal_.start_request(chain.head, request, has_started_status(resources_.memory, chain));
+  const bool has_started = has_started_status(resources_.memory, chain);
+  journal_.start_request(chain.head, request, has_started);
+  block::WriteTag tag;
+  bool has_run = false;
   if (request.type != read) {
+    tag = compute_tag(resources_.memory, queue_.get_guest_address(), chain, request);
+    // The record of a write that has started before a migration is on the source.
+    if (const WriteJournal::Part part = journal_.get_part(chain.head);
+        chain.is_inherited && has_started && part.offset == 0 && part.length == 0) {
+      FHV_TRY_VALUE(co_return, is_found, co_await resources_.disk.find_tag(request.offset, request.length, tag));
+      has_run = is_found;
+    }
     while (!resources_.memory.is_writable()) co_await resources_.changed.wait();
     write_started_status(resources_.memory, chain);
   }
@@ -134,12 +144,13 @@ Task<Result<std::uint64_t>> QueueServer::execute_request(const DescriptorChain& 
     }
     if (part.length == 0) part.length = request.type == zero ? request.length : get_free_buffer_size();
     part.length = std::min<std::uint64_t>(part.length, request.length - part.offset);
-    FHV_TRY(co_return, co_await execute_part(chain, request, part));
+    FHV_TRY(co_return, co_await execute_part(chain, request, part, tag, has_run));
   }
   co_return request.type == read ? request.length : 0;
 }
 
-Task<Status> QueueServer::execute_part(const DescriptorChain& chain, BlockRequest request, WriteJournal::Part part) {
+Task<Status> QueueServer::execute_part(const DescriptorChain& chain, BlockRequest request, WriteJournal::Part part,
+                                       block::WriteTag tag, bool has_run) {
   using enum BlockRequest::Type;
   const std::size_t buffer_size = request.type == zero ? 0 : part.length;
   const ScopedAmount queue_buffer(buffered_bytes_, buffer_size, resources_.changed);
@@ -149,13 +160,19 @@ Task<Status> QueueServer::execute_part(const DescriptorChain& chain, BlockReques
     while (!resources_.memory.is_writable()) co_await resources_.changed.wait();
     co_return write_reply_data(resources_.memory, chain, part.offset, data.view());
   }
-  std::optional<Bytes> data;
+  nbd::Modification modification{request.offset + part.offset, part.length};
   if (request.type == write) {
     FHV_TRY_VALUE(co_return, payload, copy_payload(resources_.memory, chain, part.offset, part.length));
-    data = std::move(payload);
+    modification.data = std::move(payload);
   }
-  FHV_TRY_VALUE(co_return, id, journal_.start_part(chain.head, part));
-  co_return co_await resources_.disk.modify_range({request.offset + part.offset, part.length, std::move(data), id});
+  if (has_run) {
+    modification.repetition = nbd::Repetition::without_id;
+  } else {
+    FHV_TRY_VALUE(co_return, id, journal_.start_part(chain.head, part));
+    if (id) id->tag = tag;
+    modification.id = id;
+  }
+  co_return co_await resources_.disk.modify_range(std::move(modification));
 }
 
 // The completions of one scheduler pass share an interrupt.

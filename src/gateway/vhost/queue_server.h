@@ -45,7 +45,9 @@ class QueueServer {
   std::size_t get_free_buffer_size() const;
   // Yields the length of the reply's data.
   Task<Result<std::uint64_t>> execute_request(const DescriptorChain& chain, BlockRequest request);
-  Task<Status> execute_part(const DescriptorChain& chain, BlockRequest request, WriteJournal::Part part);
+  // With `has_run`, a modification is only compared with the disk's content.
+  Task<Status> execute_part(const DescriptorChain& chain, BlockRequest request, WriteJournal::Part part,
+                            block::WriteTag tag, bool has_run);
   Task<> send_notifications();
 
   DeviceResources& resources_;

@@ -44,28 +44,29 @@ bool handle_message(MessageHeader& header) {
 // QEMU reads the log at the end of a device's stop, and awaits a reply for each queue before that. After an invalid
 // header, it takes the queue's position from the used ring, as after a close, but keeps the log. Zeros are such a
 // header at any offset, so it does not matter which requests the gateway has answered.
-void fail_further_requests() {
-  static constexpr std::array<char, 4 * sizeof(MessageHeader) * kMaxQueueCount> kZeros{};
-  ::send(kSocket, kZeros.data(), kZeros.size(), MSG_DONTWAIT | MSG_NOSIGNAL);
-}
-
-bool discard_input() {
-  std::array<char, 256> bytes{};
-  return ::recv(kSocket, bytes.data(), bytes.size(), MSG_DONTWAIT) > 0;
+//
+// QEMU 7.2 never reconnects if the socket of a stopped device closes. It closes the socket itself once a start fails.
+void fail_requests_until_close() {
+  std::array<char, 4 * sizeof(MessageHeader) * kMaxQueueCount> bytes{};
+  ::send(kSocket, bytes.data(), bytes.size(), MSG_DONTWAIT | MSG_NOSIGNAL);
+  pollfd event{.fd = kSocket, .events = POLLIN};
+  while (::poll(&event, 1, -1) <= 0 || ::recv(kSocket, bytes.data(), bytes.size(), MSG_DONTWAIT) > 0) {
+  }
 }
 
 // `header` is that of the message that the gateway has not finished.
 void wait_until_log_is_read(MessageHeader header, std::span<char> log) {
   if (header.type != MessageType{} && header.type != MessageType::get_queue_base) return;
-  for (bool is_stopping = false;;) {
+  while (header.type != MessageType::get_queue_base) {
+    if (pollfd event{.fd = kSocket, .events = POLLIN}; ::poll(&event, 1, kLogPollMilliseconds) > 0) {
+      if (!handle_message(header)) return;
+      continue;
+    }
     // QEMU clears what it reads. Other devices share the log, so it may never be empty as a whole.
     while (!log.empty() && std::atomic_ref(log.front()).load() == 0) log = log.subspan(1);
     if (log.empty()) return;
-    if (header.type == MessageType::get_queue_base && !std::exchange(is_stopping, true)) fail_further_requests();
-    pollfd event{.fd = kSocket, .events = POLLIN};
-    if (::poll(&event, 1, kLogPollMilliseconds) > 0 && !(is_stopping ? discard_input() : handle_message(header)))
-      return;
   }
+  fail_requests_until_close();
 }
 
 [[noreturn]] void run_holder(const ControlChannel& channel, int link, std::span<char> log) {

@@ -125,6 +125,7 @@ Result<std::optional<DescriptorChain>> Virtqueue::take_chain() {
   DescriptorChain chain;
   if (!unfinished_heads_.empty()) {
     chain.head = unfinished_heads_.front();
+    chain.is_inherited = true;
     unfinished_heads_.pop_front();
   } else {
     const std::atomic_ref available_index = get_field(available_, kIndexOffset);

@@ -28,6 +28,7 @@ struct DescriptorChain {
   // Both are empty if the chain is malformed. Their ranges may lie outside the guest's memory.
   std::vector<GuestRange> readable;
   std::vector<GuestRange> writable;
+  bool is_inherited = false;  // The previous user of the rings has taken it.
 };
 
 class Virtqueue {
@@ -56,6 +57,8 @@ class Virtqueue {
   bool has_unfinished_requests() const { return !unfinished_heads_.empty(); }
   // Whether the guest has submitted a request since start_queue, which shows that it runs.
   bool has_new_submission() const;
+  // The same after a migration.
+  std::uint64_t get_guest_address() const { return used_.guest_address; }
   // Distinguishes the rings from the others of their process, also after a restart of the gateway.
   std::string format_ring_name() const;
 

@@ -150,6 +150,9 @@ struct Read {
   bool is_continued = false;  // A further command has the rest of the client's request, and counts it for the bill.
 };
 
+// Identifies a modification for a gateway that does not know its request id.
+using WriteTag = StrongId<struct WriteTagTag>;
+
 // Writes IoRequest::data. The result is empty, or the current Attachment if `epoch` was rejected.
 struct Write {
   std::uint64_t epoch = 0;
@@ -157,6 +160,7 @@ struct Write {
   std::optional<Attachment> attachment;  // For a further shard that may lack `epoch`. It is applied as by Fence.
   std::optional<Generation> known_loss;  // The `unconfirmed_loss` after which the root was last asked, or 0.
   bool is_continued = false;             // As in Read.
+  WriteTag tag;  // If it is set, it replaces the empty result, except at an owner of version 0.5.
 };
 
 // Deallocates a range, which then reads as zeros. It serves both trim and write-zeroes. The result is that of Write.
@@ -167,6 +171,7 @@ struct Zero {
   std::optional<Attachment> attachment;
   std::optional<Generation> known_loss;
   bool is_continued = false;
+  WriteTag tag;
 };
 
 // Gives a further shard an attachment that its root has issued. The result is a DiskDescription.
@@ -212,8 +217,21 @@ struct ResetWriters {
   bool are_nodes_upgraded = true;  // Only an owner of version 0.4 reads it.
 };
 
+// Read-only. Searches a bounded number of the stored results (R10) for `tag`. The result is a TagSearch.
+struct FindTag {
+  WriteTag tag;
+  std::string cursor;  // Empty at first.
+};
+struct TagSearch {
+  bool is_found = false;
+  std::string cursor;  // Where to continue, or empty at the end.
+};
+
 using Command = std::variant<Describe, Attach, Read, Write, Zero, MapExtents, Share, Fence, ConfirmFence, RecordWriter,
-                             RemoveWriter, ResetWriters>;
+                             RemoveWriter, ResetWriters, FindTag>;
+
+// For the result of a Write or a Zero. Every encoded Attachment is longer than a tag.
+inline bool is_rejection(const Bytes& result) { return result.size() > sizeof(WriteTag); }
 
 // True for the encoded commands that open and close a snapshot, which stays readable while its disk is restored.
 bool is_allowed_during_restore(const Bytes& command);

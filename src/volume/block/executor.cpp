@@ -8,6 +8,7 @@
 #include "volume/block/snapshot_support.h"
 #include "volume/block/writers.h"
 #include "volume/block/zero_runs.h"
+#include "volume/request_records.h"
 #include "volume/snapshot/readers.h"
 
 namespace fhv::block {
@@ -22,6 +23,9 @@ constexpr std::string_view kConfirmedLossKey = "attachment_loss";
 constexpr std::string_view kOutdatedClientKey = "attachment_outdated";
 constexpr std::uint64_t kMapWindowSize = 16 * kMiB;
 constexpr std::uint64_t kMaxMapLength = kGiB;
+constexpr std::size_t kTagSearchPageSize = 1024;
+
+Bytes encode_success(WriteTag tag) { return tag ? encode(tag) : Bytes(); }
 
 std::uint64_t round_up_to_sector(std::uint64_t offset) {
   return (offset + kSectorSize - 1) / kSectorSize * kSectorSize;
@@ -223,13 +227,26 @@ class Executor {
       }
       position += run.length;
     }
-    return Bytes{};
+    return encode_success(command.tag);
   }
 
   Result<Bytes> operator()(const Zero& command) {
     Result<Bytes> rejection = check_modification(command, command.length, kMaxVolumeSize);
-    if (rejection && rejection->empty()) transaction_.punch_extent({kDiskObject, command.offset, command.length});
-    return rejection;
+    if (!rejection || !rejection->empty()) return rejection;
+    transaction_.punch_extent({kDiskObject, command.offset, command.length});
+    return encode_success(command.tag);
+  }
+
+  Result<Bytes> operator()(const FindTag& command) {
+    FHV_TRY(return, check_request_type(/*is_mutation=*/false));
+    const std::string start{kReservedKeyPrefix, std::to_underlying(RequestRecordType::slot)};
+    const std::string end{kReservedKeyPrefix, static_cast<char>(start[1] + 1)};
+    const std::vector<KeyValue> rows = transaction_.scan_keys(std::max(start, command.cursor), end, kTagSearchPageSize);
+    const bool is_found = std::ranges::any_of(rows, [result = encode(command.tag)](const KeyValue& row) {
+      const Result<SlotValue> slot = decode<SlotValue>(row.value);
+      return slot && slot->result.view() == result.view();
+    });
+    return encode(TagSearch{is_found, rows.size() < kTagSearchPageSize ? "" : rows.back().key + '\0'});
   }
 
   Result<Bytes> operator()(const MapExtents& command) {
