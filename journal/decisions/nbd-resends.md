@@ -33,7 +33,7 @@ Without that last rule, one guest's A, B, restart, A would fail.
 
 A TCP client has no identity but its address, and a TCP gateway has no directory. An acknowledgement does not show that a reply was read, and libnbd closes
 without `NBD_CMD_DISC`. So the records of an ended client would fail equal writes of the next one from that address. A reconnection can also reach another
-gateway. `test_resend_over_tcp_overwrites_nothing` in `tests/known_bugs/test_nbd_limits.py` is the expected failure.
+gateway. A journal for each address would be safe at the price of those errors, and was not built. `test_resend_over_tcp_overwrites_nothing` in `tests/known_bugs/test_nbd_limits.py` is the expected failure.
 
 A guest may change a buffer during its write, and that resend has another hash. Matching by the range alone would fail it on a disk with one writer.
 

@@ -16,3 +16,4 @@ without a gateway (../../decisions/vhost-restarts.md).
 
 **Test:** `test_gateway_that_restarts_during_a_migration_marks_every_page` in `tests/integration/test_vhost.py`. So is
 `test_socket_outlasts_the_gateway_until_the_dirty_log_is_read`, and `tests/integration/test_vhost_migration.py` has a guest.
+The open case is an expected failure in `tests/known_bugs/test_connector_limits.py`.
