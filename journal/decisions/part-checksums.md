@@ -30,7 +30,7 @@ Three things were missing from the first design:
 
 ## Limits
 
-A part stays without a checksum in these cases, as do writes below 8 KiB:
+A part stays without a checksum in these cases:
 
 - Release 0.5 has cut it, or its parent has a bad sector.
 - Its parent crosses into a segment that was freed while no part of that parent was live there. At most one parent crosses each end of a segment, and a segment of 32 MiB has at least 128.

@@ -34,7 +34,7 @@ A checksum has 32 bits, so a wrong extent passes with a probability of 2^-32, ag
 With fresh data on a tmpfs, the comparison's jobs fell from 0.67 to 0.42 CPU s per GiB, and the drain's time did not change measurably ([transfer-streams.md](transfer-streams.md)).
 The gain on real disks was not measured. The index grows by 4 bytes per extent with a checksum, at most 0.05% of the data. Writes below 8 KiB are not hashed. The cost for larger ones is one
 pass of XXH3 on the event loop, and may be visible: in three alternating runs of 3 s on a tmpfs, `nbd_write_1m_depth_8` gave 1,216, 1,293 and 1,217 MiB/s before,
-and 1,211, 1,212 and 1,131 after. The median latency of `nbd_write_4k_depth_32` was 522 to 561 µs before, and 545 to 586 µs after. A disk that is overwritten in blocks of 4 KiB is still read twice. Since [part-checksums.md](part-checksums.md), a partial overwrite no longer removes the checksum.
+and 1,211, 1,212 and 1,131 after. The median latency of `nbd_write_4k_depth_32` was 522 to 561 µs before, and 545 to 586 µs after. A disk that is overwritten in blocks of 4 KiB is still read twice. Since [part-checksums.md](part-checksums.md), a partial overwrite no longer removes the checksum, and since [small-write-checksums.md](small-write-checksums.md) every write has one.
 
 ## Hashing while the bytes are cached
 

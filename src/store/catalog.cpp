@@ -13,6 +13,7 @@ namespace {
 struct StoredMutation {
   Mutation mutation;  // In the form of a log record.
   Position data_position = 0;
+  WriteChecksums checksums;
 };
 struct StoredCopy {
   static constexpr std::size_t kBaseFieldCount = 6;
@@ -35,7 +36,8 @@ Bytes encode_copy(const Copy& copy) {
   stored.layers.assign(copy.layers.get_all().begin(), copy.layers.get_all().end());
   ByteChain data;
   for (std::size_t index = 0; index < copy.state.tail.size(); ++index) {
-    stored.tail.push_back({copy.state.tail[index], copy.tail_data[index].pin.get_range().position});
+    const TailData& tail_data = copy.tail_data[index];
+    stored.tail.push_back({copy.state.tail[index], tail_data.pin.get_range().position, tail_data.checksums});
     for (Operation& operation : stored.tail.back().mutation.operations) detach_extent_data(operation, data);
   }
   return encode(stored);
@@ -125,7 +127,8 @@ Status Catalog::load_copies() {
     copy.content = stored->content;
     copy.state = {
         stored->applied, {}, std::move(stored->gaps), stored->tombstone_horizon, copy.content.allocated_bytes};
-    for (StoredMutation& entry : stored->tail) push_mutation(copy, std::move(entry.mutation), entry.data_position);
+    for (StoredMutation& entry : stored->tail)
+      push_mutation(copy, std::move(entry.mutation), entry.data_position, std::move(entry.checksums));
     for (const auto* extents : {&stored->deferred_writes, &stored->deferred_punches}) {
       for (const Extent& extent : *extents) copy.punches.defer_extent(index_.get_segment_usage(), extent);
     }
@@ -214,11 +217,11 @@ void Catalog::update_state(VolumeId volume, Copy& copy) {
   }
 }
 
-Status Catalog::execute_record(LogRecord&& record, Position data_position, WriteChecksums checksums) {
+Status Catalog::execute_record(LogRecord&& record, Position data_position) {
   const bool is_valid = std::visit(
       [&]<typename Record>(Record& alternative) {
         if constexpr (std::is_same_v<Record, AppendRecord>) {
-          return execute(alternative, data_position, std::move(checksums));
+          return execute(alternative, data_position);
         } else {
           return execute(alternative);
         }
@@ -229,13 +232,13 @@ Status Catalog::execute_record(LogRecord&& record, Position data_position, Write
                     record.index(), data_position);
 }
 
-bool Catalog::execute(AppendRecord& record, Position data_position, WriteChecksums checksums) {
+bool Catalog::execute(AppendRecord& record, Position data_position) {
   Copy& copy = modify_copy(record.volume);
   if (record.mutation.sequence != copy.state.get_last_sequence() + 1 ||
       !std::ranges::all_of(record.mutation.operations, is_valid_operation)) {
     return false;
   }
-  push_mutation(copy, std::move(record.mutation), data_position, std::move(checksums));
+  push_mutation(copy, std::move(record.mutation), data_position, std::move(record.checksums));
   return true;
 }
 

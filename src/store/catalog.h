@@ -56,7 +56,7 @@ class Catalog {
 
   // `data_position` is where an AppendRecord's extent data is. Fails with `invalid_argument` if `record` violates a
   // precondition of Store. After any failure, the catalog must not be used.
-  Status execute_record(LogRecord&& record, Position data_position, WriteChecksums checksums = {});
+  Status execute_record(LogRecord&& record, Position data_position);
 
   // Has the effect of the MergeRecord from which `keys` was prepared. Precondition: ContentIndex::can_adopt_keys.
   void adopt_keys(VolumeId volume, KeyRun keys);
@@ -110,7 +110,7 @@ class Catalog {
 
  private:
   Copy& modify_copy(VolumeId volume);
-  void push_mutation(Copy& copy, Mutation mutation, Position data_position, WriteChecksums checksums = {});
+  void push_mutation(Copy& copy, Mutation mutation, Position data_position, WriteChecksums checksums);
   Status load_copies();
   CopyId allocate_copy_id();
   // Leaves the entries of `id` to the Reclaimer.
@@ -123,7 +123,7 @@ class Catalog {
   void update_state(VolumeId volume, Copy& copy);
 
   // Each returns whether the record's preconditions hold.
-  bool execute(AppendRecord& record, Position data_position, WriteChecksums checksums);
+  bool execute(AppendRecord& record, Position data_position);
   bool execute(const ApplyRecord& record);
   bool execute(const TruncateRecord& record);
   bool execute(const SkipRecord& record);

@@ -53,10 +53,6 @@ std::size_t get_tombstone_budget(const Layers& layers) {
   return std::max<std::size_t>(kExaminedExtentsPerStep / (1 + layers.get_all().size()), 1);
 }
 
-bool is_checksummed_write(const Operation& operation) {
-  return operation.type == Operation::Type::write_extent && operation.data.size() >= kMinChecksummedSize;
-}
-
 }  // namespace
 
 Status ContentIndex::take_status() {
@@ -129,7 +125,7 @@ void ContentIndex::store_operation(ContentSummary& copy, Layers& layers, Deferre
   if (is_key_operation(operation)) return store_head_key(copy, layers, operation, stamp);
   if (operation.type == Operation::Type::punch_extent) queue_tombstone(copy, operation, stamp);
   const Extent extent = make_extent(operation, stamp, data_position);
-  if (checksums.empty() || !is_checksummed_write(operation))
+  if (checksums.empty() || operation.type != Operation::Type::write_extent)
     return copy.add_growth(punches.start_change(extents_, copy.id, layers, extent));
   for (std::uint64_t offset = 0; offset < extent.range.length; offset += kMaxChecksummedSize) {
     Extent part = extent.clip(operation.offset + offset, operation.offset + offset + kMaxChecksummedSize);

@@ -21,6 +21,17 @@
 namespace fhv::store {
 namespace {
 
+WriteChecksums compute_write_checksums(std::span<const Bytes> writes) {
+  WriteChecksums checksums;
+  for (const Bytes& bytes : writes) {
+    for (std::uint64_t offset = 0; offset < bytes.size(); offset += kMaxChecksummedSize) {
+      const Bytes part = bytes.slice(offset, std::min(kMaxChecksummedSize, bytes.size() - offset));
+      checksums.push_back(compute_extent_checksum(compute_payload_checksum({&part, 1})));
+    }
+  }
+  return checksums;
+}
+
 constexpr Duration kFullMergeRetryInterval = 100ms;
 // A read of changes verifies parents of up to this multiple of its bytes, plus the second amount. Garbage collection
 // leaves no segment that is sparser than that.
@@ -93,11 +104,11 @@ class DiskStore final : public Store {
     LogRecord record = AppendRecord{volume, std::move(mutation)};
     Mutation& logged = std::get<AppendRecord>(record).mutation;
     for (Operation& operation : logged.operations) detach_extent_data(operation, extent_data_);
-    WriteChecksums checksums;
-    const Position data_position = streams_->get_log().write_record(record, extent_data_, &checksums);
+    std::get<AppendRecord>(record).checksums = compute_write_checksums(extent_data_);
+    const Position data_position = streams_->get_log().write_record(record, extent_data_);
     attach_extent_data(logged, [data = extent_data_.begin()](std::size_t) mutable { return std::move(*data++); });
     extent_data_.clear();
-    execute(std::move(record), data_position, std::move(checksums));
+    execute(std::move(record), data_position);
   }
 
   void apply(VolumeId volume, Sequence through) override {
@@ -319,9 +330,9 @@ class DiskStore final : public Store {
     execute(std::move(record), position);
   }
 
-  void execute(LogRecord&& record, Position data_position, WriteChecksums checksums = {}) {
+  void execute(LogRecord&& record, Position data_position) {
     ++modification_count_;
-    require_success(catalog_.execute_record(std::move(record), data_position, std::move(checksums)));
+    require_success(catalog_.execute_record(std::move(record), data_position));
     checkpointer_->record_activity();
   }
 

@@ -16,15 +16,13 @@ struct ByteAddress {
 // Above the address of every byte.
 inline constexpr ByteAddress kAddressLimit{~0ULL, kMaxObjectSize};
 
-// A write is stored as extents of at most the second size, which bounds the read that verifies a part of one.
-// Below the first, a checksum would add half to the index.
-inline constexpr std::uint64_t kMinChecksummedSize = 8 * kKiB, kMaxChecksummedSize = 256 * kKiB;
+// A write is stored as extents of at most this size, which bounds the read that verifies a part of one.
+inline constexpr std::uint64_t kMaxChecksummedSize = 256 * kKiB;
 // Returns 0 for a checksum that no write has produced. Release 0.5.0 gave joined extents the checksum of the first.
 inline std::uint32_t filter_checksum(std::uint32_t checksum, std::uint64_t length) {
   return length <= kMaxChecksummedSize ? checksum : 0;
 }
-// The checksums of those extents in order, for each write of a mutation that has at least kMinChecksummedSize bytes.
-// A last part below that size has 0. A mutation that is replayed from the log has none.
+// The checksums of those extents in order, for each write of a mutation. One that release 0.5 has logged has none.
 using WriteChecksums = std::vector<std::uint32_t>;
 
 // The extent with a checksum from which a part was cut. Its other bytes stay beside the part's until their segment is

@@ -2,6 +2,7 @@
 
 #include <variant>
 
+#include "store/extent.h"
 #include "store/frame.h"
 #include "store/store.h"
 
@@ -13,6 +14,7 @@ namespace fhv::store {
 struct AppendRecord {
   VolumeId volume;
   Mutation mutation;
+  WriteChecksums checksums;
 };
 struct ApplyRecord {
   VolumeId volume;

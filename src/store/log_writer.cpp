@@ -1,7 +1,5 @@
 #include "store/log_writer.h"
 
-#include "store/packed_changes.h"
-
 namespace fhv::store {
 namespace {
 
@@ -40,19 +38,7 @@ void LogWriter::DuplicateQueue::write_batch(LogWriter& log, Position limit, bool
 LogWriter::LogWriter(SegmentFiles& files, DiskScheduler& scheduler, Options options)
     : StreamWriter(files, scheduler, std::move(options)), salt_(files.get_layout().salt), last_record_end_(get_end()) {}
 
-// Each part is hashed directly after its copy, while it is in the core's own cache.
-void LogWriter::append_write(const Bytes& bytes, WriteChecksums* checksums) {
-  if (checksums == nullptr || bytes.size() < kMinChecksummedSize) return append(bytes.view());
-  for (std::uint64_t offset = 0; offset < bytes.size(); offset += kMaxChecksummedSize) {
-    const Bytes part = bytes.slice(offset, std::min(kMaxChecksummedSize, bytes.size() - offset));
-    append(part.view());
-    checksums->push_back(
-        part.size() < kMinChecksummedSize ? 0 : compute_extent_checksum(compute_payload_checksum({&part, 1})));
-  }
-}
-
-Position LogWriter::write_encoded_record(const ByteChain& encoded, std::span<const Bytes> data,
-                                         WriteChecksums* checksums) {
+Position LogWriter::write_encoded_record(const ByteChain& encoded, std::span<const Bytes> data) {
   // A duplicate makes recovery accept its record, so the record's extent data must be durable by then.
   const Position durable_end = get_durable_end();
   if (near_queue_.has_record_before(durable_end)) near_queue_.write_batch(*this, durable_end, /*covers_padding=*/true);
@@ -66,7 +52,7 @@ Position LogWriter::write_encoded_record(const ByteChain& encoded, std::span<con
   append(view_object(RecordHeader{.encoded_size = size}));
   for (const Bytes& part : encoded) append(part.view());
   const Position data_position = get_end();
-  for (const Bytes& bytes : data) append_write(bytes, checksums);
+  for (const Bytes& bytes : data) append(bytes.view());
 
   const DuplicateHeader header{get_end(), static_cast<std::uint32_t>(get_end() - last_record_end_), size};
   last_record_end_ = get_end();

@@ -1,6 +1,5 @@
 #pragma once
 
-#include "store/extent.h"
 #include "store/log_record.h"
 #include "store/stream_writer.h"
 
@@ -12,13 +11,11 @@ class LogWriter final : public StreamWriter {
  public:
   LogWriter(SegmentFiles& files, DiskScheduler& scheduler, Options options);
 
-  // `data` has the bytes of each write of an AppendRecord, and `checksums` receives theirs. Returns their position.
-  Position write_record(const LogRecord& record, std::span<const Bytes> data = {},
-                        WriteChecksums* checksums = nullptr) {
-    return write_encoded_record(encode_chain(record), data, checksums);
+  // `data` has the bytes of each write of an AppendRecord. Returns their position.
+  Position write_record(const LogRecord& record, std::span<const Bytes> data = {}) {
+    return write_encoded_record(encode_chain(record), data);
   }
-  Position write_encoded_record(const ByteChain& encoded, std::span<const Bytes> data = {},
-                                WriteChecksums* checksums = nullptr);
+  Position write_encoded_record(const ByteChain& encoded, std::span<const Bytes> data = {});
 
  private:
   // The records that are still to be repeated, in log order.
@@ -39,8 +36,6 @@ class LogWriter final : public StreamWriter {
     std::deque<Entry> entries_;
     std::string duplicates_;
   };
-
-  void append_write(const Bytes& bytes, WriteChecksums* checksums);
 
   std::uint64_t salt_;
   Position last_record_end_;

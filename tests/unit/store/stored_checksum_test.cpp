@@ -11,8 +11,7 @@ namespace {
 
 constexpr VolumeId kSeed{2}, kOtherCopy{3};
 constexpr std::uint64_t kWriteSize = 64 * kKiB, kWriteCount = 12;
-// All but the 10 bytes of the small write.
-constexpr std::uint64_t kChecksummedBytes = kWriteCount * kWriteSize - 10;
+constexpr std::uint64_t kChecksummedBytes = kWriteCount * kWriteSize;
 
 // Answers the comparisons and pulls of kSeed from another copy, in the same store.
 class SourceTransport final : public Transport {
@@ -129,7 +128,7 @@ class StoredChecksum : public DiskStoreTest {
 TEST_F(StoredChecksum, FollowsEveryPartOfAnExtentThroughACopyAndARestart) {
   commit({make_write(kGiB, make_random_bytes(kMiB))});
   commit({make_write(kGiB, make_random_bytes(1))});
-  const std::uint64_t expected_bytes = kChecksummedBytes + kMiB - 1;
+  const std::uint64_t expected_bytes = kChecksummedBytes + kMiB;
   copy_volume();
   wait_for_result(store_->take_checkpoint());
   source_.reset();
@@ -170,6 +169,44 @@ TEST_F(StoredChecksum, BytesThatChangedOnTheSourceAreTakenFromTheOtherCopy) {
   complete_move();
   const std::uint64_t offset = altered.operation.offset;
   EXPECT_TRUE(read_extent({0, offset, kWriteSize}, kSeed).value() == content_.slice(offset));
+}
+
+TEST_F(StoredChecksum, SmallWritesThatChangedOnTheSourceAreTakenFromTheOtherCopy) {
+  const std::array<std::uint64_t, 3> sizes{1, 512, 4 * kKiB};
+  for (const std::uint64_t size : sizes) commit({make_write(kGiB * size, content_.slice(0, size))});
+  create_other_copy();
+  for (const std::uint64_t size : sizes) alter_byte(kVolume, kGiB * size);
+  copy_volume();
+  complete_move();
+  for (const std::uint64_t size : sizes)
+    EXPECT_TRUE(read_extent({0, kGiB * size, size}, kSeed).value() == content_.slice(0, size)) << size;
+}
+
+TEST_F(StoredChecksum, OutlastsAReplayAndACheckpointOfTheTail) {
+  const auto append_write = [&](std::uint64_t offset) {
+    store_->append(kVolume, {store_->get_copy(kVolume).get_last_sequence() + 1, {make_write(offset, content_)}});
+  };
+  append_write(kGiB);
+  wait_for_result(store_->take_checkpoint());
+  append_write(2 * kGiB);
+  sync_store();
+  open_store();
+  store_->apply(kVolume, store_->get_copy(kVolume).get_last_sequence());
+  EXPECT_EQ(count_checksummed_bytes(kVolume), kChecksummedBytes + 2 * content_.size());
+}
+
+// As after an upgrade, where the source reads the extents without one.
+TEST_F(StoredChecksum, ChangedByteBesideOrInAnExtentWithoutOneIsADifference) {
+  Change unchecked = read_changes(kVolume).changes.at(5);
+  unchecked.operation.checksum = 0;
+  wait_for_result(store_->merge(kVolume, {unchecked}));
+  copy_volume();
+  EXPECT_TRUE(compare_copies());
+  for (const std::size_t index : {4, 5, 6}) {
+    store_->drop(kSeed);
+    copy_volume([&](std::vector<Change>& changes) { changes[index].operation.data.mutable_data()[9] ^= 1; });
+    EXPECT_FALSE(compare_copies()) << index;
+  }
 }
 
 // A seed pulls from both copies, so one chunk can have right and altered extents.
