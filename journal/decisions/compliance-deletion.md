@@ -24,3 +24,16 @@ Only the last was built.
 - A split bucket begins a closing attempt, as DeleteBucket does, so no range takes a write. The command checks each range's date, and closes
   the root only if that attempt still lasts. The root's owner cancels an abandoned attempt.
 - Without a search, as for a detached bucket or from a command of 0.5, the owner refuses a bucket that has object lock and versions.
+
+## Commands of 0.5
+
+Such a command [searches nothing](../bugs/s3/previous_command_deletes_locked_versions.md), so each node refuses the step that it cannot take back.
+
+| step | the node refuses it if | rejected |
+|---|---|---|
+| The forced closing of a range | The range has object lock, a stored date or an accepted loss, and the sender does not state `kDecidedClosingAttempt` | Refusing every forced closing of 0.5, which would break its deletion of plain buckets during an upgrade |
+| The erase of a lost root with range shards | The verb's check is `pending` | Letting the ranges refuse later: their orphans would then need the operator's override on record |
+| The erase of a bucket's shard | The check is `pending`, and a scan finds no record of the root | A check of the shard's content: a data shard does not know which blobs are locked, and an orchestrator of 0.5 must still delete orphans |
+
+A node of 0.5 enforces nothing, and no later release can change that. A command of 0.5 can also still close a range whose locks 0.5 stored, after the
+root has first lost the setting and then been lost altogether. It then deletes nothing, but the range no longer serves.

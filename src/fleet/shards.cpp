@@ -143,7 +143,10 @@ std::optional<VerbRequest> find_shard_correction(const FleetView& view, const Vo
     return VerbRequest{.target = get_owner_target(root), .verb = Verb::update, .properties = root.properties};
   }
   VerbRequest request{.target = get_owner_target(configuration), .verb = Verb::erase};
-  if (adoption == Adoption::orphaned) return request;
+  if (adoption == Adoption::orphaned) {
+    request.compliance_check = ComplianceCheck::waived;  // The root's deletion has decided about the locks.
+    return request;
+  }
   const RateLimits limits = get_limit_share(root.properties);
   const bool needs_name =
       is_displaced_name(root.properties.name) && configuration.properties.name != root.properties.name;

@@ -108,8 +108,13 @@ Task<Status> close_root_with_object_lock(VolumeClient& root) {
 Task<Status> check_range_unlocked(RoutingContext& context, Configuration shard) {
   const VolumeProperties properties = shard.properties;
   RoutedVolume range(context, kClientOptions, std::move(shard));
-  const bucket::FindComplianceLock command{get_unix_milliseconds()};
-  const auto found = co_await bucket::run_operation(range, command);
+  bucket::FindComplianceLock command{get_unix_milliseconds(), std::string()};
+  auto found = co_await bucket::run_operation(range, command);
+  // An accepted loss of the root can have removed the setting, and kept a version.
+  while (found && !found->has_object_lock && found->until_unix_ms == 0 && !found->next_cursor.empty()) {
+    command.cursor = std::move(found->next_cursor);
+    found = co_await bucket::run_operation(range, command);
+  }
   if (!found) {
     co_return make_error(ErrorCode::busy,
                          "the root of bucket '{}' is lost, and shard {} cannot be searched for compliance locks: {}; "
@@ -131,7 +136,8 @@ Task<Status> close_bucket_by_force(Transport& transport, Configuration root, std
   if (compliance_check == ComplianceCheck::searched) FHV_TRY(co_return, co_await close_root_with_object_lock(volume));
   if (compliance_check == ComplianceCheck::pending && !skipped_indexes.contains(0))
     FHV_TRY(co_return, co_await close_root(volume, {}));
-  const Status closed = co_await run_on_ranges(volume, skipped_indexes, bucket::CloseBucket{.is_forced = true});
+  const Status closed = co_await run_on_ranges(
+      volume, skipped_indexes, bucket::CloseBucket{.attempt = bucket::kDecidedClosingAttempt, .is_forced = true});
   co_return closed ? closed : make_partial_failure(closed.error(), std::string(kUnfinishedDeletion));
 }
 

@@ -54,7 +54,8 @@ const RecordSummary* find_lost_volume_record(const LocatedVolume& located) {
   return found == records.end() ? nullptr : &*found;
 }
 
-Task<Status> delete_lost_volume(Transport& transport, LocatedVolume located, std::string initiator) {
+Task<Status> delete_lost_volume(Transport& transport, LocatedVolume located, std::string initiator,
+                                ComplianceCheck compliance_check) {
   const Configuration configuration = located.get_configuration();
   located.view = co_await scan_fleet(transport, {.includes_archived = true});
   // The record can be an outdated one of a volume that lives on unresponsive nodes.
@@ -72,8 +73,10 @@ Task<Status> delete_lost_volume(Transport& transport, LocatedVolume located, std
   if (record == nullptr) {
     co_return make_error(ErrorCode::busy, "the records of volume '{}' changed", configuration.properties.name);
   }
-  const VerbRequest request{
-      .target = {located.id, record->node.id, record->generation}, .verb = Verb::erase, .initiator = initiator};
+  const VerbRequest request{.target = {located.id, record->node.id, record->generation},
+                            .verb = Verb::erase,
+                            .initiator = initiator,
+                            .compliance_check = compliance_check};
   const Result<VolumeStatus> reply = co_await transport.call(record->node.name, request, kVerbCall);
   if (!reply) co_return std::unexpected(reply.error());
   // An orchestrator informs the nodes that miss this, which frees their superseded copies.
@@ -108,7 +111,8 @@ Task<Status> send_deletion(Transport& transport, LocatedVolume located, std::str
     FHV_TRY_VALUE(co_return, reservation, co_await reserve_name(transport, properties.name));
     reservations.push_back(std::move(reservation));
   }
-  if (is_lost(located)) co_return co_await delete_lost_volume(transport, std::move(located), std::move(initiator));
+  if (is_lost(located))
+    co_return co_await delete_lost_volume(transport, std::move(located), std::move(initiator), compliance_check);
   for (bool is_name_reserved = false;; is_name_reserved = true) {
     const Result<VolumeStatus> reply = co_await send_owner_verb(transport, located, [&](VerbRequest& request) {
       request.verb = Verb::erase;
@@ -169,7 +173,8 @@ Task<Status> send_correction(Transport& transport, const FleetView& view, VerbRe
   if (co_await transport.call(owner_name, correction, kVerbCall)) co_return Status();
   LocatedVolume shard = select_volume(view, correction.target.volume);
   if (correction.verb == Verb::erase) {
-    co_return co_await delete_located_volume(transport, std::move(shard), correction.initiator);
+    co_return co_await delete_located_volume(transport, std::move(shard), correction.initiator, DeletionMode::plain,
+                                             correction.compliance_check);
   }
   FHV_TRY(co_return, co_await send_owner_verb(transport, std::move(shard), [&](VerbRequest& request) {
             request.verb = Verb::update;
@@ -220,8 +225,11 @@ Task<Result<bool>> delete_rootless_shards(Transport& transport, std::string name
     if (shard.properties.kind == VolumeKind::block && !std::exchange(is_name_reserved, true)) {
       FHV_TRY(co_return, co_await reserve_name(transport, name));
     }
-    deletions.push_back(send_correction(
-        transport, view, {.target = get_owner_target(shard), .verb = Verb::erase, .initiator = initiator}));
+    deletions.push_back(send_correction(transport, view,
+                                        {.target = get_owner_target(shard),
+                                         .verb = Verb::erase,
+                                         .initiator = initiator,
+                                         .compliance_check = ComplianceCheck::searched}));
   }
   if (deletions.empty()) co_return false;
   FHV_TRY(co_return, co_await await_changes(std::move(deletions), kMaxConcurrentShardCount,
@@ -541,6 +549,7 @@ Task<Status> delete_volume(Transport& transport, std::string name, std::string i
     FHV_TRY(co_return, co_await close_bucket_by_force(transport, located->get_configuration(),
                                                       list_stopped_shards(*located), *compliance_check));
   }
+  if (has_range_shards(properties) && is_lost(*located)) compliance_check = ComplianceCheck::searched;
   FHV_TRY(co_return, co_await delete_located_volume(transport, *located, initiator, mode, *compliance_check));
   const Status recorded =
       co_await record_name_state(transport, located->view.nodes, located->get_configuration(), NameState::deleted);

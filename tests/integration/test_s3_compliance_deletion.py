@@ -1,18 +1,15 @@
 """An operator removes a version that is locked in compliance mode only by naming the lock, or is told of its loss."""
 
-import datetime
-
 import pytest
 
 from harness.accepted_loss import lose_writes
 from harness.api import VOLUME, DescribedApi
 from harness.environment import wait_until
 from harness.files import send_verb
+from harness.locked_bucket import (RANGE_NODES, ROOT_NODES, count_range_owners, create_bucket_with_isolated_root,
+                                   enable_object_lock, lock_outer_ranges, put_locked_object)
 from harness.s3 import S3Endpoint
 from harness.splitting_bucket import SplittingBucket
-
-ROOT_NODES = ("n0", "n1", "n2")
-RANGE_NODES = ("n3", "n4", "n5")
 
 
 @pytest.fixture(scope="module")
@@ -20,21 +17,10 @@ def endpoint(create_module_cluster):
     return S3Endpoint(create_module_cluster(4, orchestrator=True), "--retry-timeout", "60s")
 
 
-def enable_object_lock(bucket):
-    name = bucket.name
-    bucket.client.put_bucket_versioning(Bucket=name, VersioningConfiguration={"Status": "Enabled"})
-    bucket.client.put_object_lock_configuration(Bucket=name, ObjectLockConfiguration={"ObjectLockEnabled": "Enabled"})
-
-
 def create_lock_bucket(endpoint, name):
     bucket = SplittingBucket(endpoint, name)
     enable_object_lock(bucket)
     return bucket
-
-
-def put_locked_object(bucket, mode, key="a"):
-    until_date = datetime.datetime.now(datetime.timezone.utc) + datetime.timedelta(days=365)
-    bucket.put_object(key, ObjectLockMode=mode, ObjectLockRetainUntilDate=until_date)
 
 
 @pytest.mark.parametrize(("name", "object_count"), [("whole", 0), ("split", 90)])
@@ -81,25 +67,6 @@ def test_accepted_loss_names_the_locked_versions(cluster):
     assert "The bucket has object lock: the locked versions" in outputs[0]
 
 
-def create_bucket_with_isolated_root(cluster):
-    """Returns an endpoint, and a split bucket whose root is on ROOT_NODES and whose range shards are on RANGE_NODES."""
-    endpoint = S3Endpoint(cluster, "--retry-timeout", "60s")
-    cluster.run("node", "cordon", *RANGE_NODES)
-    bucket = SplittingBucket(endpoint, "data")
-    cluster.run("node", "uncordon", *RANGE_NODES)
-    cluster.run("node", "cordon", *ROOT_NODES)
-    while bucket.count_ranges() < 2:
-        bucket.put_random_objects(16)
-    return endpoint, bucket
-
-
-def lock_outer_ranges(bucket):
-    """Locks a version in the first and in the last range, at most one of which is the root's."""
-    enable_object_lock(bucket)
-    for key in ("a", "z"):
-        put_locked_object(bucket, "COMPLIANCE", key)
-
-
 def detach_range_shards(cluster):
     """Returns the record of the bucket if its further shards were all detached already, and otherwise None."""
     root = cluster.get_volume("data")
@@ -108,10 +75,6 @@ def detach_range_shards(cluster):
         cluster.run("verb", "detach", "data", "--shard", index, "--node", shard["owner"],
                     "--generation", shard["generation"], expected_status=None)
     return None if attached else root
-
-
-def count_range_owners(cluster):
-    return sum(node["owner_count"] for node in cluster.run_json("node", "list")["nodes"] if node["name"] in RANGE_NODES)
 
 
 @pytest.mark.parametrize("has_lock", [True, False], ids=["locked", "unlocked"])

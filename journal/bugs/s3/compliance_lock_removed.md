@@ -11,8 +11,7 @@
 **Fix:** Only `--ignore-compliance-locks` deletes such a bucket ([design](../../decisions/compliance-deletion.md)), and `accept-loss` says
 that the lost writes include their locked versions.
 
-**Cost:** `--force` reads every version of a bucket with object lock, and needs all its ranges. A command of 0.5 can still close a split
-bucket.
+**Cost:** `--force` reads every version of a bucket with object lock, and needs all its ranges.
 
 **Test:** `tests/integration/test_s3_compliance_deletion.py`, `LockedFleet` in `tests/unit/bucket/split_fleet_test.cpp`, and
 `SearchFindsAComplianceLockThatAnEarlierReleaseHasStored` in `version_test.cpp`.

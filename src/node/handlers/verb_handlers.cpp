@@ -11,6 +11,7 @@
 #include "ownership/shards.h"
 #include "ownership/successor.h"
 #include "placement/topology.h"
+#include "volume/bucket/deletion_check.h"
 
 namespace fhv {
 namespace {
@@ -270,6 +271,9 @@ Task<Result<VolumeStatus>> skip_member(Volume& volume, const VerbRequest& reques
 
 Task<Result<VolumeStatus>> erase_lost_volume(Volume& volume, const VerbRequest& request) {
   if (volume.get_configuration().is_deleted) co_return volume.refuse_in_state("delete");
+  // The range shards would then be deleted as orphans.
+  if (has_range_shards(volume.get_configuration().properties) && request.compliance_check == ComplianceCheck::pending)
+    co_return volume.attach_status(bucket::make_unchecked_deletion_error(volume.get_name()).error());
   volume.install(make_lost_volume_deletion(volume.get_record(), request.initiator, get_unix_milliseconds()));
   co_await volume.get_node().store.sync();
   co_return volume.get_status();

@@ -1,6 +1,7 @@
 #include "node/ranges/range_balancer.h"
 
 #include "client/bucket_settings.h"
+#include "volume/bucket/deletion_check.h"
 
 namespace fhv::bucket {
 namespace {
@@ -246,7 +247,8 @@ Task<Status> RangeBalancer::start_reclamation() {
 Task<Status> RangeBalancer::report_deletion() {
   Status status = co_await open_root();
   if (status) {
-    const Result<NoReply> closed = co_await run_operation(*root_, CloseBucket{.is_forced = true});
+    const Result<NoReply> closed =
+        co_await run_operation(*root_, CloseBucket{.attempt = kDecidedClosingAttempt, .is_forced = true});
     if (!closed) status = std::unexpected(closed.error());
   }
   co_return status || status.error().code == ErrorCode::not_found ? Status() : status;

@@ -1,6 +1,7 @@
 #include "node/roles/owner_verbs.h"
 
 #include "base/try.h"
+#include "fleet/scan.h"
 #include "node/leases/stored_clients.h"
 #include "ownership/shards.h"
 #include "placement/topology.h"
@@ -56,11 +57,22 @@ Task<Status> check_name_reusable(Volume& volume) {
       properties.name);
 }
 
+// A command of release 0.5 deletes the shards of a bucket whose root has no record, and a data shard does not know
+// which of its blobs are locked. If the root has a record, its deletion has decided about the locks.
+Task<Status> check_root_recorded(Volume& volume) {
+  const VolumeId root_id = get_root_id(volume.get_configuration());
+  const FleetView view =
+      co_await scan_fleet(volume.get_node().transport, {.names = {volume.get_root_name()}, .waits_for_all = true});
+  if (view.volumes.contains(root_id)) co_return Status();
+  co_return volume.attach_status(bucket::make_unchecked_deletion_error(volume.get_root_name()).error());
+}
+
 // The caller has searched a bucket that serves, which can have taken a locked version since.
 Task<Status> check_no_compliance_locks(Volume& volume, ComplianceCheck check) {
   const VolumeProperties& properties = volume.get_configuration().properties;
-  if (properties.kind != VolumeKind::bucket || has_parent(properties) || check == ComplianceCheck::waived)
-    co_return Status();
+  if (properties.kind != VolumeKind::bucket || check == ComplianceCheck::waived) co_return Status();
+  if (has_parent(properties))
+    co_return check == ComplianceCheck::pending ? co_await check_root_recorded(volume) : Status();
   Store& store = volume.get_node().store;
   Status status = co_await run_cached_read(store, [&]() -> Status {
     OwnerTransaction transaction(store, volume.get_configuration(), nullptr, 0);

@@ -83,6 +83,14 @@ Status check_no_compliance_locks(Transaction& transaction, bool is_searched) {
   return make_compliance_error(properties.name, found.until_unix_ms);
 }
 
+std::unexpected<Error> make_unchecked_deletion_error(std::string_view bucket_name) {
+  return make_error(
+      ErrorCode::busy,
+      "bucket '{}' may have versions that are locked in compliance mode; delete it with release 0.6, which "
+      "searches for them",
+      bucket_name);
+}
+
 std::unexpected<Error> make_compliance_error(std::string_view bucket_name, std::uint64_t until_unix_ms) {
   constexpr std::uint64_t kMaxFormattedSeconds = 253'402'300'799;  // The end of the year 9999.
   const auto seconds = static_cast<std::time_t>(std::min(until_unix_ms / 1000, kMaxFormattedSeconds));

@@ -1,5 +1,6 @@
 // Retentions and legal holds (R39).
 
+#include "ownership/shards.h"
 #include "volume/bucket/versions.h"
 
 namespace fhv::bucket {
@@ -55,15 +56,16 @@ std::uint64_t get_compliance_end_ms(const ObjectInfo& info) {
 Handled<FindComplianceLock::Reply> handle_command(Bucket& bucket, FindComplianceLock& command) {
   FindComplianceLock::Reply reply{.has_object_lock = bucket.get_versioning().lock.has_value()};
   std::uint64_t until_ms = bucket.get_features().compliance_until_ms;
-  // An accepted loss can remove the setting and keep a version.
-  const bool may_have_locks =
-      reply.has_object_lock || (bucket.may_have_versions() && bucket.get_transaction().get_loss_generation() != 0);
+  // An accepted loss, of this range or of the root, can remove the setting and keep a version.
+  Transaction& transaction = bucket.get_transaction();
+  const bool may_have_lost_setting = transaction.get_loss_generation() != 0 || has_parent(transaction.get_properties());
+  const bool may_have_locks = reply.has_object_lock || (bucket.may_have_versions() && may_have_lost_setting);
   for (const Table table : kObjectTables) {
     if (!command.cursor || !may_have_locks || !reply.next_cursor.empty()) break;
     const std::string end = get_prefix_end(make_key(table));
     if (*command.cursor >= end) continue;
     const std::vector<KeyValue> rows =
-        bucket.get_transaction().scan_keys(std::max(*command.cursor, make_key(table)), end, kSearchPageSize);
+        transaction.scan_keys(std::max(*command.cursor, make_key(table)), end, kSearchPageSize);
     for (const KeyValue& row : rows) {
       if (const auto record = bucket.parse<ObjectRecord>(row.value))
         until_ms = std::max(until_ms, get_compliance_end_ms(record->info));

@@ -4,6 +4,7 @@
 
 #include "ownership/shards.h"
 #include "volume/bucket/bucket.h"
+#include "volume/bucket/deletion_check.h"
 #include "volume/bucket/lifecycle_rules.h"
 #include "volume/snapshot/records.h"
 
@@ -245,6 +246,12 @@ Handled<SettingsEpoch> handle_command(Bucket& bucket, CancelClosing& command) {
 Handled<NoReply> handle_command(Bucket& bucket, CloseBucket& command) {
   if (command.is_forced) {
     if (bucket.get_range().is_deleted) return {};
+    // An accepted loss can remove the setting and keep a version.
+    const bool may_have_locks = bucket.get_versioning().lock || bucket.get_features().compliance_until_ms != 0 ||
+                                bucket.get_transaction().get_loss_generation() != 0;
+    if (!command.keeps_compliance_locks && command.attempt != kDecidedClosingAttempt && may_have_locks &&
+        !bucket.get_state().is_closed)
+      return bucket.fail(make_unchecked_deletion_error(bucket.get_transaction().get_properties().name));
     if (command.keeps_compliance_locks && !bucket.get_state().is_closed && bucket.get_versioning().lock &&
         bucket.get_split_state().closing_attempt != command.attempt)
       return std::unexpected(Outcome::settings_changed);

@@ -125,6 +125,19 @@ TEST_F(LockedFleet, LockThatFollowsTheSearchOfASplitBucketStopsItsClosing) {
   expect_deletion_only_after_retention(1);
 }
 
+TEST_F(LockedFleet, ClosingOfTheEarlierReleaseIsRefused) {
+  split_root();
+  enable_object_lock();
+  put_locked_version(1);
+  for (const std::uint32_t index : {0, 1}) {
+    VolumeClient& range = *process->caller->run_task(bucket::open_bucket_shard(*root, index)).value();
+    const auto closed = process->caller->run_task(bucket::run_operation(range, bucket::CloseBucket{.is_forced = true}));
+    ASSERT_FALSE(closed);
+    EXPECT_TRUE(closed.error().message.contains("delete it with release 0.6")) << closed.error().message;
+  }
+  expect_deletion_only_after_retention(1);
+}
+
 TEST_F(LockedFleet, OwnerOfAWholeBucketChecksItsLocks) {
   const auto send_erase = [&](ComplianceCheck check) {
     const Configuration current = scan_root().configuration;
