@@ -27,6 +27,7 @@ struct Options {
   int slice_limit = 0;      // Unless 0, searches SplitProtocol instead, with that many slices.
   int keeper_drains = 0;    // Searches KeeperProtocol instead.
   int images = 0;           // Searches OldDiskProtocol instead, which has replacement_limit too.
+  int fork = 0;             // Searches ForkProtocol instead. old_disk_limit disks return, at generation_limit.
   int lineage = 0;          // Searches LineageProtocol instead.
   int replacement_limit = 3;   // Its restarts with another disk.
   int client_count = 1;        // Its clients that survive and present their position.
@@ -95,6 +96,9 @@ struct Options {
   int no_branch_points = 0;
   int no_branch_summary = 0;
   int no_client_position = 0;
+  int follows_higher_generation = 0;
+  int witness_follows_alone = 0;
+  int keeps_forked_copy = 0;
   int loss_is_one_write = 0;
   int loss_is_recounted = 0;
   int cover_ignores_own_loss = 0;

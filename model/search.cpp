@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "credit_protocol.h"
+#include "fork_protocol.h"
 #include "inventory_protocol.h"
 #include "keeper_protocol.h"
 #include "lineage_protocol.h"
@@ -117,6 +118,7 @@ SearchResult search_states(const Options& options) {
   if (options.inventory_ballot_limit != 0) return search_protocol<InventoryProtocol>(options);
   if (options.builder_count != 0) return search_protocol<NameIndexProtocol>(options);
   if (options.offload_limit != 0) return search_protocol<OffloadProtocol>(options);
+  if (options.fork) return search_protocol<ForkProtocol>(options);
   if (options.revival) return search_protocol<RevivalProtocol>(options);
   if (options.keeper_drains) return search_protocol<KeeperProtocol>(options);
   if (options.images) return search_protocol<OldDiskProtocol>(options);

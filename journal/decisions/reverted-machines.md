@@ -1,7 +1,7 @@
 # What reverted machines can still hide
 
-Three limits of the manual were examined again. This is an argument, and no alternative was built. Each has an expected failure in
-`tests/known_bugs/test_reverted_machines.py`.
+The manual had four limits for machines that are reverted together. Two cannot be removed, and two are fixed in part.
+`tests/known_bugs/test_reverted_machines.py` has the expected failures.
 
 ## Two reverted machines lose a write silently
 
@@ -19,16 +19,44 @@ The same argument holds for a generation change or a deletion, once every host t
 for every node after each restart would close the case of an unresponsive holder, but no volume would then resume while any host of the
 fleet is down.
 
-A disk that returns from the forgotten branch with a higher generation is followed, which erases what was written since the revival. That
-part is not impossible. The members could compare branch points before they learn a configuration, and stop instead. It needs a state in
-which an operator chooses between two histories, and a rule for an honest successor whose branch points were summarized. It is open, and
-was not attempted.
+In general, let S be the hosts that have stored a deletion or a generation when it takes effect. The fleet must progress with some host down, so S is finite and
+need not be all hosts. Revert S to an image from just before, and let the other hosts be silent or unaware. Every disk and process now equals that of a run in which S lost power
+at the image, and that run must serve. A larger S only raises the number of machines that have to be reverted.
 
 ## A deleted volume is listed again
 
-If every record of the deletion is on an old disk, the nodes know that they have lost something, but not what: the same disks result if
-the volume was written and not deleted. It must then be listed with lost writes, which is what happens.
+This was taken for impossible, since the same data disks result if the volume was written and not deleted. But the position file's disk is not among them, so a node now
+[lists its deletions there](../bugs/old-disks/old_data_disks_list_deleted_volume.md).
 
-If a majority of the registrars is intact, the name index does know that the name was removed. Hiding the volume for that reason was
-rejected without a trial: it would keep its space and roles unseen, and deleting it would destroy a stopped volume's data whenever the
-index is what has been reverted.
+| option | judgement |
+|---|---|
+| Hide or delete a volume that the name index lacks | It infers. It would destroy a stopped volume whenever the index is what has been reverted |
+| Store deletions on the keepers | Nine more writes per deletion, and the keepers' data disks are restored with the same storage array |
+| **A file beside the position file** | Chosen. It has the deletion's generation and time, so that every member restates the same one, and R46 can order it |
+
+If the members are reverted with their system disks and only keepers notice, no remaining disk has the deletion. By the argument above the volume must then be listed, as stopped.
+
+## A disk returns with a higher generation
+
+The members followed it, which [erased the writes](../bugs/old-disks/forgotten_generation_erases_later_writes.md) since the revival. Two configurations prove a fork if their histories
+differ in one generation, or if the later one lacks a branch point that no descendant can drop. So an honest successor is never refused, whatever it has summarized.
+
+| question | answer | rejected |
+|---|---|---|
+| What happens at a fork | The revived branch goes on, as it already did if its generation was the higher | A stop with an operator's choice. It needs a state and a command, and then still a way to overtake |
+| How it overtakes | By ordinary recovery ballots, one generation each | A jump: tails, shards and acceptors of 0.5 rely on consecutive numbers. A step down: clients and scans take the highest number |
+| A revived branch without writes | It follows, as before, which recovers the forgotten writes | Always refusing, which would erase a current disk that an operator returns |
+| The witness | It asks both copies, and follows only after them | Deciding by what it has heard: the model then leaves a copy with a write and no majority (`witness_follows_alone`) |
+| A member of the other branch in a catch-up | It counts as an old disk without a vote | Waiting for it, which never ends after a power loss |
+| Which branch is the revived one | One that runs in its listed boots; between equals, the later by the proposers' clocks | See below |
+
+The first version ordered the branches by their clocks alone. It passed with real processes, and failed 20 of 42 simulated cases, because a simulated process starts with a clock that is up
+to half an hour slow. A reverted virtual machine can have such a clock too. So the boots now decide wherever they can, which includes any single disk that returns to a running fleet.
+
+### What remains
+
+| case | outcome | why |
+|---|---|---|
+| Both branches serve at once, on different nodes | One's writes are discarded when they meet, with an error in the log | Neither can know of the other, by the argument above, and two histories of a disk cannot be merged. Keeping both for an operator is possible, and was not built |
+| Every member restarts as the disk returns, and the clocks were reverted too | The higher generation is followed | The disks are the same whichever branch came first |
+| The forgotten branch is about 30 generations ahead, has a branch point with the revival's start sequence, and no longer has that generation's history entry | It is followed | Its configuration is also that of an honest successor. The entries of the last four branch points are kept for this. A random id in each branch point would close it, but a node of 0.5 could not decode that configuration |

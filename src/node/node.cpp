@@ -8,6 +8,7 @@
 #include "node/health/rack_check.h"
 #include "node/health/saturation_notices.h"
 #include "node/identity/bans.h"
+#include "node/identity/deletion_log.h"
 #include "node/identity/identity.h"
 #include "node/metadata.h"
 #include "node/moves/drain_bids.h"
@@ -34,6 +35,7 @@ class StorageNode final : public Node {
                  .ban_fetcher = {transport, [this](const NodeStatus& status) { adopt_intent(status); }},
                  .transfers = {store, transport, metadata.node->name},
                  .registrar = {store, metadata.name_index, metadata.name_entries}},
+        deletion_log_(position_file),
         entries_(context_, std::move(metadata.entry_slots)),
         fleet_state_(context_, std::move(metadata.fleet), std::move(metadata.inventory_vote)) {
     transport.require_node_level(context_.intent.common_node_level);
@@ -56,7 +58,13 @@ class StorageNode final : public Node {
     entries_.start(dispatcher_);
     add_limit_handler(dispatcher_, handlers_);
     add_identity_handler(dispatcher_, context_);
-    for (Record& record : metadata.records) volumes_.start_record(std::move(record));
+    context_.install_observers.emplace_back(
+        [this](const Configuration& installed) { deletion_log_.observe_install(installed); });
+    for (Record& record : metadata.records) {
+      const std::optional<Configuration> deletion = deletion_log_.find_lost_deletion(record);
+      volumes_.start_record(std::move(record));
+      if (deletion) volumes_.install(*deletion);
+    }
     add_client_handlers(dispatcher_, handlers_);  // It lists the stored volumes.
     context_.ban_fetcher.start(context_.self.name);
     scope_.spawn(run_vacancy_probes(context_));
@@ -89,6 +97,7 @@ class StorageNode final : public Node {
   }
 
   NodeContext context_;
+  DeletionLog deletion_log_;
   EntryService entries_;
   FleetState fleet_state_;
   UsageMeter usage_meter_{entries_, context_};

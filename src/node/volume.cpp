@@ -42,7 +42,7 @@ Volume::~Volume() = default;
 void Volume::start() { start_generation(); }
 
 void Volume::install(const Configuration& next) {
-  if (next.generation <= get_configuration().generation) return;
+  if (next.generation <= get_configuration().generation || branch_guard_.refuse_configuration(next)) return;
   generation_scope_.cancel();
   quarantine_scope_.cancel();
   std::optional<OutgoingMove> outgoing_move;
@@ -127,14 +127,15 @@ void Volume::restart_quarantine_release() {
 }
 
 Task<> Volume::learn(Configuration next) {
-  install_scope_.spawn(run_install(std::move(next)));
-  Signal never_notified;
-  co_await never_notified.wait();
+  const Future<Done> refused;
+  install_scope_.spawn(run_install(std::move(next), refused));
+  co_await refused;
 }
 
-Task<> Volume::run_install(Configuration next) {
+Task<> Volume::run_install(Configuration next, Future<Done> refused) {
   co_await defer_until_idle();  // The task that asked is cancelled by the install, so it must be suspended.
   install(next);
+  if (get_configuration().generation < next.generation) refused.set_value({});
 }
 
 void Volume::start_generation() {
@@ -147,6 +148,7 @@ void Volume::start_generation() {
 
   peers_.announce_generation();
   restart_quarantine_release();
+  branch_guard_.start_generation();
   if (proposer_) proposer_->start();
   if (owner_) owner_->start();
   if (mirror_) mirror_->start();

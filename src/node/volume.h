@@ -1,5 +1,6 @@
 #pragma once
 
+#include "node/generations/branch_guard.h"
 #include "node/generations/interruption_log.h"
 #include "node/generations/volume_exchange.h"
 #include "node/node_context.h"
@@ -30,9 +31,10 @@ class Volume {
 
   // Starts whatever the record calls for. Call it once.
   void start();
-  // Has no effect unless `next` is later than the current configuration. Not callable from a spawned task.
+  // Has no effect unless `next` is later than the current configuration, and the branch guard accepts it. Not callable
+  // from a spawned task.
   void install(const Configuration& next);
-  // For spawned tasks: installs `next`, and so never resumes.
+  // For spawned tasks: installs `next`, and so resumes only if the branch guard refuses it.
   Task<> learn(Configuration next);
   void spawn(Task<> task) { generation_scope_.spawn(std::move(task)); }
 
@@ -88,6 +90,7 @@ class Volume {
   MirrorRole* get_mirror() const { return mirror_.get(); }
   Destination& get_destination() const { return *destination_; }
   VolumeExchange& get_peers() { return peers_; }
+  BranchGuard& get_branch_guard() { return branch_guard_; }
   Backfill& get_backfill() { return backfill_; }
   CommitReceiver& get_commit_receiver() { return commit_receiver_; }
   InterruptionLog& get_interruption_log() { return interruption_log_; }
@@ -128,7 +131,7 @@ class Volume {
   void start_generation();
   void handle_record_change();
   void settle_tail(const Configuration& next);
-  Task<> run_install(Configuration next);
+  Task<> run_install(Configuration next, Future<Done> refused);
 
   NodeContext& node_;
   Record record_;
@@ -145,6 +148,7 @@ class Volume {
   VolumeClock clock_;
   Signal changed_;
   CommitReceiver commit_receiver_{*this};
+  BranchGuard branch_guard_{*this};
   std::unique_ptr<Destination> destination_;
   std::unique_ptr<Proposer> proposer_;
   std::unique_ptr<CopyWatch> copy_watch_;

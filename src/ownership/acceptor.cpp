@@ -4,6 +4,8 @@
 #include <limits>
 #include <ranges>
 
+#include "ownership/fork.h"
+
 namespace fhv {
 namespace {
 
@@ -76,7 +78,9 @@ Sequence find_divergence_limit(const Configuration& previous, const Configuratio
         !previous.branch_points.empty() && std::ranges::count(previous.branch_points, point) == 0;
     if (point.generation > previous.generation || is_on_other_branch) limit = std::min(limit, point.start_sequence);
   }
-  return limit;
+  // Both branches can have begun with equal branch points, or without any.
+  const std::optional<Fork> fork = find_fork(previous, next);
+  return fork ? std::min(limit, fork->common_sequence) : limit;
 }
 
 std::uint64_t count_lost_mutations(const Configuration& configuration, HistoryPosition position) {

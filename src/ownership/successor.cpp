@@ -1,6 +1,7 @@
 #include "ownership/successor.h"
 
 #include <algorithm>
+#include <ranges>
 #include <set>
 #include <utility>
 
@@ -8,6 +9,8 @@
 
 namespace fhv {
 namespace {
+
+constexpr std::size_t kKeptBranchEntryCount = 4;
 
 template <typename T>
 void keep_last(std::vector<T>& elements, std::size_t count) {
@@ -37,6 +40,10 @@ void trim_history(Configuration& successor) {
         });
     if (next != history.rend()) kept_generations.insert({next->generation - 1, next->generation});
   }
+  // Two branches can have equal branch points, and then only these entries tell them apart (R46).
+  for (const BranchPoint& point :
+       successor.branch_points | std::views::drop(1) | std::views::reverse | std::views::take(kKeptBranchEntryCount))
+    kept_generations.insert({point.generation - 1, point.generation});
   for (auto entry = history.begin(); history.size() > kHistoryLimit && entry != history.end();) {
     entry = kept_generations.contains(entry->generation) ? entry + 1 : history.erase(entry);
   }

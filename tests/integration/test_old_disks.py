@@ -89,15 +89,21 @@ def test_two_old_disks_report_a_write_that_the_witness_missed(create_cluster, re
     assert read_block(cluster) == (b"b" if returns_current_disk else b"a") * BLOCK_SIZE
 
 
-def test_two_old_disks_do_not_serve_a_volume_whose_deletion_the_witness_missed(create_cluster):
+@pytest.mark.parametrize("keeps_deletion_files", [True, False])
+def test_two_old_disks_do_not_serve_a_volume_whose_deletion_the_witness_missed(create_cluster, keeps_deletion_files):
     cluster = create_disk_with_images(create_cluster, 3)
     cluster.kill("n2")
     cluster.run("volume", "delete", "disk", "--force")
     kill_nodes(cluster, COPY_NAMES)
+    if not keeps_deletion_files:
+        shutil.rmtree(cluster.directory / "positions" / "deletions")
     start_from_images(cluster)
     cluster.start("n2")
-    wait_for_reported_loss(cluster)
-    cluster.run("volume", "delete", "disk", "--force")
+    if keeps_deletion_files:
+        assert cluster.scan()["volumes"] == []
+    else:
+        wait_for_reported_loss(cluster)
+        cluster.run("volume", "delete", "disk", "--force")
 
 
 def test_two_old_disks_wait_for_the_node_with_the_later_generation(create_cluster):

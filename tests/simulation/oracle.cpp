@@ -212,7 +212,14 @@ void Oracle::observe_record(SimulatedHost& host, VolumeId volume) {
 
 void Oracle::observe_configuration(VolumeHistory& history, const Configuration& configuration) {
   const auto [known, is_new] = history.configurations.try_emplace(configuration.generation, configuration);
-  if (known->second != configuration) {
+  // A node that restates a deletion from its position file has only its generation and time, and must invent none.
+  const bool is_restated_deletion =
+      configuration.is_deleted && configuration.history.back().initiator == "position file";
+  const bool is_known = is_restated_deletion
+                            ? !is_new && known->second.is_deleted &&
+                                  known->second.history.back().unix_ms == configuration.history.back().unix_ms
+                            : known->second == configuration;
+  if (!is_known) {
     report_.record_violation("two successors: {} and {}", format_configuration(known->second),
                              format_configuration(configuration));
   }

@@ -10,8 +10,11 @@ class MemoryPositionFile final : public PositionFile {
  public:
   LogPosition load_position() const override { return position_; }
   void store_position(LogPosition position) override { position_ = position; }
+  std::vector<StoredDeletion> take_deletions() override { return deletions_; }
+  void append_deletion(const StoredDeletion& deletion) override { deletions_.push_back(deletion); }
 
  private:
+  std::vector<StoredDeletion> deletions_;
   LogPosition position_;
 };
 

@@ -138,8 +138,10 @@ Task<> search_for_successor(Volume& volume) {
         co_await node.successor_search.find_holder(configuration.volume, configuration.generation);
     if (!holder) co_return;
     Result<VolumeStatus> status = co_await node.transport.call(*holder, request, kQueryCall);
-    if (status && !node.is_banned(status->node.id) && status->configuration.generation > configuration.generation)
+    if (status && !node.is_banned(status->node.id) && status->configuration.generation > configuration.generation) {
       co_await volume.learn(std::move(status->configuration));
+      co_return;  // That generation is of a forgotten branch.
+    }
   }
 }
 

@@ -100,7 +100,7 @@ Task<> request_record_through_mirror(Volume& volume, std::string name, Future<Do
   const Member& mirror = request.configuration.mirror;
   Result<ExchangeReply> reply = co_await node.transport.call(mirror.name, request);
   if (!reply || !node.check_peer(mirror) || !node.check_peer(reply->node)) co_return;
-  if (reply->later_configuration) co_await volume.learn(std::move(*reply->later_configuration));
+  if (reply->later_configuration) co_return co_await volume.learn(std::move(*reply->later_configuration));
   recorded.set_value({});
 }
 

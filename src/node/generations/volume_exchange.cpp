@@ -28,6 +28,11 @@ bool starts_at_once(const Configuration& configuration) {
          (!configuration.history.empty() && configuration.history.back().cause == Cause::witness_change);
 }
 
+std::unexpected<Error> make_branch_error(const Volume& volume, const std::string& peer_name) {
+  return make_error(ErrorCode::wrong_state, "node {} has a forgotten history of volume '{}'", peer_name,
+                    volume.get_name());
+}
+
 }  // namespace
 
 VolumeExchange::VolumeExchange(Volume& volume) : volume_(volume), node_(volume.get_node()) {}
@@ -47,8 +52,14 @@ Task<Result<ExchangeReply>> VolumeExchange::exchange(Member peer, ExchangeReques
   FHV_TRY(co_return, node_.check_peer(peer));
   if (!received && received.error().code == ErrorCode::permission_denied) node_.ban_fetcher.fetch_from(peer.name);
   if (received) observe_live_peer(node_, received->node);
-  if (received && received->later_configuration) co_await volume_.learn(std::move(*received->later_configuration));
-  co_return received;
+  if (!received || !received->later_configuration) co_return received;
+  co_await volume_.learn(std::move(*received->later_configuration));
+  if (request.action != Action::catch_up) co_return make_branch_error(volume_, peer.name);
+  // Like an old disk, the peer has forgotten whatever it has promised or logged in this branch.
+  ExchangeReply report{.node = received->node, .feature_level = received->feature_level};
+  report.is_relearned = true;
+  report.disk_state = DiskState::rolled_back;
+  co_return report;
 }
 
 Task<Result<ExchangeReply>> VolumeExchange::notify_peer(const Member& peer) {
@@ -135,6 +146,8 @@ Task<> VolumeExchange::copy_deletion_record() {
 Task<Result<ExchangeReply>> VolumeExchange::handle_exchange(ExchangeRequest request) {
   observe_live_peer(node_, request.sender);
   volume_.install(request.configuration);
+  if (volume_.get_branch_guard().refuse_configuration(request.configuration))
+    co_return make_branch_error(volume_, request.sender.name);
   ExchangeReply reply{.node = node_.self, .feature_level = kFeatureLevel};
   if (request.configuration.generation < volume_.get_configuration().generation) {
     reply.later_configuration = volume_.get_configuration();

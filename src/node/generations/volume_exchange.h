@@ -14,7 +14,7 @@ class VolumeExchange {
   explicit VolumeExchange(Volume& volume);
 
   ExchangeRequest make_exchange(const Member& peer, Action action) const;
-  // For spawned tasks. Never resumes if the peer knows a later generation.
+  // For spawned tasks. Never resumes if the peer knows a later generation that this node follows (R46).
   Task<Result<ExchangeReply>> exchange(Member peer, ExchangeRequest request, Duration timeout);
   Task<Result<ExchangeReply>> notify_peer(const Member& peer);
   // For spawned tasks: asks every other member, and resumes only if none answers with a later generation.

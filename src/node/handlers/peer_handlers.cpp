@@ -2,6 +2,7 @@
 
 #include "base/try.h"
 #include "node/generations/lost_tail.h"
+#include "node/generations/proposer.h"
 #include "node/handlers/handlers.h"
 #include "node/health/indirect_probe.h"
 #include "node/moves/destination.h"
@@ -260,6 +261,9 @@ Status prepare_source(HandlerContext& context, const Target& target, Sequence th
   if (!volume) return std::unexpected(volume.error());
   if ((*volume)->get_configuration().generation < target.generation)
     return (*volume)->check_generation(target.generation);
+  // Until it has caught up, the later generation of a restarted member can be of a forgotten branch (R46).
+  const Proposer* proposer = (*volume)->get_proposer();
+  if (proposer != nullptr && !proposer->can_vote()) FHV_TRY(return, (*volume)->check_generation(target.generation));
   // Such a copy hides the data that its later mutations overwrote, so the history must include those first (R18).
   const Configuration& configuration = (*volume)->get_configuration();
   if (configuration.stopped_since != 0 && (*volume)->get_copy().applied > configuration.start_sequence)

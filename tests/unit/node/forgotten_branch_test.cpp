@@ -1,0 +1,244 @@
+// Every machine is reverted, the volume is revived, and disks of the forgotten branch return (R46).
+
+#include "fleet/volumes.h"
+#include "volume_fixture.h"
+
+namespace fhv {
+namespace {
+
+using Images = std::map<std::string, StoreImage>;
+
+class ForgottenBranch : public VolumeFixture {
+ protected:
+  void SetUp() override {
+    VolumeFixture::SetUp();
+    set_wall_clocks();
+  }
+
+  // A simulated process starts with a wall clock that is up to half an hour slow.
+  void set_wall_clocks() {
+    for (SimulatedHost& host : cluster->hosts) {
+      if (!host.is_running()) continue;
+      const auto time = caller->get_process().get_wall_time() + clock_error;
+      host.get_process().step_wall_clock(time - host.get_process().get_wall_time());
+    }
+  }
+
+  Images take_images() {
+    Images images;
+    for (SimulatedHost& host : cluster->hosts) images[host.get_name()] = host.get_durable_image();
+    return images;
+  }
+
+  void restart_hosts(const Images& images = {}) {
+    for (SimulatedHost& host : cluster->hosts) {
+      host.crash(true);
+      if (images.contains(host.get_name())) host.replace_disk(images.at(host.get_name()));
+    }
+    for (SimulatedHost& host : cluster->hosts) host.start();
+    set_wall_clocks();
+    run_for(10s);
+  }
+
+  void advance_generations(std::size_t count) {
+    for (std::size_t index = 0; index < count; ++index)
+      ASSERT_TRUE(caller->run_task(update_volume(get_transport(), "v0", {.iops_limit = 100'000 + index}, "test")));
+  }
+
+  // Each branch writes the first sector, and so uses the same sequence for other bytes.
+  void write_sector(char byte) { ASSERT_TRUE(caller->run_task(access_sector(byte))); }
+  std::optional<char> read_sector() { return caller->run_task(access_sector(std::nullopt)); }
+
+  // With `starts_with_restart`, the two branches have the same branch point.
+  void forget_generations(std::size_t count, bool starts_with_restart = false) {
+    const Images old_images = take_images();
+    if (starts_with_restart) restart_hosts();
+    write_sector('f');
+    advance_generations(count);
+    run_for(2s);
+    forgotten_generation = get_configuration().generation;
+    forgotten_images = take_images();
+    clock_error = clock_error_after_revert;
+    restart_hosts(old_images);
+  }
+
+  void return_disk(const std::string& name) {
+    stop_node(name);
+    cluster->get_host(name).replace_disk(forgotten_images.at(name));
+    cluster->get_host(name).start();
+    set_wall_clocks();
+  }
+
+  void expect_equal_copies_with(char byte) {
+    run_for(3min);
+    EXPECT_EQ(read_sector(), byte);
+    const Configuration configuration = get_configuration();
+    const Result<VerifyReply> reply = caller->run_task(verify_volume(get_transport(), configuration));
+    ASSERT_TRUE(reply) << reply.error().message;
+    EXPECT_EQ(reply->difference, "");
+    for (const Member& member : {configuration.owner, configuration.mirror, configuration.witness})
+      EXPECT_TRUE(caller->call_node(member.name, LocateRequest{.volume = volume_id, .includes_history = true})
+                      .value()
+                      .configuration.history.back() == get_history().back());
+  }
+
+  Duration clock_error{}, clock_error_after_revert{};
+  Generation forgotten_generation = 0;
+  Images forgotten_images;
+
+ private:
+  std::vector<HistoryEntry> get_history() {
+    return caller->run_task(fetch_history(get_transport(), get_view())).value().history;
+  }
+
+  // Its client is new, and so presents no position.
+  Task<std::optional<char>> access_sector(std::optional<char> byte) {
+    const std::shared_ptr<Client> client = create_client(get_transport(), {30s});
+    auto volume = co_await client->open_volume("v0");
+    if (!volume) co_return std::nullopt;
+    const bool is_write = byte.has_value();
+    const block::Command command = is_write ? block::Command(block::Write{}) : block::Read{.length = kSectorSize};
+    const Bytes data = is_write ? Bytes::copy_from(std::string(kSectorSize, *byte)) : Bytes();
+    const Result<IoReply> reply = co_await (*volume)->execute({encode(command), data, is_write});
+    if (!reply) co_return std::nullopt;
+    co_return is_write ? *byte : Bytes::concatenate(reply->data).view().front();
+  }
+};
+
+// The parameters are the returning node, and the number of forgotten generations.
+class ReturningDisk : public ForgottenBranch, public testing::WithParamInterface<std::tuple<std::string, std::size_t>> {
+ protected:
+  const std::string returning_name = std::get<0>(GetParam());
+  const std::size_t generation_count = std::get<1>(GetParam());
+};
+
+TEST_P(ReturningDisk, KeepsTheWritesSinceTheRevival) {
+  forget_generations(generation_count);
+  write_sector('r');
+  return_disk(returning_name);
+  expect_equal_copies_with('r');
+  EXPECT_GT(get_configuration().generation, forgotten_generation);
+}
+
+TEST_P(ReturningDisk, KeepsThemAcrossAPowerLoss) {
+  forget_generations(generation_count);
+  write_sector('r');
+  restart_hosts({{returning_name, forgotten_images.at(returning_name)}});
+  expect_equal_copies_with('r');
+}
+
+TEST_P(ReturningDisk, KeepsThemIfTheWitnessHasNotHeardOfThem) {
+  forget_generations(generation_count);
+  filter.is_rejected = [](const ReceivedCall& call) { return is_commit_report(call); };
+  write_sector('r');
+  return_disk(returning_name);
+  expect_equal_copies_with('r');
+}
+
+TEST_P(ReturningDisk, KeepsThemIfTheClocksWereRevertedToo) {
+  clock_error_after_revert = -1h;
+  forget_generations(generation_count);
+  write_sector('r');
+  return_disk(returning_name);
+  expect_equal_copies_with('r');
+}
+
+INSTANTIATE_TEST_SUITE_P(, ReturningDisk,
+                         testing::Combine(testing::Values("n0", "n1", "n2"), testing::Values(1, 2, 5, 80)));
+
+TEST_F(ForgottenBranch, ReturnsItsWritesIfNothingWasWrittenSinceTheRevival) {
+  forget_generations(5);
+  return_disk("n0");
+  expect_equal_copies_with('f');
+}
+
+TEST_F(ForgottenBranch, YieldsAlthoughBothBranchesHaveTheSameBranchPoint) {
+  forget_generations(5, /*starts_with_restart=*/true);
+  write_sector('r');
+  return_disk("n0");
+  expect_equal_copies_with('r');
+}
+
+TEST_F(ForgottenBranch, YieldsWithTheSameBranchPointAndATrimmedHistory) {
+  forget_generations(80, /*starts_with_restart=*/true);
+  write_sector('r');
+  return_disk("n0");
+  expect_equal_copies_with('r');
+}
+
+// The revived branch's history no longer has the fork, so only its branch point shows it.
+TEST_F(ForgottenBranch, LowerGenerationIsRebuiltAfterManyRestarts) {
+  forget_generations(10);
+  write_sector('r');
+  advance_generations(80);
+  for (int count = 0; count < 4; ++count) {
+    restart_hosts();
+    write_sector('r');
+  }
+  advance_generations(1);
+  return_disk("n0");
+  expect_equal_copies_with('r');
+}
+
+TEST_F(ForgottenBranch, LowerGenerationIsRebuiltAlthoughBothBranchesHaveTheSameBranchPoint) {
+  forget_generations(0, /*starts_with_restart=*/true);
+  write_sector('r');
+  advance_generations(3);
+  return_disk("n0");
+  expect_equal_copies_with('r');
+}
+
+TEST_F(ForgottenBranch, YieldsIfBothItsCopiesReturnOnOtherNodes) {
+  const Images old_images = take_images();
+  move_copy("n0", "n3");
+  move_copy("n1", "n4");
+  write_sector('f');
+  run_for(1min);
+  forgotten_images = take_images();
+  restart_hosts(old_images);
+  write_sector('r');
+  for (const char* name : {"n3", "n4"}) return_disk(name);
+  const std::unique_ptr<SimulatedCaller> orchestrator = start_orchestrator("orchestrator");
+  expect_equal_copies_with('r');
+}
+
+TEST_F(ForgottenBranch, ItsDeletionDoesNotEraseTheRevivedVolume) {
+  const Images old_images = take_images();
+  advance_generations(3);
+  ASSERT_TRUE(caller->run_task(delete_volume(get_transport(), "v0", "test", {}, DeletionMode::forced)));
+  run_for(2s);
+  forgotten_images = take_images();
+  restart_hosts(old_images);
+  write_sector('r');
+  return_disk("n1");
+  expect_equal_copies_with('r');
+}
+
+// The remaining copy has no majority. It keeps its data until one of the revived branch's disks is back.
+TEST_F(ForgottenBranch, TwoReturningDisksStopTheVolumeAndEraseNothing) {
+  forget_generations(5);
+  write_sector('r');
+  const Images revived_images = take_images();
+  restart_hosts({{"n0", forgotten_images.at("n0")}, {"n2", forgotten_images.at("n2")}});
+  EXPECT_EQ(read_sector(), std::nullopt);
+  restart_hosts({{"n2", revived_images.at("n2")}});
+  expect_equal_copies_with('r');
+}
+
+TEST_F(ForgottenBranch, OldDataDisksOfAllMembersKeepADeletion) {
+  const Images old_images = take_images();
+  advance_generations(3);
+  ASSERT_TRUE(caller->run_task(delete_volume(get_transport(), "v0", "test", {}, DeletionMode::forced)));
+  run_for(2s);
+  for (SimulatedHost& host : cluster->hosts) {
+    host.crash(true);
+    host.replace_data_disk(old_images.at(host.get_name()));
+  }
+  cluster->start_hosts();
+  run_for(10s);
+  const FleetView view = scan();
+  EXPECT_TRUE(list_live_volumes(view).empty());
+}
+
+}  // namespace
+}  // namespace fhv
