@@ -86,7 +86,7 @@ void ForkProtocol::add_transitions() {
     const ForkNode& self = state_.nodes[node];
     if (self.is_on_forgotten_branch == 0 && self.has_foreign_write != 0)
       add_transition("keeps a write of the other branch", node).violation = Violation::diverged_copies;
-    if (state_.returned_count < options_.old_disk_limit && self.is_on_forgotten_branch == 0) {
+    if (state_.returned_count < options_.replacement_limit && self.is_on_forgotten_branch == 0) {
       ForkState& next = add_transition("returns with a disk of the forgotten branch", node);
       ++next.returned_count;
       next.nodes[node] = {.is_on_forgotten_branch = 1,

@@ -24,7 +24,7 @@ TEST(Model, SmallBoundsHaveNoViolation) {
                              "racks=3",
                              "racks=4",
                              "revival nodes=4",
-                             "fork writes=2 restarts=0 old_disk=2",
+                             "fork writes=2 replacements=3",
                              "offload=4",
                              "slices=2 generations=1",
                              "lineage generations=5 writes=2 replacements=5",

@@ -27,7 +27,7 @@ struct Options {
   int slice_limit = 0;      // Unless 0, searches SplitProtocol instead, with that many slices.
   int keeper_drains = 0;    // Searches KeeperProtocol instead.
   int images = 0;           // Searches OldDiskProtocol instead, which has replacement_limit too.
-  int fork = 0;             // Searches ForkProtocol instead. old_disk_limit disks return, at generation_limit.
+  int fork = 0;             // Searches ForkProtocol instead. replacement_limit disks return, at generation_limit.
   int lineage = 0;          // Searches LineageProtocol instead.
   int replacement_limit = 3;   // Its restarts with another disk.
   int client_count = 1;        // Its clients that survive and present their position.
