@@ -52,7 +52,9 @@ the move. That no longer follows once drains spread between nodes.
 
 A released keeper still gets the positions while it answers, because its refutation shows a rollback and its silence does not.
 
-One case remains: a node is down while seven of its nine keepers die and are drained. It waits until they are retired or removed.
+A node that is down while seven of its nine keepers die cannot fail over, drained or not. No rule can change that: a dead keeper looks like one behind
+a partition, which still confirms the node's old disk (`releases_unresponsive_keeper`). So the drain
+[does not end](../bugs/membership/drain_ends_while_absent_node_needs_keepers.md) then. Unlike the first option, that counts only dead hosts, and at most two per rack.
 
 ## Entries
 

@@ -4,6 +4,7 @@
 
 #include "base/log.h"
 #include "base/try.h"
+#include "fleet/absent_keepers.h"
 #include "fleet/completeness.h"
 #include "fleet/drain_members.h"
 #include "fleet/drain_spread.h"
@@ -232,6 +233,7 @@ Task<Result<Handover>> plan_handover(Transport& transport, const FleetView& view
   if (!request.is_removal) {
     FHV_TRY(co_return, co_await release_drained_nodes(transport, view.nodes, request.node_names));
     FHV_TRY(co_return, co_await release_voters(transport, view.nodes, request.node_names));
+    FHV_TRY(co_return, check_keepers_of_absent_nodes(view.nodes, request.node_names));
   }
   co_return Handover{std::move(copies), registrar_loss};
 }

@@ -40,7 +40,7 @@ struct ErasureRequest {
 // - `unreachable` or `busy` if only a peer reaches one, and does not find it cordoned and without a role;
 // - `busy` if one answers without its drain, or has an incoming move, an unreleased copy of a damaged volume, or a
 //   deletion record, an administrative entry or a part of the name index that the other nodes need;
-// - the errors of release_drained_nodes and update_voters, whose work it does.
+// - the errors of check_keepers_of_absent_nodes, and of release_drained_nodes and update_voters, whose work it does.
 Task<Status> check_erasable(Transport& transport, const FleetView& view, ErasureRequest request);
 
 // Rebuilds the name index and copies the deletion records as far as check_erasable needs that, and yields its result.

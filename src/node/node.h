@@ -3,6 +3,7 @@
 #include <functional>
 #include <memory>
 
+#include "protocol/keeper_limits.h"
 #include "rpc/crypto.h"
 #include "rpc/transport.h"
 #include "store/position_file.h"
@@ -24,8 +25,8 @@ struct NodeOptions {
   Duration archive_delay = 10min;
   // A node copies all its administrative entries to their holders this often.
   Duration entry_repair_interval = 24h;
-  // Only tests lower it. With 0 the node has no keepers, as among nodes of version 0.4, and relies on R13 alone.
-  std::size_t max_keeper_count = 9;
+  // Only tests lower it. With 0 the node has no keepers, and relies on R13 alone.
+  std::size_t max_keeper_count = kMaxKeeperCount;
   // Called with the step's name after each durable step of a move, and before its result is sent. For fault tests.
   std::function<void(std::string_view step)> step_observer;
   Duration host_uptime = Duration::max();  // At the node's start.

@@ -2,13 +2,11 @@
 
 #include "node/node_context.h"
 #include "placement/topology.h"
+#include "protocol/keeper_limits.h"
 
 namespace fhv {
 namespace {
 
-// Of nine keepers, a failover can then lack six, as the name index can, and a confirmation two.
-constexpr std::size_t kMaxWriteQuorum = 3;
-constexpr std::size_t kMaxKeepersPerRack = kMaxWriteQuorum - 1;  // Except in the node's own.
 constexpr std::size_t kMaxFailedProbeCount = 24, kMaxFailedProbesPerRack = 12;
 // With this many, one keeper is neither a volume's other copy nor in its witness's rack, and so can be its recorder.
 constexpr std::size_t kKeeperCountWithRecorder = kMaxKeepersPerRack + 2;
@@ -54,7 +52,7 @@ class KeeperChoice {
           survivor_count, keepers_.size() - (can_rack_fail(keeper.name) ? count_in_rack(names_, keeper.name) : 1));
     }
     KeeperSet set{keepers_,
-                  static_cast<std::uint32_t>(std::min({kMaxWriteQuorum, (keepers_.size() + 1) / 2, survivor_count}))};
+                  static_cast<std::uint32_t>(std::min(get_max_write_quorum(keepers_.size()), survivor_count))};
     std::ranges::sort(set.keepers, {}, &Member::name);
     for (const Member& keeper : set.keepers) {
       if (const auto epoch = epochs_.find(keeper.id); epoch != epochs_.end() && epoch->second != 0)

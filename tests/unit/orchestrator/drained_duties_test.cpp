@@ -219,6 +219,34 @@ TEST_F(DrainedDuties, NodeReplacesKeepersThatWereDrainedInItsAbsence) {
   EXPECT_TRUE(has_failover_after_crash(keeper_names.front()));
 }
 
+TEST_F(DrainedDuties, DrainOfDeadNodesDoesNotEndWhileAnAbsentNodeMayNeedThemAsKeepers) {
+  for (const std::size_t dead_count : {6, 7}) {
+    SCOPED_TRACE(dead_count);
+    start_fleet(24);
+    Names dead_names = list_keepers("n0");
+    dead_names.resize(dead_count);
+    stop_nodes({"n0"});
+    Status status;
+    for (const std::string& name : dead_names) {
+      ASSERT_TRUE(status) << status.error().message;
+      stop_nodes({name});
+      status = caller->run_task(drain_nodes(get_transport(), get_entries({name}), {}, {}));
+    }
+    if (dead_count == 7) {
+      ASSERT_FALSE(status);
+      EXPECT_TRUE(status.error().message.contains("node n0 does not answer")) << status.error().message;
+      run_drain({"n0", dead_names.back()});
+      continue;
+    }
+    ASSERT_TRUE(status) << status.error().message;
+    start_nodes({"n0"});
+    run_for(10min);
+    const std::string owner_name = list_keepers("n0").front();
+    create_disk(owner_name, "n0");
+    EXPECT_TRUE(has_failover_after_crash(owner_name));
+  }
+}
+
 // The node has published positions without them, so their own are outdated.
 TEST_F(DrainedDuties, UncordonedKeepersDoNotConfirmADiskFromBeforeTheirDrain) {
   start_fleet(13);
