@@ -24,6 +24,10 @@ exempted stranded claims (3f9b8daa), and no longer does.
 | An owner that has not restarted, and so knows that it has proposed no activation, cancels alone | It covers one survivor of three, and can choose a second successor beside the others' cancellation (R1) |
 | An activation needs the consent of all three, and a member that has given none cancels alone | A restarted survivor may have forgotten its consent. An import of hours would fail at its end whenever its witness is down |
 
+One option is not refuted, and not built. The creator marks its entry in the name index just before the activation, and a majority of the registrars either
+stores that mark or revokes the entry. A claim with a revoked entry then counts for no name. That would shrink the window from a whole import to one
+round trip. It changes R24, the model and the formats of entries and claims, since a creator of 0.5 sets no mark.
+
 **Cost:** Each copy of a claim that has had no renewal for 5 s probes the other two members every 5 s.
 
 **Test:** `AbandonedClaim.IsListedFromTheLossOfAMemberUntilItsCancellation`. The expected failure for two losses at once is in
