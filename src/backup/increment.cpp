@@ -6,8 +6,6 @@
 #include "backup/tree_changes.h"
 #include "client/bucket_settings.h"
 #include "client/snapshot_client.h"
-#include "fleet/feature_level.h"
-#include "fleet/scan.h"
 #include "fleet/snapshots.h"
 #include "fleet/tenant_sizes.h"
 #include "io/partial_effect.h"
@@ -295,20 +293,10 @@ class IncrementImporter {
       return write_batch(std::move(batch));
     };
     FHV_TRY(co_return, co_await input.copy_extents(properties_, kWindowBytes, writer, hole));
-    if (!deferred_punches_.empty()) do_shards_defer_punches_ = co_await are_all_nodes_upgraded();
     std::vector<Task<Status>> punches;
     punches.reserve(deferred_punches_.size());
     for (const ShardPunches& deferred : deferred_punches_) punches.push_back(write_punches(deferred));
     co_return co_await await_first_failure(std::move(punches), kMaxPunchBatchCount);
-  }
-
-  // A node of 0.4 could otherwise take over a shard, and commit the import without its punches.
-  Task<bool> are_all_nodes_upgraded() {
-    const Result<NodeStatus> owner = co_await transport_.call(root_->get_configuration().owner.name, GetNodeRequest{});
-    if (owner && owner->intent.common_node_level >= FeatureLevel::release_0_5) co_return true;
-    const NodeTable nodes = co_await query_nodes(transport_, transport_.list_nodes());
-    co_await record_node_level(transport_, nodes);
-    co_return require_upgraded_nodes(nodes, FeatureLevel::release_0_5, "deferring punches").has_value();
   }
 
   struct ShardPunches {
@@ -334,13 +322,12 @@ class IncrementImporter {
                                   .object = range.object,
                                   .offset = range.offset,
                                   .length = range.length});
-    co_return co_await write_batch(std::move(batch));
+    co_return co_await write_batch(std::move(batch), /*defers_punches=*/true);
   }
 
-  Task<Status> write_batch(ShardBatch batch) {
+  Task<Status> write_batch(ShardBatch batch, bool defers_punches = false) {
     if (batch.operations.empty()) co_return Status();
-    IoCall call =
-        make_call(WriteImport{number_, std::move(batch.operations), header_.id_bound, do_shards_defer_punches_});
+    IoCall call = make_call(WriteImport{number_, std::move(batch.operations), header_.id_bound, defers_punches});
     call.data = Bytes::concatenate(batch.payload);
     FHV_TRY(co_return, co_await shards_[batch.shard_index]->execute(std::move(call)));
     co_return Status();
@@ -357,7 +344,6 @@ class IncrementImporter {
   VolumeProperties properties_;   // As of the lock.
   std::vector<std::shared_ptr<VolumeClient>> shards_;
   std::vector<ShardPunches> deferred_punches_;
-  bool do_shards_defer_punches_ = false;
   std::optional<LockedBucket> bucket_;
 };
 

@@ -173,7 +173,7 @@ Task<Status> clone_bucket(Transport& transport, std::shared_ptr<VolumeClient> ro
 
 Task<Status> create_filled_bucket(Transport& transport, VolumeSpec spec, NewBucketContent content,
                                   std::string initiator) {
-  FHV_TRY(co_return, co_await snapshot::enable_bucket_snapshots(transport, spec.properties.name));
+  FHV_TRY(co_return, snapshot::check_snapshots_allowed(spec.properties.name));
   if (spec.owner_name.empty())
     spec.min_shard_count = 1 + count_needed_data_shards(spec.properties, content.large_object_bytes);
   const auto fill_claims = [&](const VolumeClaims& claims) { return fill_bucket(transport, content, claims); };

@@ -8,7 +8,6 @@
 #include "base/try.h"
 #include "cli/command.h"
 #include "cli/output.h"
-#include "fleet/feature_level.h"
 #include "fleet/volumes.h"
 #include "gateway/s3/key_management.h"
 #include "rpc/cluster_secret.h"
@@ -119,9 +118,6 @@ Task<Status> import_keys(const Arguments& arguments, Transport& transport) {
     co_return make_error(ErrorCode::invalid_argument, "{} imported keys would exceed the limit of {}", count,
                          kMaxImportedKeyCount);
   }
-  // A program of release 0.4 cannot read a cluster.secret with imported keys.
-  FHV_TRY_VALUE(co_return, view, co_await scan_all_volumes(transport));
-  FHV_TRY(co_return, require_upgraded_programs(view.nodes, FeatureLevel::release_0_5, "imported access keys"));
   const std::unique_ptr<Client> client = create_client(transport, {10s});
   FHV_TRY(co_return, co_await check_earlier_imports(*client, entries, imported_keys));
   Status status;

@@ -9,11 +9,9 @@
 #include "cli/fleet_output.h"
 #include "cli/local/local_cluster.h"
 #include "cli/units.h"
-#include "fleet/feature_level.h"
 #include "fleet/file_comparison.h"
 #include "fleet/fleet_broadcast.h"
 #include "fleet/inventory_editor.h"
-#include "fleet/scan.h"
 #include "gateway/s3/text.h"
 #include "io/file.h"
 #include "naming/spread_nodes.h"
@@ -42,8 +40,7 @@ Task<Status> check_first_publication(Transport& transport) {
                          "node {} has another {}: copy the current one there first; see 'fhv cluster check'",
                          node.node_name, kInventoryFileName);
   }
-  co_return co_await enable_feature(transport, co_await query_nodes(transport, transport.list_nodes()),
-                                    FeatureLevel::release_0_5, "a published inventory");
+  co_return Status();
 }
 
 // The addresses of a pinned file are valid only on its machine.

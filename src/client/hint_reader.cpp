@@ -44,8 +44,7 @@ Task<> HintReader::run_queries(std::string holder_name) {
       }
     }
     if (lookups.empty()) break;
-    Result<QueryHintsReply> reply = co_await transport_.call(holder_name, request, {.timeout = kLookupTimeout});
-    if (!reply && reply.error().code == ErrorCode::unsupported) reply = QueryHintsReply();
+    const Result<QueryHintsReply> reply = co_await transport_.call(holder_name, request, {.timeout = kLookupTimeout});
     // A failure also ends the lookups that have queued meanwhile.
     for (; !reply && !queue.empty(); queue.pop_front()) {
       if (!queue.front().expired()) lookups.push_back(queue.front().lock());

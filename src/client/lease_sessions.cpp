@@ -48,24 +48,21 @@ Task<> LeaseSessions::run_session(std::string node_name) {
     base_number = request.number;
     if (request.base_number == 0) retry_time = Instant::max();
     session.is_connected = true;
-    Result<LeaseSessionReply> reply = co_await transport_.call(node_name, request);
-    const bool has_sessions = reply || reply.error().code != ErrorCode::unsupported;
-    if (!has_sessions) reply = co_await send_renewals(node_name, request.leases);
+    const Result<LeaseSessionReply> reply = co_await transport_.call(node_name, request);
     report_outcomes(node_name, session, request.leases, reply);
 
     if (reply) {
       backoff = {};
       if (session.holders.empty() && session.unsent_leases.empty()) break;
-      if (!has_sessions || !reply->rejected_ids.empty())
-        retry_time = std::min(retry_time, get_time() + kLeaseRenewalInterval);
-      if (has_sessions && !session.is_watching && reply->rejected_ids.size() < session.holders.size())
+      if (!reply->rejected_ids.empty()) retry_time = std::min(retry_time, get_time() + kLeaseRenewalInterval);
+      if (!session.is_watching && reply->rejected_ids.size() < session.holders.size())
         watch.spawn(run_watch(node_name, session));
       continue;
     }
     // Otherwise the node ends the session by itself.
     const ErrorCode code = reply.error().code;
-    session.is_connected = has_sessions && code != ErrorCode::unreachable && code != ErrorCode::unknown &&
-                           code != ErrorCode::permission_denied;
+    session.is_connected =
+        code != ErrorCode::unreachable && code != ErrorCode::unknown && code != ErrorCode::permission_denied;
     if (session.holders.empty() && !session.is_connected) break;
     session.needs_replacement = true;
     backoff = std::clamp(2 * backoff, kMinBackoff, kMaxBackoff);
@@ -102,27 +99,6 @@ Task<> LeaseSessions::run_watch(std::string node_name, Session& session) {
   session.is_watching = false;
   session.needs_replacement = true;
   session.changed.notify_all();
-}
-
-// For a node of version 0.4.
-Task<Result<LeaseSessionReply>> LeaseSessions::send_renewals(std::string node_name, std::vector<Lease> leases) {
-  std::erase_if(leases, [](const Lease& lease) { return lease.state == LeaseState::closing; });
-  std::vector<Task<Result<VolumeStatus>>> calls;
-  for (const Lease& lease : leases) {
-    const RenewOpenLeaseRequest request{lease.volume, lease.id, lease.state == LeaseState::open, lease.scope,
-                                        /*records_writers=*/true};
-    calls.push_back(transport_.call(node_name, request, {.timeout = kLeaseRenewalInterval}));
-  }
-  LeaseSessionReply reply;
-  for (std::size_t index = 0; index < calls.size(); ++index) {
-    Result<VolumeStatus> status = co_await calls[index];
-    if (status) {
-      reply.statuses.push_back(std::move(*status));
-    } else {
-      reply.rejected_ids.push_back(leases[index].id);
-    }
-  }
-  co_return reply;
 }
 
 void LeaseSessions::report_outcomes(const std::string& node_name, const Session& session,

@@ -44,7 +44,6 @@ class LeaseSessions {
   static Task<> wait_for_update(Session& session, Instant retry_time);
   UpdateLeasesRequest take_update(Session& session, std::uint64_t base_number);
   Task<> run_watch(std::string node_name, Session& session);
-  Task<Result<LeaseSessionReply>> send_renewals(std::string node_name, std::vector<Lease> leases);
   static void report_outcomes(const std::string& node_name, const Session& session, const std::vector<Lease>& leases,
                               const Result<LeaseSessionReply>& reply);
   static void report_statuses(const Session& session, const std::vector<VolumeStatus>& statuses);

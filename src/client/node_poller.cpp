@@ -67,7 +67,7 @@ Task<> NodePoller::run_calls(std::string node_name) {
       node.next_call_time = now + kMinCallInterval;
       std::deque<QueuedPoll> polls = std::exchange(node.queue, {});
       while (!polls.empty()) {
-        const std::size_t count = std::min(polls.size(), node.accepts_batches ? kMaxPollBatchSize : 1);
+        const std::size_t count = std::min(polls.size(), kMaxPollBatchSize);
         const auto end = polls.begin() + static_cast<std::ptrdiff_t>(count);
         calls.spawn(run_call(node_name, node, {polls.begin(), end}));
         polls.erase(polls.begin(), end);
@@ -89,12 +89,9 @@ Task<> NodePoller::run_call(std::string node_name, NodeState& node, std::vector<
     request.polls.emplace_back(queued.poll).wait_ms = static_cast<std::uint32_t>(wait.count());
     if (queued.poll.report) ++report_count;
   }
-  const bool is_batched = node.accepts_batches;
   const auto call_deadline = node.call_deadlines.insert(start_time + shortest_wait);
-  Task<Result<PollVolumesReply>> call =
-      is_batched ? transport_.call(node_name, request, {.timeout = shortest_wait + CallOptions().timeout})
-                 : send_unbatched_poll(node_name, request.polls.front());
-  Result<PollVolumesReply> reply = co_await call;
+  Result<PollVolumesReply> reply =
+      co_await transport_.call(node_name, request, {.timeout = shortest_wait + CallOptions().timeout});
   node.call_deadlines.erase(call_deadline);
   node.changed.notify_all();
 
@@ -111,8 +108,6 @@ Task<> NodePoller::run_call(std::string node_name, NodeState& node, std::vector<
       }
     }
     for (QueuedPoll& queued : batch) queued.poll.report.reset();
-  } else if (is_batched && reply.error().code == ErrorCode::unsupported) {
-    node.accepts_batches = false;
   } else {
     // Calls that fail together count as one failure.
     if (node.failure_backoff == Duration() || node.call_deadlines.empty()) {
@@ -123,16 +118,6 @@ Task<> NodePoller::run_call(std::string node_name, NodeState& node, std::vector<
   }
   std::ranges::copy_if(batch, std::back_inserter(node.queue),
                        [](const QueuedPoll& queued) { return !queued.result.is_ready(); });
-}
-
-// For a node of version 0.4.
-Task<Result<PollVolumesReply>> NodePoller::send_unbatched_poll(std::string node_name, VolumePoll poll) {
-  if (poll.report) std::ignore = transport_.start_request(node_name, ReportUnresponsiveRequest{*poll.report});
-  Result<VolumeStatus> status = co_await transport_.call(node_name, make_locate_request(poll));
-  if (!status && status.error().code != ErrorCode::not_found) co_return std::unexpected(std::move(status.error()));
-  PollVolumesReply reply{.answers = std::vector<PollAnswer>(1), .waited_ms = poll.wait_ms};
-  if (status) reply.answers.front().status = std::move(*status);
-  co_return reply;
 }
 
 void NodePoller::record_latency(NodeState& node, Duration latency) {

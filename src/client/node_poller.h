@@ -41,7 +41,6 @@ class NodePoller {
     Instant next_call_time;
     Duration latency{};
     Duration failure_backoff{};  // Not 0 if the latest call has failed.
-    bool accepts_batches = true;
     Signal changed;
   };
   struct RelaySlots {
@@ -51,7 +50,6 @@ class NodePoller {
 
   Task<> run_calls(std::string node_name);
   Task<> run_call(std::string node_name, NodeState& node, std::vector<QueuedPoll> batch);
-  Task<Result<PollVolumesReply>> send_unbatched_poll(std::string node_name, VolumePoll poll);
   void record_latency(NodeState& node, Duration latency);
 
   Transport& transport_;

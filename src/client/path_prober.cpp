@@ -17,10 +17,9 @@ Task<PathProber::Verdict> probe_path(Transport& transport, std::string node_name
   using enum PathProber::Verdict;
   constexpr CallOptions kOptions{Channel::bulk, kProbeTimeout};
   Result<PollVolumesReply> reply = co_await transport.call(node_name, PollVolumesRequest{}, kOptions);
-  const auto is_answered = [&] { return reply || reply.error().code == ErrorCode::unsupported; };
-  if (!is_answered()) co_return unknown;
+  if (!reply) co_return unknown;
   reply = co_await transport.call(node_name, PollVolumesRequest{.padding = std::string(kPaddingSize, '\0')}, kOptions);
-  if (is_answered()) co_return passes_large_packets;
+  if (reply) co_return passes_large_packets;
   co_return reply.error().code == ErrorCode::timeout ? drops_large_packets : unknown;
 }
 

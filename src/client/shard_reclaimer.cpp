@@ -57,7 +57,7 @@ Task<Result<bool>> report_shard_usage(VolumeClient& root, VolumeClient& shard) {
 Task<Status> report_freed_blobs(VolumeClient& root, VolumeClient& shard) {
   if (!is_data_shard(shard.get_configuration().properties)) co_return Status();
   FHV_TRY_VALUE(co_return, info, co_await run_operation(shard, GetBucket{}));
-  // Otherwise the root's own count is right, and its owner can be of release 0.4.
+  // Otherwise the root's own count is right.
   if (has_range_shards(root.get_configuration().properties) || info.snapshot_bytes != 0)
     FHV_TRY(co_return, co_await send_usage(root, shard, info));
   co_return Status();

@@ -15,7 +15,7 @@ Task<Status> read_node_entries(Transport& transport, std::string node_name, Read
                                Duration timeout, std::map<std::string, AdminEntry>& entries) {
   while (true) {
     Result<EntriesReply> reply = co_await transport.call(node_name, request, {.timeout = timeout});
-    if (!reply) co_return reply.error().code == ErrorCode::unsupported ? Status() : std::unexpected(reply.error());
+    if (!reply) co_return std::unexpected(reply.error());
     request.max_count -= std::min<std::uint64_t>(request.max_count, reply->entries.size());
     if (reply->entries.empty()) co_return Status();
     request.end = reply->entries.back().key;
@@ -49,7 +49,7 @@ Task<std::vector<NodeEntry>> discover_further_nodes(Transport& transport, NodeTa
 
 Task<Status> request_handover(Transport& transport, std::string node_name) {
   const Result<EmptyReply> reply = co_await transport.call(node_name, HandOverEntriesRequest{});
-  if (reply || reply.error().code == ErrorCode::unsupported) co_return Status();
+  if (reply) co_return Status();
   co_return make_error(ErrorCode::busy,
                        "node {} has yet to copy its audit events and usage counters to other nodes: {}", node_name,
                        reply.error().message);

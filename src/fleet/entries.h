@@ -17,7 +17,7 @@ struct FleetEntries {
 };
 
 // Yields the request.max_count selected entries with the highest keys, and possibly others. It also asks the nodes
-// that only other nodes' inventories list. A node of version 0.4 has none. Fails if no node answers.
+// that only other nodes' inventories list. Fails if no node answers.
 Task<Result<FleetEntries>> read_fleet_entries(Transport& transport, ReadEntriesRequest request);
 
 // Succeeds once other nodes store the entries of those of `node_names` that have answered in `nodes`. Fails with

@@ -28,7 +28,7 @@ std::uint64_t compute_target_bytes(std::uint64_t allocated_bytes, const RestoreD
 // Fails with `no_space` if a node lacks the space to finish the restore of `source`. It reserves nothing.
 Task<Result<RestorePlan>> plan_restore(Transport& transport, VolumeClient& root, SnapshotInfo source);
 // Fails with `no_space`, and reserves nothing, if a node has lost that space since. The shards' owners renew and end
-// the reservations, which expire if the restore does not begin. Nodes of version 0.4 keep none.
+// the reservations, which expire if the restore does not begin.
 Task<Status> reserve_restore_space(Transport& transport, RestorePlan plan);
 
 }  // namespace fhv::snapshot

@@ -1,7 +1,6 @@
 #include "fleet/snapshots.h"
 
 #include "client/snapshot_client.h"
-#include "fleet/feature_level.h"
 #include "fleet/reserved_names.h"
 #include "fleet/restore_space.h"
 #include "fleet/scan.h"
@@ -115,14 +114,10 @@ Task<Result<CutNumber>> send_restore(Transport& transport, VolumeClient& root, c
 
 }  // namespace
 
-// A node of release 0.4 would not finish a restore, and such a gateway could not free blobs after one.
-Task<Status> enable_bucket_snapshots(Transport& transport, std::string name) {
-  if (name.starts_with(kKeyVolumePrefix))
-    co_return make_error(ErrorCode::invalid_argument, "volume '{}' holds a tenant's keys, and has no snapshots", name);
-  const std::string feature_name = "a snapshot of a bucket";
-  const NodeTable nodes = co_await discover_nodes(transport);
-  FHV_TRY(co_return, require_upgraded_nodes(nodes, FeatureLevel::release_0_5, feature_name));
-  co_return co_await enable_feature(transport, nodes, FeatureLevel::release_0_5, feature_name);
+Status check_snapshots_allowed(const std::string& volume_name) {
+  if (!volume_name.starts_with(kKeyVolumePrefix)) return {};
+  return make_error(ErrorCode::invalid_argument, "volume '{}' holds a tenant's keys, and has no snapshots",
+                    volume_name);
 }
 
 Task<Result<Catalog>> list_snapshots(Transport& transport, std::string volume_name, VolumeId volume_id) {
@@ -135,14 +130,10 @@ Task<Result<SnapshotInfo>> create_snapshot(Transport& transport, SnapshotPath pa
   FHV_TRY(co_return, validate_snapshot_name(path.snapshot_name));
   if (!id) id = draw_id<SnapshotId>();
   FHV_TRY_VALUE(co_return, root, co_await open_root(transport, path));
-  const Result<Catalog> initial_catalog = co_await fetch_catalog(*root.volume);
-  // An owner of release 0.4 refuses to list the snapshots of a bucket.
-  const bool is_first = initial_catalog ? initial_catalog->state.last_number == 0
-                                        : initial_catalog.error().code == ErrorCode::invalid_argument;
-  if (is_first && root.volume->get_configuration().properties.kind == VolumeKind::bucket)
-    FHV_TRY(co_return, co_await enable_bucket_snapshots(transport, path.volume_name));
-  FHV_TRY(co_return, initial_catalog);
-  FHV_TRY(co_return, check_no_open_import(*initial_catalog, path));
+  if (root.volume->get_configuration().properties.kind == VolumeKind::bucket)
+    FHV_TRY(co_return, check_snapshots_allowed(path.volume_name));
+  FHV_TRY_VALUE(co_return, initial_catalog, co_await fetch_catalog(*root.volume));
+  FHV_TRY(co_return, check_no_open_import(initial_catalog, path));
   FHV_TRY(co_return,
           co_await execute_command(*root.volume, Create{path.snapshot_name, id, is_backup_base, charged_bytes}));
 

@@ -31,7 +31,7 @@ Task<Status> restore_snapshot(Transport& transport, SnapshotPath path,
 // The part of check_restorable that does not concern clients.
 Task<Status> check_shards_restorable(VolumeClient& root, const SnapshotInfo& source);
 
-// Precedes the first snapshot of the bucket `name`, which programs of release 0.4 would mishandle.
-Task<Status> enable_bucket_snapshots(Transport& transport, std::string name);
+// Fails if the bucket `volume_name` is a key volume.
+Status check_snapshots_allowed(const std::string& volume_name);
 
 }  // namespace fhv::snapshot

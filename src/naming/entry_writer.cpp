@@ -25,7 +25,6 @@ struct EntryWriter::Write {
   std::vector<AdminEntry> superseding_entries;
   Error error{ErrorCode::unsupported, "no other node is listed"};
   bool has_refusal = false;
-  bool has_earlier_version = false;
   bool has_asked_all = false;
   Signal answered;
 };
@@ -64,10 +63,8 @@ Task<> EntryWriter::call_holder(std::string name, Write& write) {
     std::ranges::move(reply->entries, std::back_inserter(write.superseding_entries));
   } else {
     failed_names_.insert(name);
-    const ErrorCode code = reply.error().code;
-    write.has_refusal |= code == ErrorCode::wrong_state;
-    write.has_earlier_version |= code == ErrorCode::unsupported;
-    if (code != ErrorCode::unsupported) write.error = std::move(reply.error());
+    write.has_refusal |= reply.error().code == ErrorCode::wrong_state;
+    write.error = std::move(reply.error());
   }
   write.answered.notify_all();
 }
@@ -82,7 +79,7 @@ Task<Result<std::vector<AdminEntry>>> EntryWriter::send_body(EntryGroup group, M
   for (Instant hedge_time = get_time() + kHedgeDelay; write.stored_count < required_count;) {
     // Every candidate can be draining, or have been removed from the inventory.
     if (next_index == names.size() && write.stored_count == 0 && write.pending_names.empty() &&
-        !std::exchange(write.has_asked_all, true) && !write.has_earlier_version) {
+        !std::exchange(write.has_asked_all, true)) {
       names = list_candidates(group, true);
       std::erase_if(names, [&](const std::string& name) { return write.asked_names.contains(name); });
       if (!write.has_refusal) names.resize(std::min(names.size(), kCandidateCount));
@@ -105,7 +102,6 @@ Task<Result<std::vector<AdminEntry>>> EntryWriter::send_body(EntryGroup group, M
   }
   failed_names_.merge(write.pending_names);
   if (write.stored_count > 0) co_return std::move(write.superseding_entries);
-  if (write.has_earlier_version) write.error = {ErrorCode::unsupported, "the nodes have version 0.4"};
   co_return std::unexpected(std::move(write.error));
 }
 

@@ -19,7 +19,7 @@ class EntryWriter {
       : transport_(transport), own_name_(std::move(own_name)) {}
 
   // Yields the superseding entries once kCopyCount nodes have stored `request`, or fewer if the others take long. Fails
-  // if none has, with `unsupported` if a node has version 0.4 or there is no other node.
+  // if none has, with `unsupported` if there is no other node.
   template <typename Request>
   Task<Result<std::vector<AdminEntry>>> send_request(EntryGroup group, const Request& request) {
     return send_body(group, Request::kMethod, encode_chain(request));

@@ -97,7 +97,7 @@ Task<NameRoster> discover_roster(Transport& transport, std::vector<std::string> 
     const std::optional<Result<NameIndexReply>> reply = co_await replies.take_reply();
     if (!reply) break;
     if (*reply && (*reply)->record.chosen.epoch != 0) co_return (*reply)->record.chosen;
-    if (*reply || reply->error().code == ErrorCode::unsupported) ++answer_count;
+    if (*reply) ++answer_count;
   }
   co_return NameRoster{};
 }

@@ -4,7 +4,6 @@
 #include "base/size_format.h"
 #include "base/try.h"
 #include "client/bucket_allowances.h"
-#include "fleet/feature_level.h"
 #include "fleet/names.h"
 #include "fleet/suspension.h"
 #include "fleet/tenant_scan.h"
@@ -77,10 +76,9 @@ Task<Result<std::unique_ptr<TenantAccount>>> TenantAccount::create_account(Trans
 }
 
 Task<Status> TenantAccount::read_quota() {
-  const auto result = co_await bucket::execute_operation(*key_volume_, bucket::GetTenantQuota{});
-  if (result) quota_ = result->reply;
-  // An owner of release 0.4 has no total quota.
-  co_return result || result.error().code == ErrorCode::invalid_argument ? Status() : std::unexpected(result.error());
+  FHV_TRY_VALUE(co_return, result, co_await bucket::execute_operation(*key_volume_, bucket::GetTenantQuota{}));
+  quota_ = result.reply;
+  co_return Status();
 }
 
 Task<Status> TenantAccount::update_quota(bucket::UpdateTenantQuota command) {
@@ -101,7 +99,6 @@ Status TenantAccount::check_bounded(const VolumeProperties& properties) const {
 Task<Status> TenantAccount::set_total_quota(std::uint64_t quota) {
   FHV_TRY_VALUE(co_return, base, co_await read_recount_base(*key_volume_));
   FHV_TRY_VALUE(co_return, view, co_await scan_whole_tenant(transport_, tenant_));
-  FHV_TRY(co_return, require_upgraded_nodes(view.nodes, FeatureLevel::release_0_5, "a total quota"));
   for (const VolumeView* volume : list_counted_volumes(view, tenant_)) {
     const VolumeProperties& properties = volume->configuration.properties;
     if (quota != 0 && properties.kind == VolumeKind::file && properties.size_bytes == 0)

@@ -4,7 +4,6 @@
 
 #include "base/try.h"
 #include "fleet/entries.h"
-#include "fleet/feature_level.h"
 #include "fleet/suspension.h"
 #include "fleet/tenant_scan.h"
 #include "fleet/tenant_scope.h"
@@ -142,7 +141,6 @@ Task<Status> suspend_tenant(Transport& transport, std::string tenant, bool is_su
   if (!has_volume && !view.nodes.can_hide_all_members()) co_return name_check ? make_absence(tenant) : name_check;
   Status key_volume_status;
   if (is_suspended) {
-    FHV_TRY(co_return, co_await enable_feature(transport, view.nodes, FeatureLevel::release_0_5, "a suspension"));
     const bool has_key_volume = std::ranges::any_of(list_live_volumes(view), [&](const VolumeView* volume) {
       const Configuration& configuration = volume->configuration;
       return configuration.properties.name == get_key_volume_name(tenant) && configuration.generation != 0;

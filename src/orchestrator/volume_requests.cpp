@@ -9,7 +9,6 @@
 #include "base/try.h"
 #include "client/block_client.h"
 #include "client/snapshot_client.h"
-#include "fleet/feature_level.h"
 #include "fleet/names.h"
 #include "fleet/reserved_names.h"
 #include "fleet/scan.h"
@@ -172,17 +171,14 @@ Task<> release_quota(Transport& transport, std::string tenant) {
     co_await (*account)->end_hold(/*is_fully_used=*/false);
 }
 
-Task<Status> check_tenant_change(Transport& transport, VolumeProperties current, std::string tenant) {
-  FHV_TRY(co_return, check_unreserved_name(current.name));
-  if (!tenant.empty()) FHV_TRY(co_return, validate_tenant_name(tenant));
-  if (current.kind == VolumeKind::bucket && !current.tenant.empty() && current.tenant != tenant) {
-    co_return make_error(ErrorCode::unsupported,
-                         "bucket '{}' has learned the keys of tenant '{}', so it cannot change its tenant; copy its "
-                         "objects to a new bucket",
-                         current.name, current.tenant);
-  }
-  co_return require_upgraded_nodes(co_await query_nodes(transport, transport.list_nodes()), FeatureLevel::release_0_5,
-                                   "a change of the tenant");
+Status check_tenant_change(const VolumeProperties& current, const std::string& tenant) {
+  FHV_TRY(return, check_unreserved_name(current.name));
+  if (!tenant.empty()) FHV_TRY(return, validate_tenant_name(tenant));
+  if (current.kind != VolumeKind::bucket || current.tenant.empty() || current.tenant == tenant) return {};
+  return make_error(ErrorCode::unsupported,
+                    "bucket '{}' has learned the keys of tenant '{}', so it cannot change its tenant; copy its "
+                    "objects to a new bucket",
+                    current.name, current.tenant);
 }
 
 Task<Status> check_snapshots_unused(Transport& transport, LocatedVolume located) {
@@ -298,7 +294,7 @@ Task<Result<VolumeStatus>> update_user_volume(Transport& transport, std::string 
   VolumeProperties next = current;
   next.size_bytes = change.size_bytes.value_or(current.size_bytes);
   next.tenant = change.tenant.value_or(current.tenant);
-  if (change.tenant) FHV_TRY(co_return, co_await check_tenant_change(transport, current, next.tenant));
+  if (change.tenant) FHV_TRY(co_return, check_tenant_change(current, next.tenant));
   FHV_TRY_VALUE(co_return, account, co_await TenantAccount::open_account(transport, next.tenant));
   FHV_TRY(co_return, account->check_bounded(next));
   if (change.tenant) change.is_suspended = account->is_suspended();

@@ -1,7 +1,7 @@
 #pragma once
 
 // An administrative entry belongs to no volume, and outlasts every node: a few hosts store it, a drained node hands it
-// on, and a reader asks the whole fleet (journal/decisions/administrative-entries.md). Version 0.4 lacks these methods.
+// on, and a reader asks the whole fleet (journal/decisions/administrative-entries.md).
 
 #include <string>
 #include <vector>

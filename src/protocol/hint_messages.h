@@ -19,7 +19,6 @@ struct LocationHint {
   std::vector<std::string> member_names;  // The owner first. Empty for a deleted volume.
 };
 
-// Version 0.4 lacks these methods.
 struct PublishHintsRequest {
   static constexpr Method kMethod = Method::publish_hints;
   using Reply = EmptyReply;

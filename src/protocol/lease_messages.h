@@ -40,7 +40,7 @@ struct LeaseSessionReply {
   std::vector<ClientId> rejected_ids;  // The node has no record that the credential covers, or too many of its leases.
 };
 
-// Binds the session to this request's connection, and changes its leases. Version 0.4 lacks the method.
+// Binds the session to this request's connection, and changes its leases.
 struct UpdateLeasesRequest {
   static constexpr Method kMethod = Method::update_leases;
   using Reply = LeaseSessionReply;
@@ -60,7 +60,7 @@ struct WatchLeasesRequest {
   ClientId session;
 };
 
-// A lease without a session, for kLeaseDuration. Stateless protocols use it, and so do all leases of version 0.4.
+// A lease without a session, for kLeaseDuration. Stateless protocols use it.
 struct RenewOpenLeaseRequest {
   static constexpr Method kMethod = Method::renew_open_lease;
   using Reply = VolumeStatus;

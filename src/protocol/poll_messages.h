@@ -37,7 +37,7 @@ struct PollVolumesReply {
   std::string padding;
 };
 
-// Answered once any poll has ended. The others are dropped, and the client repeats them. Version 0.4 lacks the method.
+// Answered once any poll has ended. The others are dropped, and the client repeats them.
 struct PollVolumesRequest {
   static constexpr Method kMethod = Method::poll_volumes;
   using Reply = PollVolumesReply;

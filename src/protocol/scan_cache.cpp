@@ -48,7 +48,7 @@ std::vector<ScanCache::Entry> ScanCache::prepare_request(ScanRequest& request) c
 
 void ScanCache::complete_reply(const ScanRequest& request, const std::vector<Entry>& known_entries, ScanReply& reply) {
   const std::size_t changed_count = reply.volumes.size();
-  reply.unchanged_flags.resize(known_entries.size());  // A node of version 0.4 omits nothing.
+  reply.unchanged_flags.resize(known_entries.size());
   for (std::size_t index = 0; index < known_entries.size(); ++index) {
     const Entry& entry = known_entries[index];
     if (reply.unchanged_flags[index] != 0) {

@@ -15,7 +15,7 @@ Task<> ask_informant(Transport& transport, std::string informant, std::size_t& p
 Task<bool> fetch_inventory(Transport& transport, std::string informant) {
   const auto reply = co_await transport.call(informant, FetchInventoryRequest{transport.get_inventory_version()});
   if (reply && *reply) transport.adopt_inventory(**reply);
-  co_return reply || reply.error().code == ErrorCode::unsupported;
+  co_return reply.has_value();
 }
 
 Task<> refresh_inventory(Transport& transport) {

@@ -1,7 +1,7 @@
 #pragma once
 
 // Once the inventory is published, the nodes choose each further version of its node list (R36). Every node stores the
-// latest one that it knows, and every process fetches a later one from a node. Version 0.4 lacks all of this.
+// latest one that it knows, and every process fetches a later one from a node.
 
 #include "rpc/transport.h"
 

@@ -5,7 +5,7 @@
 
 namespace fhv::simulation {
 
-// Makes some hosts speak the wire format of version 0.4.0 until their upgrade. They run today's code, but each call to
+// Makes some hosts speak the wire format of version 0.5.0 until their upgrade. They run today's code, but each call to
 // or from one loses the fields that were appended since, and a later method is answered `unsupported`.
 class ReleasedNodes final : public CallFilter {
  public:

@@ -78,7 +78,7 @@ struct Scenario {
   double tail_loss_probability = 0;   // Of a lost disk on a node that has just voted for its unreplicated tail.
   std::size_t max_concurrent_fault_count = 0;
   Duration wall_clock_skew{};
-  double released_node_probability = 0;  // That a host begins with the wire format of version 0.4.0.
+  double released_node_probability = 0;  // That a host begins with the wire format of version 0.5.0.
   std::vector<unsigned> fault_weights;
   bool has_skips = false;  // An operator resumes volumes without a host that is down or cut off after a power loss.
   bool has_slow_hosts = false;  // One host at a time has a slow disk, link or CPU, besides the other faults.

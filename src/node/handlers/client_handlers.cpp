@@ -99,12 +99,8 @@ Task<Result<IoReply>> handle_io(HandlerContext& context, IoMonitor& monitor, IoR
       };
       reply = co_await pipeline->execute(std::move(request), &bill_mutation);
       context.usage_meter.count_committed_mutations(target.volume);
-    } else if (is_mutation || !file::has_data_shards(volume.get_configuration().properties)) {
+    } else {
       reply = co_await pipeline->execute(std::move(request));
-    } else if (reply = co_await pipeline->execute(request); !reply && reply.error().code == ErrorCode::unsupported) {
-      reply = volume.refuse_in_state("serve");
-      tenant_request = {};  // The data shards count what they send.
-      if (pipeline->is_serving()) reply = co_await volume.get_owner()->get_tree_offload().read_for_client(request);
     }
     if (!reply && file::find_capability_conflict(reply.error())) co_return reply;
     measurement.record_completion(is_mutation, reply ? written_bytes + count_data_bytes(*reply) : 0);

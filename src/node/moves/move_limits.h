@@ -27,7 +27,7 @@ class MoveLimits {
 
   Volume& volume_;
   TransferJob& job_;
-  bool has_limits_from_owner_ = false;  // The last subscription brought them. An owner of version 0.1 never does.
+  bool has_limits_from_owner_ = false;  // The last subscription brought them.
   bool is_source_in_service_ = false;
 };
 

@@ -4,8 +4,6 @@
 
 #include "client/data_shard_client.h"
 #include "client/snapshot_client.h"
-#include "fleet/feature_level.h"
-#include "fleet/scan.h"
 #include "fleet/volumes.h"
 #include "io/scoped_amount.h"
 #include "node/volume.h"
@@ -121,10 +119,6 @@ Task<Status> DataShards::add_shards() {
                          unusable_count, shard_count - 1);
   }
   NodeContext& node = root_.get_node();
-  if (shard_count == 1) {
-    const NodeTable nodes = co_await query_nodes(node.transport, node.transport.list_nodes());
-    FHV_TRY(co_return, require_upgraded_nodes(nodes, FeatureLevel::release_0_5, "a file tree with data shards"));
-  }
   const PropertyChange change{.min_shard_count = std::min(shard_count + growth_count, kMaxShardCount),
                               .expected_id = root_.get_configuration().volume};
   is_adding_shards_ = true;

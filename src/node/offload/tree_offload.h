@@ -1,7 +1,6 @@
 #pragma once
 
-#include "io/future.h"
-#include "protocol/client_messages.h"
+#include <memory>
 
 namespace fhv {
 
@@ -18,8 +17,6 @@ class TreeOffload {
   void observe_commit();
   // As DataShards::is_adding_shards.
   bool is_adding_shards() const;
-  // Serves a Read of a client of release 0.4, which cannot read from the data shards itself.
-  Future<Result<IoReply>> read_for_client(IoRequest request);
 
  private:
   struct Workers;

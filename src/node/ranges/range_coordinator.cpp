@@ -3,8 +3,6 @@
 #include "base/log.h"
 #include "client/bucket_allowances.h"
 #include "client/bucket_settings.h"
-#include "fleet/feature_level.h"
-#include "fleet/scan.h"
 #include "fleet/volumes.h"
 #include "volume/bucket/bounds_repair.h"
 
@@ -61,11 +59,6 @@ Task<Result<Progress>> RangeCoordinator::finish_deletion() {
 // Success ends this generation, which cancels the task.
 Task<Status> RangeCoordinator::add_range_shards(std::size_t range_shard_count) {
   const Configuration root = root_.get_configuration();
-  if (range_shard_count == 0) {
-    const ScanOptions options{.names = {root.properties.name}, .waits_for_all = true};
-    const FleetView view = co_await scan_fleet(transport_, options);
-    FHV_TRY(co_return, co_await enable_feature(transport_, view.nodes, FeatureLevel::release_0_5, "a bucket's split"));
-  }
   const std::size_t shard_count =
       count_shards(root.properties) + std::max<std::size_t>(range_shard_count / kGrowthDivisor, 1);
   const PropertyChange change{

@@ -92,7 +92,7 @@ Task<Result<EmptyReply>> EntryService::hand_over_entries() {
   while (!queued_keys_.empty()) {
     queued_.notify_all();
     co_await batch_ended_.wait();
-    // Nodes of version 0.4 must not keep a drain from ending.
+    // A node that lists no other one has nowhere to copy to.
     if (!last_batch_ && last_batch_.error().code == ErrorCode::unsupported) break;
     FHV_TRY(co_return, last_batch_);
   }

@@ -115,7 +115,7 @@ Task<Result<std::string>> FleetState::handle_join(JoinClusterRequest request, co
 Task<bool> FleetState::compare_with(std::string node_name) {
   Result<FleetStateReply> reply = co_await node_.transport.call(
       node_name, SyncFleetStateRequest{record_.inventory.version, revocations_digest_}, kSyncCall);
-  if (!reply) co_return reply.error().code == ErrorCode::unsupported;
+  if (!reply) co_return false;
   if (reply->drain_digest) node_.disk_check.get_drains().start_comparison(node_name, *reply->drain_digest);
   merge_state(std::move(reply->inventory), reply->revocations.value_or(Revocations{}));
   SyncFleetStateRequest update;

@@ -102,7 +102,7 @@ Task<> HintPublisher::send_hints(std::string holder_name) {
     for (const auto& [id, hint] : sent) request.hints.push_back(hint);
     const Result<EmptyReply> reply = co_await node_.transport.call(holder_name, request);
     if (reply) continue;
-    if (reply.error().code == ErrorCode::unsupported || ++failure_count == kMaxSendAttemptCount) break;
+    if (++failure_count == kMaxSendAttemptCount) break;
     unsent.merge(sent);
     co_await sleep_for(draw_batching_delay() * (1 << failure_count));
   }

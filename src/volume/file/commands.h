@@ -305,7 +305,7 @@ struct Read {
   std::uint64_t offset = 0;
   std::uint32_t length = 0;
   DataAccess access = DataAccess::by_mode;
-  bool accepts_layout = false;  // Set by FileClient. For a client of release 0.4, the owner assembles the data.
+  bool accepts_layout = false;  // Set by FileClient. Without it, a read of a data shard's range is refused.
 };
 
 // The bytes are the request's bulk payload.

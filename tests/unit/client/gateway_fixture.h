@@ -21,7 +21,6 @@ class CountingTransport final : public Transport {
     ++call_counts[static_cast<Method>(method)];
     called_nodes.insert(node_name);
     if (is_offline) return Future<Result<Bytes>>::make_ready(make_error(ErrorCode::unreachable, "no route"));
-    if (unsupported_methods.contains(static_cast<Method>(method))) method = UINT16_MAX;
     return transport_.start_call(node_name, method, std::move(body), options);
   }
   void disconnect(const std::string& node_name) override { transport_.disconnect(node_name); }
@@ -39,8 +38,7 @@ class CountingTransport final : public Transport {
 
   std::map<Method, std::size_t> call_counts;
   std::set<std::string> called_nodes;
-  std::set<Method> unsupported_methods;  // Every node answers these as version 0.4 does.
-  bool is_offline = false;               // Every call fails at once.
+  bool is_offline = false;  // Every call fails at once.
 
  private:
   Transport& transport_;

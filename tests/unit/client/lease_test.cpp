@@ -108,9 +108,8 @@ TEST_F(LeaseTest, RebootedHostsGiveNoEvidenceUntilClientsHaveNoticed) {
   EXPECT_EQ(check_usage(), "unused");
 }
 
-TEST_F(LeaseTest, LeaseSurvivesAnUpgradeOfItsNodes) {
-  for (const std::set<Method>& methods : {std::set{Method::update_leases}, {}}) {
-    transport.unsupported_methods = methods;
+TEST_F(LeaseTest, LeaseSurvivesRepeatedRestartsOfItsNodes) {
+  for (int restart_index = 0; restart_index < 2; ++restart_index) {
     for (SimulatedHost& host : cluster.hosts) host.crash(/*loses_power=*/false);
     cluster.simulator.run_for(1min);
     cluster.start_hosts();

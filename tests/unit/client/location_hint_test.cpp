@@ -130,14 +130,6 @@ TEST_F(LocationHintTest, StalledVolumeFollowsItsHintAfterEveryCachedMemberIsGone
   EXPECT_LE(transport.called_nodes.size(), kHintCopyCount + 6);
 }
 
-TEST_F(LocationHintTest, NodesWithoutHintsAreSweptAtOnce) {
-  transport.unsupported_methods = {Method::query_hints};
-  for (const char* name : {"n0", "n1", "n2"}) drain_node(name, /*is_erased=*/true);
-  start_writes();
-  EXPECT_LT(wait_for_writes(), 1s);
-  EXPECT_TRUE(open_volume("d0"));
-}
-
 TEST_F(LocationHintTest, TenantReadsOnlyItsOwnHintsAndPublishesNone) {
   const std::string holder = HintHolders(transport.list_nodes()).select_by_name("d0").front();
   const QueryHintsRequest query{{"d0"}, {disks[0]->get_configuration().volume}};

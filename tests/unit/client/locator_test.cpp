@@ -8,6 +8,7 @@
 
 #include "protocol/admin_messages.h"
 #include "protocol/client_messages.h"
+#include "protocol/name_index_messages.h"
 #include "support/manual_scheduler.h"
 
 namespace fhv {
@@ -69,7 +70,7 @@ class ScriptedFleet final : public Transport {
       const VolumeStatus refusal{.banned_nodes = bans[node_name]};
       co_return std::unexpected(Error{ErrorCode::not_found, "no record", encode(refusal)});
     }
-    if (method == std::to_underlying(Method::query_names)) co_return make_error(ErrorCode::unsupported, "no index");
+    if (method == std::to_underlying(Method::query_names)) co_return encode(NameIndexReply{});
     if (is_tenant) co_return make_error(ErrorCode::permission_denied, "not an administrator");
     ScanReply reply;
     const Result<FindNamesRequest> request = decode<FindNamesRequest>(body);

@@ -106,28 +106,18 @@ TEST_F(DroppedLargePacketTest, MemberWithAnIntactPathRelaysUntilTheDirectOneIsRe
   EXPECT_EQ(disks[0]->get_configuration().generation, 1);
 }
 
-// The parameter is true if the nodes accept batches.
-class FailoverTrafficTest : public StallTrafficTest, public testing::WithParamInterface<bool> {
- protected:
-  FailoverTrafficTest() {
-    if (!GetParam()) transport.unsupported_methods = {Method::poll_volumes};
-  }
-};
-
-TEST_P(FailoverTrafficTest, CrashedOwnerIsReplacedWithinHalfASecond) {
+TEST_F(StallTrafficTest, CrashedOwnerIsReplacedWithinHalfASecond) {
   cluster.get_host("n0").crash(/*loses_power=*/false);
   start_writes();
   EXPECT_LT(wait_for_writes(), 500ms);
 }
 
-TEST_P(FailoverTrafficTest, FrozenOwnerIsReplacedWithinThreeSeconds) {
+TEST_F(StallTrafficTest, FrozenOwnerIsReplacedWithinThreeSeconds) {
   cluster.get_host("n0").get_process().freeze(false);
   start_writes();
   EXPECT_LT(wait_for_writes(), 3s);
-  EXPECT_LT(transport.count_control_calls(), (GetParam() ? 2 : 20) * kDiskCount);
+  EXPECT_LT(transport.count_control_calls(), 2 * kDiskCount);
 }
-
-INSTANTIATE_TEST_SUITE_P(Batches, FailoverTrafficTest, testing::Bool());
 
 }  // namespace
 }  // namespace fhv

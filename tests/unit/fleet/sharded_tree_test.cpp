@@ -127,7 +127,7 @@ TEST_F(ShardedTree, WritersContinueWhileNoShardTakesBlobs) {
 
 TEST_F(ShardedTree, WritersDoNotWaitWhileNoShardCanBeAdded) {
   create_tree();
-  filter.is_rejected = [](const ReceivedCall& call) { return call.method == std::to_underlying(Method::get_node); };
+  filter.is_rejected = [](const ReceivedCall& call) { return call.method == std::to_underlying(Method::find_names); };
   const Instant start_time = cluster->simulator.get_time();
   EXPECT_EQ(write_blocks(0, 32), 32 * kBlockSize);
   EXPECT_LT(cluster->simulator.get_time() - start_time, 1s);
@@ -179,11 +179,13 @@ TEST_F(ShardedTree, PartlyOverwrittenBlobsReturnTheirSpaceWithinAGeneration) {
   EXPECT_TRUE(has_expected_content());
 }
 
-TEST_F(ShardedTree, OwnerAssemblesTheReadOfAReleasedClient) {
+TEST_F(ShardedTree, OwnerRefusesAReadOfShardsThatAcceptsNoLayout) {
   create_tree();
   write_blocks(0, 24);
   const Bytes request = encode(FileRequest{.command = Read{inode, 0, kMaxTransferSize}});
-  EXPECT_TRUE(caller->run_task(root->execute({request})).value().data.at(0).view() == expected);
+  const auto reply = caller->run_task(root->execute({request}));
+  ASSERT_FALSE(reply);
+  EXPECT_EQ(reply.error().code, ErrorCode::unsupported);
 }
 
 TEST_F(ShardedTree, BytesThatAShardLacksFailTheRead) {
