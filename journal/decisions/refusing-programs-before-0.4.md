@@ -19,7 +19,7 @@ The simulator's released nodes were not deleted, but given the layouts of 0.4. T
 ## Programs of 0.4
 
 They are refused in the same way, so the fallbacks for them are deleted too: unbatched polls, leases without a session, the owner's assembly of a read from
-data shards, the tolerance of unknown methods of 0.5, and most checks that every node has 0.5. The simulator's released nodes have the layouts of 0.5.0,
+data shards, the tolerance of unknown methods of 0.5, and the checks that every node has 0.5. The simulator's released nodes have the layouts of 0.5.0,
 which a program printed from that release's headers.
 
 Those checks also failed while a node was unresponsive and no common level was recorded. Without them, a program of 0.4 that still talks to the 0.5

@@ -90,7 +90,6 @@ Task<bool> serve_requests(std::string_view input) {
   SingleBucketCluster cluster;
   FHV_CHECK(co_await bucket::execute_operation(*cluster.bucket, bucket::PutKey{kKey.id}));
   Gateway gateway(cluster, cluster, {.domains = {"localhost"}, .cache = std::make_shared<ObjectCache>(kMiB)});
-  gateway.is_fleet_upgraded = true;
   while (!input.empty()) {
     RecordedExchange exchange(take_token(input, '\f'));
     co_await serve_request(gateway, exchange);

@@ -42,14 +42,9 @@ Task<S3Status> update_object(Context& context, bucket::UpdateObject command, int
   command.key = context.request.key;
   for (int attempt = 0; attempt < kMaxUpdateAttempts; ++attempt) {
     FHV_TRY_VALUE(co_return, object, co_await read_object(context, {}, bucket::kUnbilled));
-    const bucket::Attributes& attributes = object.info.attributes;
-    // This needs no feature, but it is sent too, so that an update from a closed connection conflicts with it (R11).
-    const bool is_unchanged = !command.retention && !command.has_legal_hold &&
-                              command.tags.value_or(attributes.tags) == attributes.tags &&
-                              command.acl.value_or(attributes.acl) == attributes.acl;
+    // An update without a change is sent too, so that one from a closed connection conflicts with it (R11).
     if (command.acl.value_or(CannedAcl::owner_only) != CannedAcl::owner_only)
       FHV_TRY(co_return, co_await context.enable_object_acls());
-    if (!is_unchanged) FHV_TRY(co_return, co_await context.bucket.enable_features());
     if (context.request.find_parameter("versionId")) command.version = object.info.get_version_id();
     command.expected_info = object.info;
     command.authority.sender_unix_ms = get_unix_milliseconds();

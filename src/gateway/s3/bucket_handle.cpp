@@ -2,7 +2,6 @@
 
 #include "client/bucket_settings.h"
 #include "gateway/s3/bucket_lookup.h"
-#include "gateway/s3/fleet_features.h"
 #include "gateway/s3/settings.h"
 #include "gateway/s3/tenant_quota.h"
 #include "gateway/s3/text.h"
@@ -105,13 +104,6 @@ Task<S3Status> BucketHandle::confirm_refusal(Step step) {
   S3Status status = access_.authorize(volume_->get_configuration().properties);
   if (!status && key_.scope == AccessKey::Scope::tenant) FHV_TRY(co_return, co_await check_tenant_key(gateway_, key_));
   co_return status;
-}
-
-Task<S3Status> BucketHandle::enable_features() {
-  if (gateway_.is_fleet_upgraded) co_return S3Status();
-  FHV_TRY(co_return, co_await execute(bucket::GetBucket{}));
-  if (access_.get_epoch() != bucket::SettingsEpoch()) co_return S3Status();
-  co_return co_await enable_fleet_features(gateway_);
 }
 
 void BucketHandle::resume_lifecycle() {

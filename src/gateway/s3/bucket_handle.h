@@ -36,8 +36,6 @@ class BucketHandle {
   // These two authorize nothing. After the second, get_settings is current.
   Task<S3Status> locate_volume();
   Task<S3Status> refresh_settings(Step step = Step::boundary);
-  // Precedes a command that an owner of release 0.4 would misread, or whose effect such a gateway would ignore.
-  Task<S3Status> enable_features();
 
   RequestBill& edit_bill() { return bill_; }
   AccessRequest& edit_access() { return access_.edit_request(); }

@@ -3,7 +3,6 @@
 #include "fleet/volumes.h"
 #include "gateway/s3/acl.h"
 #include "gateway/s3/bucket_admission.h"
-#include "gateway/s3/fleet_features.h"
 #include "gateway/s3/operations.h"
 #include "gateway/s3/settings.h"
 #include "gateway/s3/text.h"
@@ -171,14 +170,6 @@ Task<S3Status> create_bucket(Context& context) {
   FHV_TRY(co_return, co_await check_name_free(context));
   FHV_TRY(co_return, validate_bucket_name(name));
   FHV_TRY(co_return, co_await check_tenant_key(context.gateway, context.authentication.key));
-  if (!settings.empty()) {
-    S3Status enabled = co_await enable_fleet_features(context.gateway);
-    // Release 0.4 has accepted BucketOwnerEnforced, which describes every bucket until the upgrade is complete.
-    const bool is_default =
-        settings.size() == 1 && context.request.find_header("x-amz-object-ownership") == "BucketOwnerEnforced";
-    if (!enabled && !(is_default && enabled.error().has_kind(kNotImplemented))) co_return enabled;
-    if (!enabled) settings.clear();
-  }
   FHV_TRY(co_return, co_await admit_creation(context.gateway, context.authentication.key));
   const VolumeSpec spec{
       {name, VolumeKind::bucket, context.gateway.options.default_quota, context.authentication.key.name}};

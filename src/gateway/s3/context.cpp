@@ -46,7 +46,6 @@ Task<S3Status> Context::admit_attributes(const bucket::Attributes& attributes) {
   require_if(attributes.lock && attributes.lock->has_legal_hold, "PutObjectLegalHold");
   bucket.edit_access().written = {.tags = attributes.tags, .acl = attributes.acl, .lock = attributes.lock};
   if (has_acl) co_return co_await enable_object_acls();
-  if (!attributes.tags.empty() || attributes.lock) co_return co_await bucket.enable_features();
   co_return S3Status();
 }
 
@@ -59,7 +58,6 @@ Task<S3Status> Context::enable_object_acls() {
   if (settings.has_object_acls) co_return S3Status();
   const bool is_first_grant = !settings.policy && settings.acl == bucket::CannedAcl::owner_only;
   // Concurrent puts all set it, so it must not count as a write of this connection (R11).
-  FHV_TRY(co_return, co_await bucket.enable_features());
   const bucket::PutSetting command{{std::string(kObjectAclsSetting), Bytes::copy_from("1")}, is_first_grant};
   if (const auto stored = co_await bucket::run_operation(*bucket.get_volume(), command); !stored)
     co_return translate_error(stored.error(), request.bucket, false);
@@ -67,7 +65,6 @@ Task<S3Status> Context::enable_object_acls() {
 }
 
 Task<S3Status> Context::store_setting(bucket::PutSetting command) {
-  if (!command.setting.value.empty()) FHV_TRY(co_return, co_await bucket.enable_features());
   // Even the deletion of an absent setting is a command, with which that of a closed connection conflicts (R11).
   FHV_TRY_VALUE(co_return, stored, co_await bucket.execute(std::move(command)));
   if (stored.reply == bucket::SettingsEpoch()) co_return S3Status();

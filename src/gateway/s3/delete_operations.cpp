@@ -121,16 +121,13 @@ Task<S3Status> delete_group(Context& context, std::vector<Deletion*> group, bool
                     [](const Deletion* deletion) { return std::pair(std::string_view(deletion->key), deletion); });
   bucket::DeleteObjects command{.authority = {get_unix_milliseconds(), bypasses_governance(context.request)}};
   context.bucket.edit_access().permissions.clear();
-  bool names_version = false;
   for (const Deletion* deletion : group) {
     command.keys.push_back(deletion->key);
     command.versions.push_back(deletion->version);
     command.condition = deletion->condition;
-    names_version |= deletion->version && !deletion->version->is_null();
     for (const Permission& permission : list_permissions(context.request, *deletion))
       context.require_permission(permission);
   }
-  if (names_version) FHV_TRY(co_return, co_await context.bucket.enable_features());
   FHV_TRY_VALUE(co_return, results, co_await delete_keys(context.bucket, std::move(command), has_deleted));
   for (std::size_t index = 0; index < group.size(); ++index) {
     if (!results[index]) {

@@ -123,7 +123,6 @@ Task<S3Status> receive_form(Gateway& gateway, HttpExchange& exchange, const S3Re
   Context context{gateway, exchange, put, authentication, request_id};
   context.require_permission({"PutObject", put.key});
   FHV_TRY(co_return, co_await context.admit_attributes(attributes));
-  FHV_TRY(co_return, co_await context.bucket.enable_features());  // For PutObject::size.
   const Content content{reader, size_bound, format.checksum.algorithm};
   FHV_TRY_VALUE(co_return, info, co_await store_object(context, content, std::move(attributes)));
   co_return co_await send_result(context, form, info);

@@ -48,7 +48,6 @@ struct Gateway {
   LifecycleRunner lifecycle{reclaimer};
   AnonymousLookups anonymous_lookups;
   HealthCheck health{transport};
-  bool is_fleet_upgraded = false;         // For enable_fleet_features.
   std::set<std::string> displaced_names;  // For open_bucket_volume.
 };
 

@@ -96,7 +96,6 @@ S3Result<Bytes> convert_document(Context& context, std::string_view name, std::s
 
 // A range that this misses is left to run_expiry_scans.
 Task<S3Status> change_versioning(Context& context, bucket::SetVersioning command) {
-  FHV_TRY(co_return, co_await context.bucket.enable_features());
   FHV_TRY(co_return, co_await context.bucket.execute(command));
   FHV_TRY(co_return, co_await context.publish_settings());
   co_return co_await context.send_response(context.create_response());
