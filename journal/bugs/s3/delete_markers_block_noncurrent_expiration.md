@@ -12,4 +12,4 @@
 
 **Cost:** Up to 115 further reads per step.
 
-**Test:** `PassCountsVersionsBelowAnyNumberOfMarkers` and `VersionThatIsDeletedBetweenTwoStepsNoLongerCounts` in `tests/unit/bucket/version_test.cpp`.
+**Test:** The two tests `PassCountsVersionsBelow*` and `VersionThatIsDeletedBetweenTwoStepsNoLongerCounts` in `tests/unit/bucket/version_test.cpp`.

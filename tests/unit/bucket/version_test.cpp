@@ -121,6 +121,15 @@ TEST_F(BucketVersions, PassCountsVersionsBelowAnyNumberOfMarkers) {
   EXPECT_EQ(count_versions(), 3003U);
 }
 
+TEST_F(BucketVersions, PassCountsVersionsBelowMarkersThatItsRuleDoesNotSelect) {
+  for (int index = 0; index < 20; ++index) put_version("key");
+  for (int index = 0; index < 3000; ++index) execute_ok(DeleteObjects{{"key"}});
+  put_rule({.min_size = 1, .noncurrent_day_count = 1, .kept_version_count = 3});
+  scheduler_.advance_time(48h);
+  run_pass();
+  EXPECT_EQ(count_versions(), 3003U);
+}
+
 TEST_F(BucketVersions, VersionThatIsDeletedBetweenTwoStepsNoLongerCounts) {
   std::vector<VersionId> ids(3);
   for (VersionId& id : ids) id = put_version("key");
