@@ -22,4 +22,7 @@ second, exceeds its limit until the next round, and loses the share of a shard t
 
 **Test:** `LimitedDisk`, and `test_shards_that_are_cut_off_share_the_bandwidth_limit`.
 
-**Open:** On a loaded machine, that test failed in three of five runs, two of them with 1.33 and 1.34 times the limit where it allows 1.3. Release 0.4.0 has 1.73. The cause of the rest was not traced.
+**Late reservations:** That test later failed in about two of three runs, with 1.33 times the limit where it allows 1.3. The root reserved nothing until its
+slowest poll had timed out, after 1.5 s, and a shard denied using its share until its first report had failed. The root now reserves a share once a poll is
+0.5 s late, which alone gave 1.20 to 1.33, and a shard admits using its share until a report has succeeded. Twelve runs gave 1.16 to 1.20. The rest is the time
+before the first poll.

@@ -12,7 +12,8 @@ constexpr CallOptions kRootCall{.timeout = 500ms};
 constexpr Duration kMinReportInterval = 2ms;
 constexpr std::size_t kSearchWindowSize = 32;  // Nodes that are asked for the root at a time.
 constexpr Duration kMinPollInterval = 1s, kPollIntervalPerShard = 50ms;
-constexpr Duration kPollTimeout = 1500ms;  // It includes the search for a shard that has moved.
+constexpr Duration kPollTimeout = 1500ms;         // It includes the search for a shard that has moved.
+constexpr Duration kReservationInterval = 100ms;  // During a round of polls.
 constexpr std::size_t kMaxRunningPollCount = 64;
 
 Task<Result<ChargeLimitsReply>> handle_charge(HandlerContext& context, ChargeLimitsRequest request) {
@@ -195,8 +196,13 @@ Task<> ShareReserver::run_polls() {
   };
   LocalVolume root(volume_);
   std::uint64_t reserved_count = 0;
-  const auto subtract_shares = [&](std::uint64_t limit, std::uint64_t rate) {
-    return std::max(limit - std::min(limit, reserved_count * rate), rate);
+  const auto reserve_shares = [&](std::uint64_t count) {
+    const auto subtract_shares = [&](std::uint64_t limit, std::uint64_t rate) {
+      return std::max(limit - std::min(limit, count * rate), rate);
+    };
+    pipeline_.set_limits({subtract_shares(properties.iops_limit, share.iops),
+                          subtract_shares(properties.bandwidth_limit, share.bandwidth)},
+                         Instant::min());
   };
   do {
     co_await sleep_for(interval);
@@ -205,19 +211,24 @@ Task<> ShareReserver::run_polls() {
     for (std::uint32_t index = 1; is_busy && index < shard_count; ++index) {
       if (!reporting_indexes_.contains(index)) polls.push_back(poll_shard(root, index, reserved_count));
     }
-    request_count_ = byte_count_ = reserved_count = 0;
+    request_count_ = byte_count_ = 0;
+    const std::uint64_t previous_count = std::exchange(reserved_count, 0);
     reporting_indexes_.clear();
-    std::ignore = co_await await_first_failure(std::move(polls), kMaxRunningPollCount);
-    pipeline_.set_limits({subtract_shares(properties.iops_limit, share.iops),
-                          subtract_shares(properties.bandwidth_limit, share.bandwidth)},
-                         Instant::min());
+    TaskScope scope;
+    const Future<Status> round = start_task(scope, await_first_failure(std::move(polls), kMaxRunningPollCount));
+    while (!co_await round.wait_for(kReservationInterval)) reserve_shares(std::max(previous_count, reserved_count));
+    reserve_shares(reserved_count);
   } while (reserved_count != 0 || !reporting_indexes_.empty());
   is_running_ = false;
 }
 
 Task<Status> ShareReserver::poll_shard(VolumeClient& root, std::uint32_t index, std::uint64_t& reserved_count) {
-  const std::optional<bool> is_unused = co_await await_with_timeout(confirm_share_unused(root, index), kPollTimeout);
-  if (!is_unused.value_or(false)) ++reserved_count;
+  TaskScope scope;
+  const Future<bool> is_unused = start_task(scope, confirm_share_unused(root, index));
+  // A late shard may be using its share meanwhile.
+  co_await is_unused.wait_for(kRootCall.timeout);
+  ++reserved_count;
+  if (co_await is_unused.wait_for(kPollTimeout - kRootCall.timeout) && is_unused.get_value()) --reserved_count;
   co_return Status();
 }
 

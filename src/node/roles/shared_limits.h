@@ -23,7 +23,7 @@ class LimitReporter {
   void handle_activation();
   void learn_shard_count(std::uint32_t shard_count);
   void record_request(std::size_t byte_count);
-  bool is_using_share() const { return is_running_ && (!root_ || !receiver_); }
+  bool is_using_share() const { return is_running_ && (!has_root_limits_ || !receiver_); }
 
  private:
   bool is_limited_shard() const;
