@@ -2,9 +2,11 @@
 
 #include <algorithm>
 
+#include "base/log.h"
 #include "base/try.h"
 #include "replication/transfer/record.h"
 #include "store/packed_changes.h"
+#include "replication/transfer/tuning.h"
 
 namespace fhv {
 namespace {
@@ -83,10 +85,20 @@ void Fetcher::stop_requests(Fetch& fetch) {
 
 void Fetcher::request_fragments() {
   if (std::exchange(is_requesting_, true)) return;
+  if (trace_.idle_start != Instant()) trace_.idle += (get_time() - std::exchange(trace_.idle_start, {})) / 1.0ms;
   while (const std::size_t fragment_size = window_.get_request_size()) {
-    std::shared_ptr<Fetch> fetch = choose_fetch();
-    if (!fetch) break;
+    std::shared_ptr<Fetch> fetch;
+    if (const auto flow = std::exchange(prompt_flow_, {})) {
+      const auto found = std::ranges::find(fetches_, flow.get(), [](const auto& other) { return other->flow; });
+      if (found != fetches_.end() && (*found)->path.overdue_count == 0) fetch = *found;
+    }
+    if (!fetch) fetch = choose_fetch();
+    if (!fetch) {
+      trace_.idle_start = get_time();
+      break;
+    }
     if (fetch->order->is_abandoned) {
+      trace_.abandoned += static_cast<double>(fetch->requested_size);
       fail_fetch(*fetch, {ErrorCode::busy, "the fetch was abandoned"});
     } else {
       scope_.spawn(fetch_fragment(std::move(fetch), fragment_size));
@@ -101,6 +113,10 @@ std::shared_ptr<Fetcher::Fetch> Fetcher::choose_fetch() const {
   const auto tolerated_latency = static_cast<double>(window_.get_reply_target().count()) * kToleratedPart;
   const auto count_tickets = [&](const Fetch& fetch) {
     if (fetch.path.overdue_count > 0) return 0.0;
+    if (tuning.late > 0) {
+      const double ratio = std::clamp(double(fetch.path.latency.count() + 1) / double(typical_latency_.count() + 1), 1.0, kMaxLateness);
+      return fetch.flow->weight / fetch.flow->fetch_count / std::pow(ratio, tuning.late);
+    }
     const double lateness =
         std::clamp(static_cast<double>(fetch.path.latency.count()) / tolerated_latency, 1.0, kMaxLateness);
     return fetch.flow->weight / fetch.flow->fetch_count / (lateness * lateness);
@@ -158,6 +174,10 @@ Task<> Fetcher::fetch_fragment(std::shared_ptr<Fetch> fetch, std::size_t fragmen
     window_.release_request(slot);
   }
 
+  if (tuning.sticky > 0 && !is_overdue) {
+    const double ratio = double(typical_latency_.count()) / double((get_time() - start).count() + 1);
+    if (static_cast<double>(draw_random() >> 11) * 0x1p-53 < std::min(ratio * ratio, tuning.sticky.load())) prompt_flow_ = order.flow;
+  }
   if (!reply) fail_fetch(*fetch, std::move(reply.error()));
   request_fragments();
   if (fetch->result.is_ready()) co_return;
@@ -209,7 +229,15 @@ void Fetcher::record_probe(Path& path, const TransitTimes& times) {
   const Duration base_round_trip = path.probes.get_base_round_trip();
   const Duration outbound_delay = times.outbound + times.inbound - base_round_trip - inbound_delay;
   jitter_ += (outbound_delay - jitter_) / kJitterSampleCount;
-  queue_delay_ = inbound_delay - std::min(jitter_, least_round_trip_ * kMaxJitterRoundTrips);
+  ++trace_.probes, trace_.inbound += inbound_delay / 1.0ms, trace_.outbound += outbound_delay / 1.0ms;
+  const auto bound = std::chrono::duration_cast<Duration>(least_round_trip_ * (tuning.trips * kMaxJitterRoundTrips / 2) + 1s * (tuning.bytes / double(window_.get_host_rate() + 1)));
+  if (tuning.whole > 0) {
+    allowance_ = std::clamp(jitter_, Duration(), bound);
+    queue_delay_ = inbound_delay;
+    return;
+  }
+  allowance_ = {};
+  queue_delay_ = inbound_delay - std::min(jitter_, bound);
 }
 
 void Fetcher::record_latency(Path& path, const PullWindow::Request& request, Duration latency, bool is_overdue) {
@@ -232,9 +260,17 @@ void Fetcher::record_latency(Path& path, const PullWindow::Request& request, Dur
   reply_delay = std::max(reply_delay, latency - path.probes.get_base_round_trip());
   update_average(path.latency, latency);
   update_average(typical_latency_, latency);
-  if (queue_delay_ <= window_.get_queue_target()) short_queue_time_ = now;
+  if (queue_delay_ <= window_.get_queue_target() + allowance_) short_queue_time_ = now;
   const Duration queue_delay = std::min(queue_delay_, reply_delay);
-  window_.record_reply(request, {latency, is_overdue ? queue_delay : reply_delay, queue_delay});
+  window_.record_reply(request, {latency, is_overdue ? queue_delay : reply_delay, queue_delay, allowance_});
+  Trace& t = trace_;
+  ++t.count, t.bytes += double(request.byte_count), t.window += window_.get_window_bytes(), t.latency += latency / 1.0ms, t.overdue += is_overdue;
+  t.late += reply_delay > window_.get_reply_target() + allowance_ * int(tuning.whole), t.queued += queue_delay > window_.get_queue_target() + allowance_;
+  if (tuning.trace > 0 && now > t.time + 1s) {
+    log_message(LogLevel::info, "TRACE {:.1f} count {} bytes {:.0f} window {:.0f} latency {:.1f} inbound {:.1f} outbound {:.1f} trip {:.1f} overdue {:.2f} late {:.2f} queued {:.2f} idle {:.0f} abandoned {:.0f} fetches {}",
+        std::chrono::system_clock::now().time_since_epoch() / 1.0s, t.count, t.bytes, t.window / t.count, t.latency / t.count, t.inbound / (t.probes + 1e-9), t.outbound / (t.probes + 1e-9), least_round_trip_ / 1.0ms, t.overdue / t.count, t.late / t.count, t.queued / t.count, t.idle, t.abandoned, fetches_.size());
+    t = {now};
+  }
 }
 
 }  // namespace fhv

@@ -79,6 +79,12 @@ class Fetcher {
   Duration jitter_{};                            // A moving average.
   Instant short_queue_time_;                     // When that was last within its target.
   Duration typical_latency_{};                   // A moving average of all fragments.
+  Duration allowance_{};
+  std::shared_ptr<Flow> prompt_flow_;
+  struct Trace {
+    Instant time, idle_start;
+    double count = 0, bytes = 0, window = 0, latency = 0, inbound = 0, outbound = 0, probes = 0, overdue = 0, late = 0, queued = 0, idle = 0, abandoned = 0;
+  } trace_;
   bool is_requesting_ = false;
   TaskScope scope_;
 };

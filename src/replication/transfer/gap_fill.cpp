@@ -13,6 +13,7 @@
 #include "replication/transfer/change_codec.h"
 #include "store/background_job.h"
 #include "store/packed_changes.h"
+#include "replication/transfer/tuning.h"
 
 namespace fhv {
 namespace {
@@ -114,7 +115,7 @@ GapFill::GapFill(TransferEngine& engine, TransferJob& job)
       last_staying_time_(get_time()) {}
 
 Task<Status> GapFill::run() {
-  for (JobSource& source : job_.sources) pipelines_.push_back({source});
+  for (JobSource& source : job_.sources) pipelines_.push_back({.source = source, .credit = static_cast<double>(draw_random() >> 11) * 0x1p-53});
   scope_.spawn(start_pulls());
   const auto is_unclaimed = [](const auto& chunk) { return chunk->worker == nullptr && !chunk->is_received(); };
   const auto is_merging = [](const auto& chunk) { return chunk->merge_count > 0; };
@@ -216,9 +217,12 @@ Task<> GapFill::start_pulls() {
       continue;
     }
     std::shared_ptr<Chunk> chunk;
+    update_shares();
     for (std::size_t count = 0; count < pipelines_.size() && !chunk; ++count) {
       Pipeline& pipeline = pipelines_[turn++ % pipelines_.size()];
       if (may_start_pull(pipeline)) chunk = choose_chunk(pipeline.source);
+      if (chunk && chunk->worker == nullptr && !has_credit(pipeline)) chunk = nullptr;
+      if (chunk) charge_pull(pipeline);
       if (chunk) scope_.spawn(run_pull(pipeline, chunk));
     }
     if (!chunk) co_await changed_.wait_for(kPollInterval);
@@ -353,7 +357,39 @@ Status GapFill::check_merge_space(const PackedChanges& changes, std::size_t byte
 
 // Divides the job's weight. A source's link serves its connections equally, however much each has left, so the jobs
 // that have a choice must leave a busy source before a queue forms there.
+void GapFill::update_shares() {
+  double best = 0;
+  for (Pipeline& pipeline : pipelines_) {
+    const double latency = static_cast<double>(engine_.receiver_.get_latency(pipeline.source.member.name).count() + 1);
+    const double preference = pipeline.source.kind == JobSource::Kind::leaving ? tuning.leaving.load() : 1;
+    pipeline.share = is_usable(pipeline.source) && is_preferred(pipeline.source) ? preference / std::pow(latency, tuning.exponent) : 0;
+    best = std::max(best, pipeline.share);
+  }
+  for (Pipeline& pipeline : pipelines_) pipeline.share = best > 0 ? std::max(pipeline.share / best, tuning.tickets.load()) : 1;
+}
+
+bool GapFill::has_credit(const Pipeline& pipeline) const {
+  return tuning.tickets == 0 || pipeline.share >= 1 || pipeline.credit >= 1 || get_time() > job_.last_progress + kTakeoverAge;
+}
+
+void GapFill::charge_pull(Pipeline& pipeline) {
+  if (pipeline.share < 1) {
+    pipeline.credit = std::max(pipeline.credit - 1, 0.0);
+    return;
+  }
+  for (Pipeline& other : pipelines_) {
+    if (&other != &pipeline) other.credit = std::min(other.credit + other.share, 1.0 + other.depth);
+  }
+}
+
 void GapFill::update_weights() {
+  if (tuning.tickets > 0) {
+    const double job_weight = engine_.compute_weight(job_);
+    double pull_count = 0;
+    for (const Pipeline& pipeline : pipelines_) pull_count += pipeline.pull_count;
+    for (Pipeline& pipeline : pipelines_) pipeline.flow->weight = job_weight * std::max(pipeline.pull_count, 1) / std::max(pull_count, 1.0);
+    return;
+  }
   double total = 0;
   for (Pipeline& pipeline : pipelines_) {
     const double latency = static_cast<double>(engine_.receiver_.get_latency(pipeline.source.member.name).count() + 1);

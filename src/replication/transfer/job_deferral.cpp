@@ -1,6 +1,7 @@
 #include "replication/transfer/job_deferral.h"
 
 #include "replication/transfer/engine.h"
+#include "replication/transfer/tuning.h"
 
 namespace fhv {
 namespace {
@@ -22,6 +23,15 @@ std::pair<TransferClass, bool> get_priority(const TransferJob& job) { return {jo
 }  // namespace
 
 bool may_run_job(const TransferJob& job, const std::list<TransferJob*>& jobs) {
+  if (tuning.jobs > 0 && job.transfer_class == TransferClass::drain && !job.is_catching_up && !job.is_running && job.total_bytes > 0) {
+    const auto count = std::ranges::count_if(jobs, [&](const TransferJob* other) {
+      return other != &job && !other->is_paused && !other->is_deferred && other->transfer_class == job.transfer_class &&
+             (other->is_running || other->remaining_bytes > job.remaining_bytes);
+    });
+    std::uint64_t all_bytes = 0;
+    for (const TransferJob* other : jobs) all_bytes += other->remaining_bytes;
+    if (double(count) >= tuning.jobs && job.remaining_bytes < all_bytes / 4) return false;
+  }
   std::size_t preceding_count = 0;
   std::uint64_t total_bytes = 0;
   bool is_earlier = true;

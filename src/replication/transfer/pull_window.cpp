@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include "replication/transfer/tuning.h"
 
 namespace fhv {
 namespace {
@@ -45,7 +46,7 @@ Duration to_duration(double seconds) { return std::chrono::duration_cast<Duratio
 double PullWindow::get_fragment_size() const {
   const double rate = rate_ + sibling_rate_;
   const double doubled_part = std::clamp((rate - kDoublingStartRate) / (kDoublingEndRate - kDoublingStartRate), 0., 1.);
-  return kFragmentFactor * std::pow(rate, kFragmentExponent) * (1 + doubled_part);
+  return kFragmentFactor * std::pow(kDoublingStartRate, kFragmentExponent) * std::pow(rate / kDoublingStartRate, tuning.fragment) * (1 + doubled_part);
 }
 
 double PullWindow::get_fragment_seconds() const { return get_fragment_size() / (rate_ + sibling_rate_); }
@@ -77,10 +78,11 @@ void PullWindow::record_reply(const Request& request, const Delays& delays) {
 
   // All nodes of a host see one queue. Each aims higher while it has less than its share of the rate.
   const double scale = std::min(share_ * (rate_ + sibling_rate_) / rate_, kMaximumScale);
-  const double queue_target = scale * to_seconds(get_queue_target());
-  const double queue_delay = to_seconds(delays.queue_delay);
+  const double queue_target = scale * to_seconds(get_queue_target() + delays.allowance);
+  double queue_delay = to_seconds(delays.queue_delay);
+  if (tuning.clamp > 0) queue_delay = std::min(queue_delay, tuning.clamp * to_seconds(get_queue_target() + delays.allowance));
   const double slack = tenant_load_ == TenantLoad::light ? slack_seconds_.value_or(0) : 0;
-  const double reply_error = scale * to_seconds(get_reply_target()) + slack - to_seconds(delays.reply_delay);
+  const double reply_error = scale * to_seconds(get_reply_target() + delays.allowance * int(tuning.whole)) + slack - to_seconds(delays.reply_delay);
   const bool is_full = get_request_size() == 0;
   // A correction shows after one round trip, and no sooner than the next probe.
   const double period = std::max({latency, to_seconds(kProbeInterval), kProbeIntervalBytes / rate_});
@@ -91,11 +93,12 @@ void PullWindow::record_reply(const Request& request, const Delays& delays) {
         std::min(acceleration_ + kAcceleration * byte_count / window_bytes_ * latency / period, kMaximumAcceleration);
   }
   const double step =
-      (std::min(kQueueGain * (queue_target - queue_delay), kReplyGain * reply_error) + acceleration_ * latency) /
+      (std::min(2 * tuning.gain * kQueueGain * (queue_target - queue_delay), kReplyGain * reply_error) + acceleration_ * latency) /
       period;
   window_bytes_ += byte_count * std::clamp(step, -kMaximumStep, is_full ? kMaximumAcceleration : 0);
   const double minimum = std::max({kMinimumFragmentBytes, get_fragment_size() * share_, starvation_floor_bytes_});
   window_bytes_ = std::min(std::max(window_bytes_, minimum), kMaximumWindowBytes);
+  if (tuning.fixed > 0) window_bytes_ = std::max(kMinimumFragmentBytes, tuning.fixed * share_);
 }
 
 void PullWindow::record_probe(std::optional<Duration> queue_delay) {

@@ -28,6 +28,7 @@ class PullWindow {
     Duration latency;      // From the request to its reply.
     Duration reply_delay;  // The part of that beyond an idle round trip.
     Duration queue_delay;  // The part of that in the network's queues towards this host.
+    Duration allowance{};
   };
 
   // The size of the next request, or 0 if the window is full.
@@ -50,6 +51,7 @@ class PullWindow {
   // a minimum.
   Duration get_queue_target() const;
   Duration get_reply_target() const;
+  double get_window_bytes() const { return window_bytes_; }
   std::uint64_t get_rate() const { return static_cast<std::uint64_t>(rate_); }  // Bytes per second.
   std::uint64_t get_host_rate() const { return static_cast<std::uint64_t>(rate_ + sibling_rate_); }
 
