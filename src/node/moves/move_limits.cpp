@@ -36,8 +36,10 @@ void MoveLimits::apply_limits(const ProbeReply& source) {
   job_.is_paused = source.is_drain_paused;
   const std::optional<MovePlan>& plan = volume_.get_record().incoming_move;
   // The clients of an offline move wait.
-  if (plan && !plan->is_repair && !plan->is_offline)
+  if (plan && !plan->is_repair && !plan->is_offline) {
     job_.transfer_class = is_source_in_service_ ? TransferClass::balance : TransferClass::drain;
+    job_.is_redirectable = !is_source_in_service_;
+  }
   const auto [lower, higher] = std::minmax({source.move_rate_limit, plan ? plan->rate_limit : 0});
   job_.rate_limit = lower != 0 ? lower : higher;
 }

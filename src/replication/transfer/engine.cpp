@@ -50,7 +50,8 @@ Task<Status> TransferEngine::fill_gaps(TransferJob& job) {
     }
     update_remaining_bytes(job);
     job.is_deferred = should_defer(job);
-    job.is_running = may_run_job(job, jobs_);
+    if (!job.is_running) job.run_time = get_time();
+    job.is_running = may_run_job(job, jobs_) && !should_hold_job(job, jobs_, receiver_.get_rate(), get_time());
     if (!job.is_running) {
       const Instant wait_time = get_time();
       co_await jobs_changed_.wait_for(kPausePollInterval);

@@ -49,6 +49,7 @@ struct TransferJob {
   TransferClass transfer_class = TransferClass::drain;
   bool is_catching_up = false;    // Only what was written during the first pass remains.
   std::uint64_t total_bytes = 0;  // If 0, the first source supplies it.
+  bool is_redirectable = false;   // A drain's move, which the planner may give to another node.
   bool is_paused = false;
   std::uint64_t rate_limit = 0;  // Bytes per second; 0 is unlimited.
   // If set, the job starts only once its data and that of the running ones fit, and leave this much free.
@@ -58,12 +59,18 @@ struct TransferJob {
   bool is_deferred = false;  // See should_defer_job and min_free_bytes.
   double write_rate = 0;     // The tenants' bytes per second, or 0 if they have written too little to tell.
   Instant start_time;
+  Instant run_time;        // When is_running last became true.
   Duration queued_time{};  // For how long it has been paused, deferred or behind other jobs.
   std::uint64_t remaining_bytes = 0;
   Instant last_progress;
   Sequence tombstones_through = 0;  // The gaps up to this sequence have received their tombstones ahead of the cursor.
 
   bool is_repair() const { return transfer_class >= TransferClass::repair; }
+  // The part of the host's pull window that the job keeps beside tenants who fill a link. A merge blocks tenants too,
+  // so it gets as much as two of their large requests.
+  std::size_t get_reserved_bytes() const {
+    return transfer_class == TransferClass::merge ? 512 * kKiB : is_repair() ? 64 * kKiB : 0;
+  }
 };
 
 // Schedules all bulk transfers into and out of one node.

@@ -2,11 +2,9 @@
 
 #include <algorithm>
 
-#include "base/log.h"
 #include "base/try.h"
 #include "replication/transfer/record.h"
 #include "store/packed_changes.h"
-#include "replication/transfer/tuning.h"
 
 namespace fhv {
 namespace {
@@ -24,8 +22,6 @@ constexpr Duration kProbeLifetime = 2s;
 // A source is late beyond this part of the reply target. The bound lets one that has recovered be noticed.
 constexpr double kToleratedPart = 0.5;
 constexpr double kMaxLateness = 6;
-constexpr int kJitterSampleCount = 16;
-constexpr int kMaxJitterRoundTrips = 2;
 
 // One outlier at most doubles the average, and the first prompt reply ends a run of them.
 void update_average(Duration& average, Duration sample) {
@@ -85,20 +81,9 @@ void Fetcher::stop_requests(Fetch& fetch) {
 
 void Fetcher::request_fragments() {
   if (std::exchange(is_requesting_, true)) return;
-  if (trace_.idle_start != Instant()) trace_.idle += (get_time() - std::exchange(trace_.idle_start, {})) / 1.0ms;
-  while (const std::size_t fragment_size = window_.get_request_size()) {
-    std::shared_ptr<Fetch> fetch;
-    if (const auto flow = std::exchange(prompt_flow_, {})) {
-      const auto found = std::ranges::find(fetches_, flow.get(), [](const auto& other) { return other->flow; });
-      if (found != fetches_.end() && (*found)->path.overdue_count == 0) fetch = *found;
-    }
-    if (!fetch) fetch = choose_fetch();
-    if (!fetch) {
-      trace_.idle_start = get_time();
-      break;
-    }
+  while (std::shared_ptr<Fetch> fetch = choose_fetch()) {
+    const std::size_t fragment_size = window_.get_request_size(fetch->flow->reserved_bytes);
     if (fetch->order->is_abandoned) {
-      trace_.abandoned += static_cast<double>(fetch->requested_size);
       fail_fetch(*fetch, {ErrorCode::busy, "the fetch was abandoned"});
     } else {
       scope_.spawn(fetch_fragment(std::move(fetch), fragment_size));
@@ -111,12 +96,13 @@ void Fetcher::request_fragments() {
 // occupy the window that the others could use.
 std::shared_ptr<Fetcher::Fetch> Fetcher::choose_fetch() const {
   const auto tolerated_latency = static_cast<double>(window_.get_reply_target().count()) * kToleratedPart;
+  const bool has_space = window_.get_request_size() > 0;
+  const auto is_eligible = [&](const Fetch& fetch) {
+    const std::size_t reserved_bytes = fetch.flow->reserved_bytes;
+    return fetch.path.overdue_count == 0 && (has_space || (reserved_bytes > 0 && window_.get_request_size(reserved_bytes) > 0));
+  };
   const auto count_tickets = [&](const Fetch& fetch) {
-    if (fetch.path.overdue_count > 0) return 0.0;
-    if (tuning.late > 0) {
-      const double ratio = std::clamp(double(fetch.path.latency.count() + 1) / double(typical_latency_.count() + 1), 1.0, kMaxLateness);
-      return fetch.flow->weight / fetch.flow->fetch_count / std::pow(ratio, tuning.late);
-    }
+    if (!is_eligible(fetch)) return 0.0;
     const double lateness =
         std::clamp(static_cast<double>(fetch.path.latency.count()) / tolerated_latency, 1.0, kMaxLateness);
     return fetch.flow->weight / fetch.flow->fetch_count / (lateness * lateness);
@@ -127,7 +113,7 @@ std::shared_ptr<Fetcher::Fetch> Fetcher::choose_fetch() const {
   ticket *= static_cast<double>(draw_random() >> 11) * 0x1p-53;
   const Flow* winner = nullptr;
   for (auto fetch = fetches_.begin(); fetch != fetches_.end() && ticket >= 0; ++fetch) {
-    if ((*fetch)->path.overdue_count == 0) winner = (*fetch)->flow;
+    if (is_eligible(**fetch)) winner = (*fetch)->flow;
     ticket -= count_tickets(**fetch);
   }
   return *std::ranges::find(fetches_, winner, [](const auto& fetch) { return fetch->flow; });
@@ -174,10 +160,6 @@ Task<> Fetcher::fetch_fragment(std::shared_ptr<Fetch> fetch, std::size_t fragmen
     window_.release_request(slot);
   }
 
-  if (tuning.sticky > 0 && !is_overdue) {
-    const double ratio = double(typical_latency_.count()) / double((get_time() - start).count() + 1);
-    if (static_cast<double>(draw_random() >> 11) * 0x1p-53 < std::min(ratio * ratio, tuning.sticky.load())) prompt_flow_ = order.flow;
-  }
   if (!reply) fail_fetch(*fetch, std::move(reply.error()));
   request_fragments();
   if (fetch->result.is_ready()) co_return;
@@ -208,7 +190,7 @@ void Fetcher::send_probe(const std::string& source_name, Path& path) {
   if (now < next_probe_time_ || unprobed_bytes_ < PullWindow::kProbeIntervalBytes) return;
   if (path.pending_probe && path.pending_probe->is_ready()) return;
   unprobed_bytes_ = 0;
-  next_probe_time_ = now + PullWindow::kProbeInterval;
+  next_probe_time_ = now + window_.get_probe_interval();
   // A further request for the same answer replaces one that was lost.
   if (!path.pending_probe) path.pending_probe.emplace();
   transport_.send_timed_echo_request(source_name, *path.pending_probe);
@@ -221,23 +203,10 @@ Duration Fetcher::measure_delay(PathDelay& path_delay, const TransitTimes& times
   return path_delay.record_sample(times, std::clamp(queue_delay_, Duration(), round_trip - least_round_trip_));
 }
 
-// Jitter that exceeds the target would close the window on an idle link. It affects both directions, so the outbound
-// delay estimates it. That includes the source's own queue too, hence the bound, which trades the links' use against
-// the tenants' latency where all hosts send and receive at once (journal/decisions/where-the-time-goes.md).
 void Fetcher::record_probe(Path& path, const TransitTimes& times) {
-  const Duration inbound_delay = measure_delay(path.probes, times);
-  const Duration base_round_trip = path.probes.get_base_round_trip();
-  const Duration outbound_delay = times.outbound + times.inbound - base_round_trip - inbound_delay;
-  jitter_ += (outbound_delay - jitter_) / kJitterSampleCount;
-  ++trace_.probes, trace_.inbound += inbound_delay / 1.0ms, trace_.outbound += outbound_delay / 1.0ms;
-  const auto bound = std::chrono::duration_cast<Duration>(least_round_trip_ * (tuning.trips * kMaxJitterRoundTrips / 2) + 1s * (tuning.bytes / double(window_.get_host_rate() + 1)));
-  if (tuning.whole > 0) {
-    allowance_ = std::clamp(jitter_, Duration(), bound);
-    queue_delay_ = inbound_delay;
-    return;
-  }
-  allowance_ = {};
-  queue_delay_ = inbound_delay - std::min(jitter_, bound);
+  queue_delay_ = measure_delay(path.probes, times);
+  const Duration outbound_delay = times.outbound + times.inbound - path.probes.get_base_round_trip() - queue_delay_;
+  window_.record_probe(PullWindow::Probe{queue_delay_, outbound_delay, least_round_trip_});
 }
 
 void Fetcher::record_latency(Path& path, const PullWindow::Request& request, Duration latency, bool is_overdue) {
@@ -250,7 +219,6 @@ void Fetcher::record_latency(Path& path, const PullWindow::Request& request, Dur
   Duration reply_delay = measure_delay(path.replies, {.inbound = latency});
   if (path.pending_probe && path.pending_probe->is_ready()) {
     record_probe(path, std::exchange(path.pending_probe, {})->get_value());
-    window_.record_probe(queue_delay_);
     probe_expiry_time_ = now + kProbeLifetime;
   } else if (now >= probe_expiry_time_) {
     window_.record_probe(std::nullopt);
@@ -260,17 +228,9 @@ void Fetcher::record_latency(Path& path, const PullWindow::Request& request, Dur
   reply_delay = std::max(reply_delay, latency - path.probes.get_base_round_trip());
   update_average(path.latency, latency);
   update_average(typical_latency_, latency);
-  if (queue_delay_ <= window_.get_queue_target() + allowance_) short_queue_time_ = now;
+  if (queue_delay_ <= window_.get_queue_target()) short_queue_time_ = now;
   const Duration queue_delay = std::min(queue_delay_, reply_delay);
-  window_.record_reply(request, {latency, is_overdue ? queue_delay : reply_delay, queue_delay, allowance_});
-  Trace& t = trace_;
-  ++t.count, t.bytes += double(request.byte_count), t.window += window_.get_window_bytes(), t.latency += latency / 1.0ms, t.overdue += is_overdue;
-  t.late += reply_delay > window_.get_reply_target() + allowance_ * int(tuning.whole), t.queued += queue_delay > window_.get_queue_target() + allowance_;
-  if (tuning.trace > 0 && now > t.time + 1s) {
-    log_message(LogLevel::info, "TRACE {:.1f} count {} bytes {:.0f} window {:.0f} latency {:.1f} inbound {:.1f} outbound {:.1f} trip {:.1f} overdue {:.2f} late {:.2f} queued {:.2f} idle {:.0f} abandoned {:.0f} fetches {}",
-        std::chrono::system_clock::now().time_since_epoch() / 1.0s, t.count, t.bytes, t.window / t.count, t.latency / t.count, t.inbound / (t.probes + 1e-9), t.outbound / (t.probes + 1e-9), least_round_trip_ / 1.0ms, t.overdue / t.count, t.late / t.count, t.queued / t.count, t.idle, t.abandoned, fetches_.size());
-    t = {now};
-  }
+  window_.record_reply(request, {latency, is_overdue ? queue_delay : reply_delay, queue_delay});
 }
 
 }  // namespace fhv

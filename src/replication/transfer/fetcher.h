@@ -15,6 +15,7 @@ namespace fhv {
 struct Flow {
   std::atomic<double> weight = 1;    // Its claim on the window, relative to the node's other flows.
   std::atomic<int> fetch_count = 0;  // Those with bytes left to request.
+  std::atomic<std::size_t> reserved_bytes = 0;  // See PullWindow::get_request_size.
 };
 
 // One payload to fetch. The event loop and the Fetcher's thread share it.
@@ -75,16 +76,9 @@ class Fetcher {
   std::size_t unprobed_bytes_ = PullWindow::kProbeIntervalBytes;
   Instant probe_expiry_time_;                    // Until then, the last probe's result applies.
   Duration least_round_trip_ = Duration::max();  // Of all sources.
-  Duration queue_delay_{};                       // The latest estimate, from any source. Jitter can make it negative.
-  Duration jitter_{};                            // A moving average.
+  Duration queue_delay_{};                       // The latest estimate, from any source.
   Instant short_queue_time_;                     // When that was last within its target.
   Duration typical_latency_{};                   // A moving average of all fragments.
-  Duration allowance_{};
-  std::shared_ptr<Flow> prompt_flow_;
-  struct Trace {
-    Instant time, idle_start;
-    double count = 0, bytes = 0, window = 0, latency = 0, inbound = 0, outbound = 0, probes = 0, overdue = 0, late = 0, queued = 0, idle = 0, abandoned = 0;
-  } trace_;
   bool is_requesting_ = false;
   TaskScope scope_;
 };

@@ -13,7 +13,6 @@
 #include "replication/transfer/change_codec.h"
 #include "store/background_job.h"
 #include "store/packed_changes.h"
-#include "replication/transfer/tuning.h"
 
 namespace fhv {
 namespace {
@@ -115,7 +114,7 @@ GapFill::GapFill(TransferEngine& engine, TransferJob& job)
       last_staying_time_(get_time()) {}
 
 Task<Status> GapFill::run() {
-  for (JobSource& source : job_.sources) pipelines_.push_back({.source = source, .credit = static_cast<double>(draw_random() >> 11) * 0x1p-53});
+  for (JobSource& source : job_.sources) pipelines_.push_back({source});
   scope_.spawn(start_pulls());
   const auto is_unclaimed = [](const auto& chunk) { return chunk->worker == nullptr && !chunk->is_received(); };
   const auto is_merging = [](const auto& chunk) { return chunk->merge_count > 0; };
@@ -144,8 +143,10 @@ Task<Status> GapFill::plan_chunks() {
                             : std::clamp(job_.total_bytes / kMinChunkCount, kMinSmallChunkBytes, kMinChunkBytes);
   const std::size_t max_bytes =
       std::clamp(static_cast<std::size_t>(rate * kMaxChunkSeconds), kMinSmallChunkBytes, kMaxChunkBytes);
+  // Behind tenants' queues, a chunk takes two long round trips whatever its size.
   const std::size_t chunk_bytes =
-      std::min(std::max(static_cast<std::size_t>(rate * kChunkSeconds), min_bytes), max_bytes);
+      std::max(std::min(std::max(static_cast<std::size_t>(rate * kChunkSeconds), min_bytes), max_bytes),
+               job_.get_reserved_bytes());
   Sequence best_covered = gap_.after;
   for (JobSource& source : job_.sources) {
     if (!is_usable(source)) continue;
@@ -217,12 +218,9 @@ Task<> GapFill::start_pulls() {
       continue;
     }
     std::shared_ptr<Chunk> chunk;
-    update_shares();
     for (std::size_t count = 0; count < pipelines_.size() && !chunk; ++count) {
       Pipeline& pipeline = pipelines_[turn++ % pipelines_.size()];
       if (may_start_pull(pipeline)) chunk = choose_chunk(pipeline.source);
-      if (chunk && chunk->worker == nullptr && !has_credit(pipeline)) chunk = nullptr;
-      if (chunk) charge_pull(pipeline);
       if (chunk) scope_.spawn(run_pull(pipeline, chunk));
     }
     if (!chunk) co_await changed_.wait_for(kPollInterval);
@@ -357,39 +355,7 @@ Status GapFill::check_merge_space(const PackedChanges& changes, std::size_t byte
 
 // Divides the job's weight. A source's link serves its connections equally, however much each has left, so the jobs
 // that have a choice must leave a busy source before a queue forms there.
-void GapFill::update_shares() {
-  double best = 0;
-  for (Pipeline& pipeline : pipelines_) {
-    const double latency = static_cast<double>(engine_.receiver_.get_latency(pipeline.source.member.name).count() + 1);
-    const double preference = pipeline.source.kind == JobSource::Kind::leaving ? tuning.leaving.load() : 1;
-    pipeline.share = is_usable(pipeline.source) && is_preferred(pipeline.source) ? preference / std::pow(latency, tuning.exponent) : 0;
-    best = std::max(best, pipeline.share);
-  }
-  for (Pipeline& pipeline : pipelines_) pipeline.share = best > 0 ? std::max(pipeline.share / best, tuning.tickets.load()) : 1;
-}
-
-bool GapFill::has_credit(const Pipeline& pipeline) const {
-  return tuning.tickets == 0 || pipeline.share >= 1 || pipeline.credit >= 1 || get_time() > job_.last_progress + kTakeoverAge;
-}
-
-void GapFill::charge_pull(Pipeline& pipeline) {
-  if (pipeline.share < 1) {
-    pipeline.credit = std::max(pipeline.credit - 1, 0.0);
-    return;
-  }
-  for (Pipeline& other : pipelines_) {
-    if (&other != &pipeline) other.credit = std::min(other.credit + other.share, 1.0 + other.depth);
-  }
-}
-
 void GapFill::update_weights() {
-  if (tuning.tickets > 0) {
-    const double job_weight = engine_.compute_weight(job_);
-    double pull_count = 0;
-    for (const Pipeline& pipeline : pipelines_) pull_count += pipeline.pull_count;
-    for (Pipeline& pipeline : pipelines_) pipeline.flow->weight = job_weight * std::max(pipeline.pull_count, 1) / std::max(pull_count, 1.0);
-    return;
-  }
   double total = 0;
   for (Pipeline& pipeline : pipelines_) {
     const double latency = static_cast<double>(engine_.receiver_.get_latency(pipeline.source.member.name).count() + 1);
@@ -435,6 +401,7 @@ Task<Result<FetchedPayload>> GapFill::fetch_payload(Worker& worker, const Chunk&
   if (waiting_count == 0 && pipeline.pull_count >= depth) depth = std::min(depth + 1, kMaxPipelineDepth);
   if (waiting_count > kMaxWaitingChunkCount) depth = std::max(depth - 1, 1);
   update_weights();
+  pipeline.flow->reserved_bytes = job_.get_reserved_bytes();
   worker.fetch = std::make_shared<FetchOrder>(worker.source.member.name, reply.staged_id, reply.staged_size,
                                               reply.is_streamed, pipeline.flow, std::move(writer));
   const Future<Result<FetchedPayload>> result = engine_.receiver_.start_fetch(worker.fetch);

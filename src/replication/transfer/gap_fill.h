@@ -23,8 +23,6 @@ class GapFill {
     std::shared_ptr<Flow> flow = std::make_shared<Flow>();
     int pull_count = 0;
     int depth = 1;  // The limit of pull_count.
-    double share = 1;
-    double credit = 0;
   };
   // The pull of one chunk.
   struct Worker {
@@ -66,9 +64,6 @@ class GapFill {
   Task<Status> pull_chunk(Worker& worker, std::shared_ptr<Chunk> chunk);
   Status check_merge_space(const PackedChanges& changes, std::size_t byte_count) const;
   void update_weights();
-  void update_shares();
-  bool has_credit(const Pipeline& pipeline) const;
-  void charge_pull(Pipeline& pipeline);
   StoreUsage get_usage() const;
   Task<Result<Arrival>> receive_changes(Worker& worker, const Chunk& chunk, const ChangeRange& range,
                                         PullChangesReply& reply);

@@ -1,7 +1,6 @@
 #include "replication/transfer/host_share.h"
 
 #include <map>
-#include "replication/transfer/tuning.h"
 
 namespace fhv {
 namespace {
@@ -45,7 +44,6 @@ Task<> run_host_share(Transport& transport, std::string node_name, std::function
   std::uint64_t recent_tenant_bytes = 0;  // A moving sum.
   for (std::size_t previous_count = 0;;) {
     const Instant start = get_time();
-    tuning.load();
     std::vector<Task<Result<WindowState>>> polls;
     polls.reserve(sibling_names.size());
     for (const std::string& name : sibling_names)

@@ -1,7 +1,8 @@
 #include "replication/transfer/job_deferral.h"
 
+#include <set>
+
 #include "replication/transfer/engine.h"
-#include "replication/transfer/tuning.h"
 
 namespace fhv {
 namespace {
@@ -18,20 +19,18 @@ bool is_deferrable(const TransferJob& job) { return job.write_rate > 0 && !job.i
 // Enough sources to fill the incoming link while each of them also serves others.
 constexpr std::size_t kMaxRunningJobs = 16;
 
+// A move is held back behind jobs with so many different sources, and bytes for this long.
+constexpr std::size_t kMinSourceCount = 3;
+constexpr double kMinCoveredSeconds = 3;
+// A shorter move gains nothing from another destination, and its handoff is better out of the way.
+constexpr double kMinHeldSeconds = 0.5;
+constexpr std::uint64_t kMaxHeldPartDivisor = 4;  // Of the node's remaining bytes. A larger move would end last.
+
 std::pair<TransferClass, bool> get_priority(const TransferJob& job) { return {job.transfer_class, job.is_catching_up}; }
 
 }  // namespace
 
 bool may_run_job(const TransferJob& job, const std::list<TransferJob*>& jobs) {
-  if (tuning.jobs > 0 && job.transfer_class == TransferClass::drain && !job.is_catching_up && !job.is_running && job.total_bytes > 0) {
-    const auto count = std::ranges::count_if(jobs, [&](const TransferJob* other) {
-      return other != &job && !other->is_paused && !other->is_deferred && other->transfer_class == job.transfer_class &&
-             (other->is_running || other->remaining_bytes > job.remaining_bytes);
-    });
-    std::uint64_t all_bytes = 0;
-    for (const TransferJob* other : jobs) all_bytes += other->remaining_bytes;
-    if (double(count) >= tuning.jobs && job.remaining_bytes < all_bytes / 4) return false;
-  }
   std::size_t preceding_count = 0;
   std::uint64_t total_bytes = 0;
   bool is_earlier = true;
@@ -47,6 +46,28 @@ bool may_run_job(const TransferJob& job, const std::list<TransferJob*>& jobs) {
   }
   if (job.is_paused || job.is_deferred) return false;
   return preceding_count < kMaxRunningJobs || job.total_bytes > total_bytes / kMaxRunningJobs;
+}
+
+bool should_hold_job(const TransferJob& job, const std::list<TransferJob*>& jobs, std::uint64_t transfer_rate,
+                     Instant now) {
+  if (job.is_running || !job.is_redirectable || job.is_catching_up || job.remaining_bytes < job.total_bytes / 2)
+    return false;
+  const auto get_seconds = [&](std::uint64_t byte_count) {
+    return static_cast<double>(byte_count) / static_cast<double>(transfer_rate + 1);
+  };
+  if (get_seconds(job.remaining_bytes) < kMinHeldSeconds) return false;
+  std::uint64_t total_bytes = 0, preceding_bytes = 0;
+  std::set<std::string_view> source_names;
+  for (const TransferJob* other : jobs) {
+    if (other->transfer_class < job.transfer_class || other->is_paused || other->is_deferred) continue;
+    total_bytes += other->remaining_bytes;
+    const bool is_stalled = now >= std::max(other->run_time, other->last_progress) + kStallTime;
+    if (!other->is_running || other->rate_limit > 0 || is_stalled) continue;
+    preceding_bytes += other->remaining_bytes;
+    if (source_names.size() < kMinSourceCount) source_names.insert(other->sources.front().member.name);
+  }
+  return source_names.size() == kMinSourceCount && get_seconds(preceding_bytes) > kMinCoveredSeconds &&
+         job.remaining_bytes < total_bytes / kMaxHeldPartDivisor;
 }
 
 bool should_defer_job(const TransferJob& job, const std::list<TransferJob*>& jobs, std::uint64_t transfer_rate,

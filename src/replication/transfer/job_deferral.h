@@ -13,6 +13,11 @@ struct TransferJob;
 // includes `job`.
 bool may_run_job(const TransferJob& job, const std::list<TransferJob*>& jobs);
 
+// True if the running jobs keep the link busy for seconds without `job`, a drain's move that has not started.
+// The planner can then give it to a host that has run out of moves, and no byte is copied twice. `jobs` includes `job`.
+bool should_hold_job(const TransferJob& job, const std::list<TransferJob*>& jobs, std::uint64_t transfer_rate,
+                     Instant now);
+
 // A finished move adds its volume's writes to the destination's link, and so slows every later one. If the writes of a
 // node's jobs are a notable part of `transfer_rate`, the volumes with the most writes per byte therefore go last: a job
 // is deferred while less busy ones have more bytes left than it and the busier ones. `jobs` includes `job`.

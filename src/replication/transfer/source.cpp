@@ -151,7 +151,7 @@ Task<Result<PullChangesReply>> TransferSource::serve_pull(PullChangesRequest req
     FHV_TRY_VALUE(co_return, read, co_await read_after_check<PackedChanges>(store_, check_copy, start_read));
     packed = std::move(read);
   }
-  // For a receiver of version 0.4, and for one whose streamed payload was unreadable.
+  // For a receiver whose streamed payload was unreadable.
   if (packed && request.accepts_packed_changes &&
       may_send_descriptors(packed->batch, get_total_size(packed->payload))) {
     reply.checksum = compute_checksum(range, packed->batch);

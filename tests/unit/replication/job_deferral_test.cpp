@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <deque>
+
 #include "replication/transfer/engine.h"
 
 namespace fhv {
@@ -77,6 +79,60 @@ TEST(JobOrder, ClassesStartInTheOrderOfTheirUrgency) {
       EXPECT_EQ(may_run_job(job, jobs), later_class > earlier_class);
     }
   }
+}
+
+class JobHoldTest : public testing::Test {
+ protected:
+  static constexpr std::uint64_t kRate = 1000;
+
+  JobHoldTest() {
+    for (const char* source_name : {"a", "b", "c"}) add_move(source_name, 10 * kRate).is_running = true;
+    add_move("d", 2 * kRate);
+  }
+  TransferJob& add_move(const std::string& source_name, std::uint64_t byte_count) {
+    return jobs_.emplace_back(TransferJob{.sources = {{.member = {.name = source_name}}},
+                                          .total_bytes = byte_count,
+                                          .is_redirectable = true,
+                                          .remaining_bytes = byte_count});
+  }
+  bool is_last_held(std::uint64_t rate = kRate, Instant now = {}) {
+    std::list<TransferJob*> jobs;
+    for (TransferJob& job : jobs_) jobs.push_back(&job);
+    return should_hold_job(jobs_.back(), jobs, rate, now);
+  }
+
+  std::deque<TransferJob> jobs_;
+};
+
+TEST_F(JobHoldTest, MoveIsHeldOnlyWhileRunningOnesHaveBytesForSeconds) {
+  EXPECT_TRUE(is_last_held());
+  for (TransferJob& job : jobs_) job.remaining_bytes = job.is_running ? kRate / 2 : job.total_bytes;
+  add_move("e", 20 * kRate);
+  add_move("f", kRate);
+  EXPECT_FALSE(is_last_held());
+}
+
+TEST_F(JobHoldTest, NoMoveIsHeldBehindFewSourcesOrAStalledOrLimitedOne) {
+  jobs_[0].sources[0].member.name = "b";
+  EXPECT_FALSE(is_last_held());
+  jobs_[0].sources[0].member.name = "a";
+  jobs_[0].rate_limit = 1;
+  EXPECT_FALSE(is_last_held());
+  jobs_[0].rate_limit = 0;
+  const Instant later = Instant() + 5s;
+  jobs_[1].last_progress = jobs_[2].last_progress = later;
+  EXPECT_FALSE(is_last_held(kRate, later));
+  jobs_[0].run_time = later;
+  EXPECT_TRUE(is_last_held(kRate, later));
+}
+
+TEST_F(JobHoldTest, ShortLargeAndUnredirectableJobsAreNotHeld) {
+  add_move("e", kRate / 10);
+  EXPECT_FALSE(is_last_held());
+  jobs_.back().total_bytes = jobs_.back().remaining_bytes = 20 * kRate;
+  EXPECT_FALSE(is_last_held());
+  add_move("f", 2 * kRate).is_redirectable = false;
+  EXPECT_FALSE(is_last_held());
 }
 
 }  // namespace

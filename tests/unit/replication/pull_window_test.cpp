@@ -100,7 +100,10 @@ class PullWindowTest : public testing::Test {
     };
     for (std::size_t index = 0; index < kSourceCount; ++index)
       add_node(sources_, fmt::format("s{}", index), fmt::format("h{}", index));
-    for (std::size_t index = 0; index < receiver_count; ++index) add_node(receivers_, fmt::format("d{}", index), "d");
+    for (std::size_t index = 0; index < receiver_count; ++index) {
+      const std::string host = are_receivers_sources_ ? fmt::format("h{}", index % kSourceCount) : "d";
+      add_node(receivers_, fmt::format("d{}", index), host);
+    }
     add_node(tenants_, "tenant", "tenant");
   }
 
@@ -110,17 +113,20 @@ class PullWindowTest : public testing::Test {
     }
   }
 
-  // Sends requests of `size` bytes to the receivers' host, one at a time.
-  void start_tenant(std::size_t size, Duration pause) {
-    const ProcessContext context(tenants_.front().process);
-    tenants_.front().scope.spawn(send_requests(size, pause));
+  // Sends requests of `size` bytes to a receiver, one at a time.
+  void start_tenant(std::size_t size, Duration pause, std::size_t receiver_index = 0) {
+    start_requests(tenants_.front(), fmt::format("d{}", receiver_index), size, pause);
   }
-  Task<> send_requests(std::size_t size, Duration pause) {
+  void start_requests(TestNode& sender, const std::string& name, std::size_t size, Duration pause) {
+    const ProcessContext context(sender.process);
+    sender.scope.spawn(send_requests(sender, name, size, pause));
+  }
+  Task<> send_requests(TestNode& sender, std::string name, std::size_t size, Duration pause) {
     constexpr std::uint16_t kUnknownMethod = 999;
     while (true) {
       const Instant start = get_time();
-      std::ignore = co_await tenants_.front().transport.start_call("d0", kUnknownMethod, {Bytes::allocate_zeroed(size)},
-                                                                   {Channel::data});
+      std::ignore =
+          co_await sender.transport.start_call(name, kUnknownMethod, {Bytes::allocate_zeroed(size)}, {Channel::data});
       latencies_.push_back(get_time() - start);
       co_await sleep_for(draw_jitter(pause));
     }
@@ -146,6 +152,7 @@ class PullWindowTest : public testing::Test {
 
   Simulator simulator_{1};
   std::optional<SimulatedNetwork> network_;
+  bool are_receivers_sources_ = false;  // They are then divided among the sources' hosts.
   std::uint64_t rate_ = 0;
   std::vector<Duration> latencies_;
   std::deque<TestNode> sources_;
@@ -224,6 +231,20 @@ TEST_F(PullWindowTest, JitterAboveTheRoundTripDoesNotCloseTheWindow) {
   EXPECT_GT(measure_utilization(5s), 0.75);
 }
 
+// As in the drain of a large fleet, every link carries as much in one direction as in the other.
+TEST_F(PullWindowTest, FillsTheLinksOfHostsThatAlsoSend) {
+  are_receivers_sources_ = true;
+  create_nodes(80 * kMegabit, 2ms, 3 * kSourceCount, 6ms);
+  for (std::size_t index = 0; index < receivers_.size(); ++index) {
+    for (std::size_t offset = 1; offset < kSourceCount; ++offset)
+      receivers_[index].start_flow((index + offset) % kSourceCount);
+  }
+  for (std::size_t index = 0; index < kSourceCount; ++index) start_tenant(128 * kKiB, 100ms, index);
+  simulator_.run_for(3s);
+  EXPECT_GT(measure_utilization(10s) / kSourceCount, 0.785);
+  EXPECT_LT(get_p99_latency() / 1ms, 60);
+}
+
 TEST_F(PullWindowTest, FillsTheLinkWithoutDatagrams) {
   create_nodes(1000 * kMegabit, 200us, 2, 50us, false);
   start_tenant(100, 1ms);
@@ -283,6 +304,18 @@ TEST_F(PullWindowTest, YieldsToATenantThatFillsTheLinkButIsNotStarved) {
   start_all_flows();
   simulator_.run_for(2s);
   EXPECT_NEAR(measure_utilization(5s), 0.25, 0.1);
+}
+
+TEST_F(PullWindowTest, ReservedBytesKeepAShareOfASourceLinkThatTenantsFill) {
+  create_nodes(16 * kMegabit, 200us, 1);
+  receivers_[0].start_flow(0);
+  simulator_.run_for(1s);
+  for (int index = 0; index < 3; ++index) start_requests(sources_[0], "tenant", 256 * kKiB, 1us);
+  simulator_.run_for(5s);
+  const double unreserved_share = measure_utilization(20s);
+  receivers_[0].flows[0]->reserved_bytes = 512 * kKiB;
+  simulator_.run_for(5s);
+  EXPECT_GT(measure_utilization(20s), 3 * unreserved_share);
 }
 
 TEST_F(PullWindowTest, FollowsALinkThatBecomesSlower) {
