@@ -12,6 +12,8 @@ constexpr double kStartSeconds = 1;  // A host's pull window opens in this time,
 constexpr double kMinAveragedSeconds = 1;
 // The averaging time is this share of the time that the host has received or has left, whichever is less.
 constexpr double kAveragedShare = 0.4;
+// With fewer bytes left, a host waits for round trips and not for data.
+constexpr std::uint64_t kMinRemainingBytes = 256 * kKiB;
 constexpr double kMinRateShare = 0.01;   // Of the typical rate.
 constexpr Duration kRateLifetime = 30s;  // After the last transfer of the fleet.
 
@@ -35,13 +37,21 @@ void ReceiveRateMeter::HostAverage::add_interval(double byte_count, double secon
   second_sum = decay * second_sum + seconds;
 }
 
-void ReceiveRateMeter::add_sample(const NodeTable& nodes, const ActiveVolumes& volumes, Instant time) {
+void ReceiveRateMeter::add_sample(const FleetView& view, const std::vector<VolumeId>& volumes, Instant time) {
   std::map<std::string_view, std::uint64_t> remaining_bytes;  // By node name.
-  for (const VolumeView* volume : volumes.get_volumes()) {
-    if (!is_live(*volume)) continue;
-    if (const std::uint64_t byte_count = get_backfill_bytes(*volume); byte_count > 0)
-      remaining_bytes[volume->configuration.mirror.name] += byte_count;
-    if (volume->move) remaining_bytes[volume->move->plan.destination_name] += get_uncopied_bytes(*volume);
+  std::set<std::string_view> disturbed_names;                 // Of the destinations that lack a source.
+  for (const VolumeId id : volumes) {
+    const auto entry = view.volumes.find(id);
+    if (entry == view.volumes.end()) continue;
+    const VolumeView& volume = entry->second;
+    if (const std::uint64_t byte_count = get_running_backfill_bytes(view.nodes, volume); byte_count > 0)
+      remaining_bytes[volume.configuration.mirror.name] += byte_count;
+    if (!volume.move) continue;
+    remaining_bytes[volume.move->plan.destination_name] += get_uncopied_bytes(volume);
+    const Configuration& configuration = volume.configuration;
+    if (!view.nodes.find_status(configuration.owner) || !view.nodes.find_status(configuration.mirror) ||
+        (is_witness_displaced(configuration) && get_backfill_bytes(volume) > 0))
+      disturbed_names.insert(volume.move->plan.destination_name);
   }
   if (time > busy_time_ + kRateLifetime) hosts_.clear();
   if (!remaining_bytes.empty()) busy_time_ = time;
@@ -53,7 +63,7 @@ void ReceiveRateMeter::add_sample(const NodeTable& nodes, const ActiveVolumes& v
   };
   std::map<std::string, Interval> intervals;
   const auto previous_counters = std::exchange(counters_, {});
-  for (const NodeView& node : nodes) {
+  for (const NodeView& node : view.nodes) {
     Interval& interval = intervals[get_host_name(node.entry)];
     const auto previous = previous_counters.find(node.entry.name);
     const bool has_previous = previous != previous_counters.end();
@@ -61,6 +71,7 @@ void ReceiveRateMeter::add_sample(const NodeTable& nodes, const ActiveVolumes& v
       interval.has_outage |= has_previous;
       continue;
     }
+    interval.has_outage |= disturbed_names.contains(node.entry.name);
     counters_[node.entry.name] = {node.status->node, node.status->bulk_bytes_received};
     if (const auto found = remaining_bytes.find(node.entry.name); found != remaining_bytes.end())
       interval.remaining_bytes += found->second;
@@ -74,9 +85,15 @@ void ReceiveRateMeter::add_sample(const NodeTable& nodes, const ActiveVolumes& v
   const double seconds = std::chrono::duration<double>(time - std::exchange(time_, time)).count();
   for (const auto& [name, interval] : intervals) {
     HostAverage& host = hosts_[name];
+    const bool had_bytes_left = host.remaining_bytes > 0;
     // Otherwise the host may have waited for moves during a part of the interval.
-    const bool was_busy = std::exchange(host.remaining_bytes, interval.remaining_bytes) > interval.received_bytes &&
-                          interval.remaining_bytes > 0;
+    const bool was_busy =
+        host.remaining_bytes > std::max(interval.received_bytes, kMinRemainingBytes) && interval.remaining_bytes > 0;
+    host.remaining_bytes = interval.remaining_bytes;
+    if (had_bytes_left && seconds > 0) {
+      host.total_bytes += static_cast<double>(interval.received_bytes);
+      host.total_seconds += seconds;
+    }
     if (was_busy && !interval.has_outage) host.add_interval(static_cast<double>(interval.received_bytes), seconds);
   }
 }
@@ -86,6 +103,13 @@ ReceiveRates ReceiveRateMeter::get_rates() const {
   for (const auto& [name, host] : hosts_) {
     if (host.second_sum > 0 && host.busy_seconds >= kStartSeconds + kMinAveragedSeconds)
       rates[name] = host.byte_sum / host.second_sum;
+  }
+  // A fast host can finish before it is measured, and a slow one would then be the typical one.
+  double highest_rate = 0;
+  for (const auto& [name, rate] : rates) highest_rate = std::max(highest_rate, rate);
+  for (const auto& [name, host] : hosts_) {
+    if (!rates.empty() && host.remaining_bytes == 0 && host.total_bytes > highest_rate * host.total_seconds)
+      rates.try_emplace(name, host.total_bytes / host.total_seconds);
   }
   return rates;
 }

@@ -4,8 +4,8 @@
 
 #include <map>
 
+#include "fleet/view.h"
 #include "io/scheduler.h"
-#include "orchestrator/active_volumes.h"
 #include "placement/placement.h"
 
 namespace fhv {
@@ -30,8 +30,8 @@ using ReceiveRates = std::map<std::string, double>;
 // its link, its CPUs, its disks, its tenants and its sources. A host that has nothing left keeps its last rate.
 class ReceiveRateMeter {
  public:
-  // The statuses of the destinations in `nodes` must be from about `time`.
-  void add_sample(const NodeTable& nodes, const ActiveVolumes& volumes, Instant time);
+  // Counts the moves and backfills of `volumes`, which must have been refreshed in `view` at about `time`.
+  void add_sample(const FleetView& view, const std::vector<VolumeId>& volumes, Instant time);
   // Omits the hosts that have not received for long enough.
   ReceiveRates get_rates() const;
 
@@ -39,6 +39,9 @@ class ReceiveRateMeter {
   struct HostAverage {
     std::uint64_t remaining_bytes = 0;  // At the last sample.
     double busy_seconds = 0;
+    // Sums that include the start and the end of its transfers.
+    double total_bytes = 0;
+    double total_seconds = 0;
     // Sums in which older intervals decay.
     double byte_sum = 0;
     double second_sum = 0;

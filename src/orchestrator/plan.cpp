@@ -89,7 +89,8 @@ void Planner::count_copies() {
     if (const std::uint64_t byte_count = get_backfill_bytes(volume); byte_count > 0) {
       if (!volume.move) backfill_bytes_[configuration.mirror.name] += byte_count;
       // A backfill takes its host's link before any move does.
-      if (Candidate* mirror = placement_.find_candidate(configuration.mirror.name))
+      Candidate* mirror = placement_.find_candidate(configuration.mirror.name);
+      if (mirror != nullptr && get_running_backfill_bytes(input_.view.nodes, volume) > 0)
         Placement::add_incoming_bytes(*mirror, byte_count);
     }
     if (Candidate* destination = volume.move ? count_copy(volume.move->plan.destination_name, volume) : nullptr)
@@ -506,6 +507,22 @@ bool Planner::is_owner_isolated(const VolumeView& volume) {
 std::uint64_t get_uncopied_bytes(const VolumeView& volume) {
   const std::uint64_t planned_bytes = get_planned_bytes(volume);
   return planned_bytes - std::min(planned_bytes, volume.move ? volume.move->copied_bytes : 0);
+}
+
+const NodeStatus* find_returning_node(const NodeTable& nodes, const VolumeView& volume) {
+  for (const Member& source : volume.configuration.backfill_sources) {
+    if (is_displaced(volume.configuration, source.id) && volume.complete_copies.size() < 2)
+      return nodes.find_status(source);
+  }
+  return nullptr;
+}
+
+std::uint64_t get_running_backfill_bytes(const NodeTable& nodes, const VolumeView& volume) {
+  const NodeStatus* displaced = find_returning_node(nodes, volume);
+  const bool is_waiting =
+      displaced != nullptr ? !is_slow(displaced->intent) : is_witness_displaced(volume.configuration);
+  const bool is_replaced = volume.move && volume.move->plan.source == volume.configuration.mirror.id;
+  return is_waiting || is_replaced ? 0 : get_backfill_bytes(volume);
 }
 
 std::pair<std::string_view, std::string_view> get_final_copies(const VolumeView& volume) {

@@ -71,6 +71,8 @@ struct PlanInput {
   std::set<MoveId> cut_off_moves;       // Their destinations and owners run, but do not reach each other.
   Duration grace = 60s;                 // How long an unresponsive node may take to return before it loses its roles.
   std::set<std::string> crashed_nodes;  // The unreachable nodes that refuse connections.
+  // For how long the displaced node of a volume with an incomplete mirror has answered without taking its role back.
+  std::map<VolumeId, Duration> return_delays;
   // By the name of a draining node, how many of its roles one plan relocates at most.
   std::map<std::string, std::size_t> relocation_limits;
   // Of `view` and `draining_nodes`. If null, each planner derives them.
@@ -98,6 +100,7 @@ class Planner {
   // The bytes per second that a typical host receives, if that has been measured.
   std::optional<double> get_typical_rate() const { return typical_rate_; }
   const std::vector<PlannedAction>& get_actions() const { return plan_.actions; }
+  const std::vector<PendingVolume>& get_pending_volumes() const { return plan_.pending; }
   // Zero if the member answers. A node that was retired, removed or replaced by an empty disk is unresponsive forever.
   Duration get_unresponsive_duration(const Member& member) const;
   bool is_unresponsive(const Member& member) const { return input_.view.nodes.find_status(member) == nullptr; }
@@ -206,6 +209,10 @@ inline CopyLoad get_copy_load(const VolumeView& volume) {
 }
 // The planned bytes that the destination of the volume's move, if any, has yet to receive.
 std::uint64_t get_uncopied_bytes(const VolumeView& volume);
+// Returns the displaced node whose return the volume's incomplete mirror may wait for, or nullptr.
+const NodeStatus* find_returning_node(const NodeTable& nodes, const VolumeView& volume);
+// The bytes that the volume's mirror has yet to receive, or 0 if it waits for a displaced node or is being replaced.
+std::uint64_t get_running_backfill_bytes(const NodeTable& nodes, const VolumeView& volume);
 // The node names of the volume's two copies once its move, if any, has been committed.
 std::pair<std::string_view, std::string_view> get_final_copies(const VolumeView& volume);
 void sort_largest_first(std::vector<const VolumeView*>& volumes);

@@ -19,6 +19,8 @@ struct RedirectBudget {
 // finishes sooner. It touches only PlanInput::own_moves, so planners do not compete and an adopted move is never copied
 // twice. A move that waits behind others discards nothing. For the rest, `budget` limits the discarded bytes to a
 // twentieth of those moves' bytes, or to a fifth for hosts that have finished, so that a drain always progresses.
+// Of the volumes that the drain waits for, it also replaces an incomplete mirror on such a host, and ends a
+// displacement whose return is overdue.
 void plan_redirects(Planner& planner, RedirectBudget& budget);
 // Follows plan_redirects. Returns the time in which the latest host will have its moves and backfills, or nullopt if
 // the hosts' rates are not known.

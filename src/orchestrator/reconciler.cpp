@@ -145,6 +145,7 @@ Task<bool> Reconciler::update_view() {
   update_answering_boots();
   if (options_.is_background) update_drained_nodes();
   bool is_full_scan = false;
+  is_view_partial_ = false;
   if (is_scan_due()) {
     is_full_scan = options_.is_background || is_scan_requested_;
     co_await run_scan();
@@ -358,6 +359,7 @@ Task<> Reconciler::refresh_pending() {
   std::set<VolumeId> outdated = std::exchange(outdated_volumes_, {});
   std::vector<VolumeId> moving;
   for (const PendingVolume& pending : plan_.pending) {
+    is_view_partial_ |= !pending.cause.empty() && !includes_blocked;
     const auto attempts = attempts_.find(pending.volume);
     if ((attempts != attempts_.end() && attempts->second.running_count > 0) || outdated.contains(pending.volume) ||
         queued_volumes_.contains(pending.volume) || pending.deferred_bytes ||
@@ -368,6 +370,7 @@ Task<> Reconciler::refresh_pending() {
     // A backfill's progress shows only on the members.
     const bool is_backfilling = volume.state == VolumeState::degraded && !includes_blocked;
     if (volume.move && (volume.state == VolumeState::attached || is_backfilling)) {
+      is_view_partial_ |= is_backfilling;
       moving.push_back(pending.volume);
     } else {
       outdated.insert(pending.volume);
@@ -439,13 +442,26 @@ PlanInput Reconciler::make_input() {
   if (input.draining_nodes.empty() || is_drain_limited(input)) {
     receive_meter_ = {};
   } else {
-    receive_meter_.add_sample(view_.nodes, *active_volumes_, get_time());
+    if (!is_view_partial_) receive_meter_.add_sample(view_, pending_ids_, get_time());
     input.receive_rates = receive_meter_.get_rates();
   }
   input.relocation_limits = choose_relocation_limits(input.draining_nodes);
   record_rolled_back_moves();
   update_unreachable_peers(input);
+  update_return_delays(input);
   return input;
+}
+
+void Reconciler::update_return_delays(PlanInput& input) {
+  const std::map<VolumeId, Instant> previous_times = std::exchange(return_wait_times_, {});
+  for (const VolumeView* volume : active_volumes_->get_volumes()) {
+    const NodeStatus* displaced = find_returning_node(view_.nodes, *volume);
+    if (displaced == nullptr || displaced->intent.is_in_maintenance) continue;
+    const VolumeId id = volume->configuration.volume;
+    const auto previous = previous_times.find(id);
+    return_wait_times_[id] = previous != previous_times.end() ? previous->second : get_time();
+    input.return_delays[id] = get_time() - return_wait_times_[id];
+  }
 }
 
 // Repeated rollbacks end a move to a slow disk. That node retains the data, so placement would prefer it again.
@@ -525,7 +541,11 @@ const Plan& Reconciler::update_plan(const PlanFunction& plan_function) {
   plan_function(planner);
   plan_ = std::move(planner).finish();
   defer_excess_seeds(*active_volumes_, plan_.actions);
-  for (const PendingVolume& pending : plan_.pending) active_volumes_->activate_volume(pending.volume);
+  pending_ids_.clear();
+  for (const PendingVolume& pending : plan_.pending) {
+    active_volumes_->activate_volume(pending.volume);
+    pending_ids_.push_back(pending.volume);
+  }
   for (const PlannedAction& action : plan_.actions) active_volumes_->activate_volume(action.volume);
   mark_cut_off_volumes();
   has_idle_plan_ = plan_.actions.empty() && plan_.pending.empty() && attempts_.empty() && peer_failure_times_.empty() &&

@@ -89,6 +89,7 @@ class Reconciler {
   void update_unreachable_peers(PlanInput& input);
   void report_silent_nodes(const std::set<std::string>& node_names);
   void record_rolled_back_moves();
+  void update_return_delays(PlanInput& input);
   void mark_cut_off_volumes();
   Task<> run_action(PlannedAction action, Duration delay);
   Task<> run_queued_action(PlannedAction action);
@@ -102,6 +103,8 @@ class Reconciler {
   FleetView view_;
   std::shared_ptr<ActiveVolumes> active_volumes_;  // Of view_. Null until its first plan.
   Plan plan_;
+  std::vector<VolumeId> pending_ids_;  // Of the last plan, which a scan does not clear.
+  bool is_view_partial_ = false;       // The last update_view has not refreshed the blocked volumes and the backfills.
   std::map<VolumeId, Attempts> attempts_;
   std::map<VolumeId, MoveId> own_moves_;  // The last seed that this reconciler sent for each volume.
   // The planned moves of the last pass, each with the generation in which it was first seen.
@@ -109,6 +112,7 @@ class Reconciler {
   // By the names of an owner and of a destination or new witness, when they last failed to reach each other or to
   // complete a handoff.
   std::map<std::pair<std::string, std::string>, Instant> peer_failure_times_;
+  std::map<VolumeId, Instant> return_wait_times_;  // The starts of PlanInput::return_delays.
   std::set<VolumeId> outdated_volumes_;
   std::map<VolumeId, Generation> queued_volumes_;      // Those whose actions wait in pacer_, as of the plan.
   std::map<std::string, std::size_t> started_counts_;  // Of the last plan's role changes, by the leaving node.

@@ -22,14 +22,18 @@ constexpr double kMaxUnstartedShare = 1.0 / 16;
 // The abort of a started move must shorten its time by this factor.
 constexpr double kMinSpeedup = 1.3;
 
+// It must also save its host this share of the time that the new host needs for the discarded bytes.
+constexpr double kMinSavedShare = 0.75;
+constexpr Duration kMinReturnDelay = 5s;  // A return gets this long beyond the time of the backfill that it saves.
+constexpr double kAssumedRate = kMiB;     // Bytes per second of a backfill, if no rate has been measured.
+
 double add_tolerance(double seconds) { return seconds * (1 + kTolerance) + kRestartSeconds; }
 
-// A move that waits for its volume's backfill can be redirected too.
+// A volume with an incomplete mirror qualifies too.
 bool is_restartable(const VolumeView& volume) {
   return volume.state == VolumeState::attached ||
          (volume.state == VolumeState::degraded &&
-          volume.complete_copies == std::vector{volume.configuration.owner.name} &&
-          volume.move->plan.source == volume.configuration.owner.id);
+          volume.complete_copies == std::vector{volume.configuration.owner.name});
 }
 
 double get_copied_share(const VolumeView& volume) {
@@ -41,9 +45,16 @@ class RedirectPlanner {
   RedirectPlanner(Planner& planner, RedirectBudget& budget) : planner_(planner), budget_(budget) {}
 
   void add_redirects() {
+    if (is_drain_limited(planner_.get_input())) return;
+    for (const PlannedAction& action : planner_.get_actions()) planned_volumes_.insert(action.volume);
+    has_brief_outage_ = std::ranges::any_of(planner_.get_input().view.nodes, [&](const NodeView& node) {
+      const Member member{.name = node.entry.name};
+      return !node.status && !planner_.is_in_maintenance(member) && !planner_.has_outlasted_brief_outage(member);
+    });
     collect_moves();
+    if (planner_.get_typical_rate()) mean_seconds_ = get_mean_seconds();
+    collect_backfills();
     if (!planner_.get_typical_rate()) return;
-    mean_seconds_ = get_mean_seconds();
     std::vector<Host*> late_hosts;
     for (Host& host : planner_.get_placement().get_hosts()) {
       if (is_late(host)) late_hosts.push_back(&host);
@@ -51,6 +62,7 @@ class RedirectPlanner {
     std::ranges::sort(late_hosts, std::greater(),
                       [](const Host* host) { return std::pair(host->get_receive_seconds(), host); });
     for (Host* host : late_hosts) {
+      if (!has_brief_outage_) replace_backfills(*host);
       redirect_started_moves(*host);
       for (const bool displaces_moves : {false, true}) redirect_unstarted_moves(*host, displaces_moves);
     }
@@ -61,24 +73,32 @@ class RedirectPlanner {
     // Those that may be aborted.
     std::vector<const VolumeView*> unstarted;
     std::vector<const VolumeView*> started;
-    bool is_receiving = false;         // A backfill or any move has left the queue.
-    std::uint64_t outgoing_bytes = 0;  // Uncopied, of the moves of which it has a complete copy.
+    std::vector<const VolumeView*> backfills;  // Those that the drain waits for.
+    bool is_receiving = false;                 // A backfill or any move has left the queue.
+    std::uint64_t backfill_bytes = 0;          // Uncopied, of all its backfills.
+    std::uint64_t outgoing_bytes = 0;          // Uncopied, of the moves of which it has a complete copy.
   };
 
   Role get_source_role(const VolumeView& volume) const {
-    return find_role(volume.configuration, volume.move->plan.source);
+    return volume.move ? find_role(volume.configuration, volume.move->plan.source) : Role::mirror;
+  }
+
+  bool may_add_action(const VolumeView& volume) const {
+    return is_restartable(volume) && !planner_.get_attempts(volume).is_waiting &&
+           !planned_volumes_.contains(volume.configuration.volume);
   }
 
   void collect_moves() {
     const PlanInput& input = planner_.get_input();
     Placement& placement = planner_.get_placement();
-    std::set<VolumeId> planned_volumes;
-    for (const PlannedAction& action : planner_.get_actions()) planned_volumes.insert(action.volume);
     double own_bytes = 0;
     for (const VolumeView* active : planner_.get_active_volumes().get_volumes()) {
       const VolumeView& volume = *active;
-      if (get_backfill_bytes(volume) > 0)
-        hosts_[placement.find_host(volume.configuration.mirror.name)].is_receiving = true;
+      if (const std::uint64_t byte_count = get_running_backfill_bytes(input.view.nodes, volume); byte_count > 0) {
+        HostMoves& moves = hosts_[placement.find_host(volume.configuration.mirror.name)];
+        moves.backfill_bytes += byte_count;
+        moves.is_receiving = true;
+      }
       if (!volume.move) continue;
       for (const std::string& name : volume.complete_copies)
         hosts_[placement.find_host(name)].outgoing_bytes += get_uncopied_bytes(volume);
@@ -88,15 +108,43 @@ class RedirectPlanner {
       if (plan.initiator != kDrainInitiator || !input.own_moves.contains(plan.id) || destination == nullptr) continue;
       own_bytes += static_cast<double>(get_planned_bytes(volume));
       // A failover can replace the source while the destination still reports the move.
-      if (!is_copy(get_source_role(volume)) || planner_.get_attempts(volume).is_waiting || !is_restartable(volume) ||
-          volume.move->phase >= MovePhase::ready || planned_volumes.contains(volume.configuration.volume)) {
+      if (!is_copy(get_source_role(volume)) || !may_add_action(volume) || volume.move->phase >= MovePhase::ready)
         continue;
-      }
       HostMoves& moves = hosts_[destination->host];
       (get_copied_share(volume) <= kMaxUnstartedShare ? moves.unstarted : moves.started).push_back(&volume);
     }
     if (own_bytes == 0) budget_ = {};
     budget_.limit_bytes = std::max(budget_.limit_bytes, kMaxDiscardedShare * own_bytes);
+  }
+
+  void collect_backfills() {
+    const PlanInput& input = planner_.get_input();
+    for (const PendingVolume& pending : planner_.get_pending_volumes()) {
+      const VolumeView& volume = input.view.volumes.at(pending.volume);
+      if (volume.state != VolumeState::degraded || !may_add_action(volume) || planner_.has_mass_outage()) continue;
+      if (!volume.move && get_running_backfill_bytes(input.view.nodes, volume) > 0) {
+        // Placement knows the rate and the load of a candidate's host only.
+        if (const Candidate* mirror = planner_.get_placement().find_candidate(volume.configuration.mirror.name))
+          hosts_[mirror->host].backfills.push_back(&volume);
+      } else if (is_return_overdue(volume)) {
+        planner_.add_verb(volume, {.verb = Verb::end_displacement, .initiator = std::string(kDrainInitiator)},
+                          "start the backfill, since the displaced node's return would delay a drain");
+      }
+    }
+  }
+
+  // A return saves a backfill, but takes as long as its host is overloaded. The drain waits for it while it has other
+  // bytes to copy, and for at least as long as that backfill would take.
+  bool is_return_overdue(const VolumeView& volume) const {
+    const PlanInput& input = planner_.get_input();
+    const auto delay = input.return_delays.find(volume.configuration.volume);
+    if (delay == input.return_delays.end()) return false;
+    const NodeStatus* displaced = find_returning_node(input.view.nodes, volume);
+    if (volume.move && !(volume.move->plan.is_repair && volume.move->plan.destination_name == displaced->node.name))
+      return false;
+    const double seconds =
+        static_cast<double>(get_backfill_bytes(volume)) / planner_.get_typical_rate().value_or(kAssumedRate);
+    return delay->second > kMinReturnDelay + seconds * 1s && mean_seconds_ < add_tolerance(seconds);
   }
 
   // The time in which all hosts would finish together.
@@ -128,12 +176,13 @@ class RedirectPlanner {
   // their bytes, and is taken to send as fast as it receives.
   double get_send_seconds(const VolumeView& volume) {
     Placement& placement = planner_.get_placement();
+    const std::uint64_t added_bytes = volume.move ? volume.move->copied_bytes : get_planned_bytes(volume);
     double share_per_second = 0;
     for (const std::string& name : volume.complete_copies) {
       const Candidate* source = placement.find_candidate(name);
       const double rate = source != nullptr ? source->host->receive_rate : *planner_.get_typical_rate();
       share_per_second +=
-          rate / static_cast<double>(hosts_[placement.find_host(name)].outgoing_bytes + volume.move->copied_bytes + 1);
+          rate / static_cast<double>(hosts_[placement.find_host(name)].outgoing_bytes + added_bytes + 1);
     }
     return 1 / share_per_second;
   }
@@ -151,7 +200,7 @@ class RedirectPlanner {
     if (volume.move->phase != MovePhase::queued || copied_share > kMaxUnstartedShare || !hosts_[&host].is_receiving) {
       const double cost = std::max(copied_share, kMinAbortCostShare) * static_cast<double>(get_planned_bytes(volume));
       const double factor = relocation.destination->host->incoming_bytes == 0 ? kIdleHostBudgetFactor : 1;
-      if (budget_.discarded_bytes + cost > factor * budget_.limit_bytes) return false;
+      if (has_brief_outage_ || budget_.discarded_bytes + cost > factor * budget_.limit_bytes) return false;
       budget_.discarded_bytes += cost;
     }
     planner_.add_redirect(volume, relocation);
@@ -179,27 +228,53 @@ class RedirectPlanner {
     }
   }
 
-  // Only while the host would be late without its unstarted moves, and the least copied first.
+  // Returns nullopt unless `host_seconds` is late, and a host other than `host` would have all of `volume` clearly
+  // sooner.
+  std::optional<Relocation> choose_restart(const VolumeView& volume, const Host& host, double host_seconds) {
+    if (host_seconds <= add_tolerance(mean_seconds_)) return std::nullopt;
+    const std::optional<Relocation> relocation = choose_other_host(volume, host);
+    if (!relocation) return std::nullopt;
+    const double seconds =
+        std::max(get_seconds_after_displacement(*relocation->destination->host, UINT64_MAX, get_planned_bytes(volume)),
+                 get_send_seconds(volume));
+    return kMinSpeedup * seconds + kRestartSeconds < host_seconds ? relocation : std::nullopt;
+  }
+
+  // Only while the host would be late even without its unstarted moves. The least copied go first.
   void redirect_started_moves(Host& host) {
     std::vector<const VolumeView*>& volumes = hosts_[&host].started;
     std::ranges::sort(volumes, {}, [](const VolumeView* volume) {
       return std::pair(get_copied_share(*volume), volume->configuration.volume);
     });
     for (const VolumeView* volume : volumes) {
-      const double host_seconds = get_seconds_after_displacement(host, UINT64_MAX, 0);
-      if (host_seconds <= add_tolerance(mean_seconds_)) return;
-      const std::optional<Relocation> relocation = choose_other_host(*volume, host);
+      const double seconds = get_seconds_after_displacement(host, UINT64_MAX, 0);
+      const std::optional<Relocation> relocation = choose_restart(*volume, host, seconds);
       if (!relocation) continue;
-      const double seconds = std::max(
-          get_seconds_after_displacement(*relocation->destination->host, UINT64_MAX, get_planned_bytes(*volume)),
-          get_send_seconds(*volume));
-      if (kMinSpeedup * seconds + kRestartSeconds < host_seconds) add_redirect(*volume, host, *relocation);
+      const Host& other_host = *relocation->destination->host;
+      const double saved_seconds = static_cast<double>(get_uncopied_bytes(*volume)) / host.receive_rate;
+      const double repeated_seconds = static_cast<double>(volume->move->copied_bytes) / other_host.receive_rate;
+      if (saved_seconds > kMinSavedShare * repeated_seconds) add_redirect(*volume, host, *relocation);
+    }
+  }
+
+  // The backfill continues beside the move that replaces its mirror, so nothing is discarded before that has ended. It
+  // precedes its host's moves, so only the backfills count as that host's load.
+  void replace_backfills(Host& host) {
+    std::vector<const VolumeView*>& volumes = hosts_[&host].backfills;
+    sort_largest_first(volumes);
+    for (const VolumeView* volume : volumes) {
+      const double seconds = static_cast<double>(hosts_[&host].backfill_bytes) / host.receive_rate;
+      if (!planner_.add_relocation(*volume, choose_restart(*volume, host, seconds), kDrainInitiator)) continue;
+      host.remove_move(get_backfill_bytes(*volume));
+      hosts_[&host].backfill_bytes -= get_backfill_bytes(*volume);
     }
   }
 
   Planner& planner_;
   RedirectBudget& budget_;
   std::map<const Host*, HostMoves> hosts_;
+  std::set<VolumeId> planned_volumes_;  // Those that had an action before.
+  bool has_brief_outage_ = false;       // The delays that it causes may end with it, so nothing is discarded meanwhile.
   double mean_seconds_ = 0;
 };
 
@@ -210,8 +285,16 @@ void plan_redirects(Planner& planner, RedirectBudget& budget) { RedirectPlanner(
 std::optional<double> estimate_remaining_seconds(Planner& planner) {
   if (!planner.get_typical_rate()) return std::nullopt;
   double seconds = 0;
-  for (const Candidate& candidate : planner.get_placement().get_candidates())
-    seconds = std::max(seconds, candidate.host->get_receive_seconds());
+  const auto count_receiver = [&](const std::string& name) {
+    if (const Candidate* candidate = planner.get_placement().find_candidate(name))
+      seconds = std::max(seconds, candidate->host->get_receive_seconds());
+  };
+  const FleetView& view = planner.get_input().view;
+  for (const PendingVolume& pending : planner.get_pending_volumes()) {
+    const VolumeView& volume = view.volumes.at(pending.volume);
+    if (volume.move) count_receiver(volume.move->plan.destination_name);
+    if (get_running_backfill_bytes(view.nodes, volume) > 0) count_receiver(volume.configuration.mirror.name);
+  }
   return seconds;
 }
 

@@ -171,6 +171,7 @@ void SimulatedTransport::post_message(std::shared_ptr<Connection> connection, Si
 
 void SimulatedTransport::receive_as_client(const std::shared_ptr<Connection>& connection, Message message) {
   if (connection->client == nullptr) return;
+  if (!is_foreground(connection->channel) && message.body) traffic_.bulk_received_bytes += message.body->size();
   if (message.type == Message::Type::reset) {
     close_connection(connection, ReconnectBackoff::Failure::refusal);
   } else if (message.type == Message::Type::opened) {

@@ -149,8 +149,7 @@ class DrainModel {
       status->phase = move.is_running ? MovePhase::seeding : MovePhase::queued;
       if (move.end_seconds < kMaxSeconds) status->phase = MovePhase::ready;
     }
-    input_.active_volumes = std::make_shared<ActiveVolumes>(view_, input_.draining_nodes);
-    meter_.add_sample(view_.nodes, *input_.active_volumes, get_instant());
+    meter_.add_sample(view_, {tracked_.begin(), tracked_.end()}, get_instant());
     input_.receive_rates = meter_.get_rates();
     Planner planner(input_);
     plan_drain(planner, tracked_);

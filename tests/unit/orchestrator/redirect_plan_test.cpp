@@ -91,7 +91,10 @@ TEST_F(RedirectTest, EstimatesTheEndOfTheLatestHost) {
   input.own_moves.clear();
   input.receive_rates["n10"] = 10e6;
   std::optional<double> seconds;
-  make_plan(fleet, [&](Planner& planner) { seconds = estimate_remaining_seconds(planner); });
+  make_plan(fleet, [&](Planner& planner) {
+    plan_drain(planner, tracked);
+    seconds = estimate_remaining_seconds(planner);
+  });
   EXPECT_NEAR(seconds.value(), 105, 1);
 }
 
@@ -195,8 +198,7 @@ class ReceiveRateMeterTest : public testing::Test {
   double add_second(std::uint64_t first_bytes, std::uint64_t second_bytes) {
     fleet.nodes[2].status.bulk_bytes_received += first_bytes;
     fleet.nodes[3].status.bulk_bytes_received += second_bytes;
-    const FleetView view = fleet.scan();
-    meter.add_sample(view.nodes, ActiveVolumes(view, {}), time += 1s);
+    meter.add_sample(fleet.scan(), {VolumeId{1}, VolumeId{2}}, time += 1s);
     return meter.get_rates()["h"];
   }
 
@@ -222,6 +224,26 @@ TEST_F(ReceiveRateMeterTest, KeepsTheRateOfAHostThatHasFinished) {
   for (MoveStatus* move : moves) move->copied_bytes = 2 * kGiB;
   EXPECT_DOUBLE_EQ(add_second(10, 0), 100);
   EXPECT_DOUBLE_EQ(add_second(0, 0), 100);
+}
+
+TEST_F(ReceiveRateMeterTest, KeepsTheRateOfAHostWhileASourceIsUnresponsive) {
+  for (int second = 0; second < 3; ++second) add_second(60, 40);
+  fleet.nodes[1].is_unresponsive = true;
+  EXPECT_DOUBLE_EQ(add_second(1, 1), 100);
+}
+
+TEST_F(ReceiveRateMeterTest, DoesNotMeasureAHostWithFewBytesLeft) {
+  for (MoveStatus* move : moves) move->copied_bytes = round_planned_bytes(kGiB) - 64 * kKiB;
+  for (int second = 0; second < 5; ++second) EXPECT_EQ(add_second(1, 1), 0);
+}
+
+TEST_F(ReceiveRateMeterTest, ComparesASlowHostWithOneThatFinishedBeforeItWasMeasured) {
+  fleet.nodes[3].entry.host = "fast";
+  add_second(0, 0);
+  moves[1]->copied_bytes = 2 * kGiB;
+  add_second(10, 5000);
+  EXPECT_DOUBLE_EQ(add_second(10, 0), 10);
+  EXPECT_DOUBLE_EQ(meter.get_rates()["fast"], 5000);
 }
 
 TEST(LinkRateMeter, ForgetsAnEarlierBoot) {
