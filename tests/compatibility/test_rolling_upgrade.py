@@ -12,6 +12,7 @@ from harness.block_writer import BlockWriter, connect_nbd
 from harness.files import RETRY_OPTIONS
 from harness.mounts import open_on_mounts, read_with_sendfile
 from harness.s3 import S3Endpoint
+from harness.sharded_tree import ShardedTree
 from harness.splitting_bucket import SplittingBucket
 
 pytestmark = [pytest.mark.large, pytest.mark.root]
@@ -121,8 +122,10 @@ def test_oversized_bucket_of_release_0_4_splits(create_cluster, build_release):
 
 def test_previous_node_gets_no_role_in_an_upgraded_cluster(create_cluster, previous_binary):
     cluster = create_cluster(5)
-    cluster.run("volume", "create", "other", "--kind", "bucket", "--tenant", "other")
-    cluster.run("tenant", "suspend", "other")  # The first use of a feature records the nodes' level.
+    # Without an orchestrator, the first use of a feature that 0.5 lacks records the nodes' level.
+    ShardedTree(cluster, "tree").write_offloaded_file("file", 1 << 20)
+    cluster.run("snapshot", "create", "tree@base")
+    cluster.run("volume", "create", "clone", "--from-snapshot", "tree@base")
     cluster.run("drain", "--node", "n4")
     cluster.create_volume("disk", owner="n0", mirror="n1")
     gateway = cluster.start_gateway("nbd", *RETRY_OPTIONS)
