@@ -341,6 +341,11 @@ def test_publication_after_a_forced_detachment_replaces_the_fenced_mount(cluster
 
 
 def test_raw_targets_of_a_host_share_one_verified_device(cluster, driver):
+    def check_reader(content):
+        host.run(f"printf {content} | dd of=/run/writer conv=fsync status=none")
+        assert host.run("head -c 3 /run/ro") == content
+        assert "Permission denied" in host.run("printf bad | dd of=/run/ro conv=nocreat", expected_status=1)
+
     disk = driver.create_volume("disk", RAW, 8 * MIB)
     reply = driver.call("ControllerPublishVolume", volume_id=disk, node_id="csi/host", volume_capability=RAW)
     common = {"volume_id": disk, "volume_capability": RAW, "publish_context": reply.publish_context,
@@ -349,12 +354,21 @@ def test_raw_targets_of_a_host_share_one_verified_device(cluster, driver):
     with start_host(cluster, "host") as host:
         host.csi.call("NodeStageVolume", **common)
         host.csi.call("NodePublishVolume", **writer)
-        assert host.csi.get_failure("NodePublishVolume", **reader) == "FAILED_PRECONDITION"
-        host.run("printf new | dd of=/run/writer status=none")
-        host.csi.call("NodeUnpublishVolume", volume_id=disk, target_path="/run/writer")
         host.csi.call("NodePublishVolume", **reader)
-        assert host.run("head -c 3 /run/ro") == "new"
-        assert host.csi.get_failure("NodePublishVolume", **writer) == "FAILED_PRECONDITION"
+        loop_device = host.run("losetup --find --show /run/ro")  # A kubelet keeps each target open in this way.
+        check_reader("old")
+        host.csi.call("NodeUnpublishVolume", volume_id=disk, target_path="/run/writer")
+        for request in (writer, reader):
+            host.csi.call("NodePublishVolume", **request)
+        check_reader("new")
+        assert host.csi.call("NodeGetVolumeStats", volume_id=disk, volume_path="/run/ro").usage[0].total == 8 * MIB
+        other_mode = {**RAW, "access_mode": {"mode": AccessMode.MULTI_NODE_READER_ONLY}}
+        other_reader = {**common, "target_path": "/run/other", "volume_capability": other_mode}
+        host.csi.call("NodeUnpublishVolume", volume_id=disk, target_path="/run/writer")
+        assert host.csi.get_failure("NodePublishVolume", **other_reader) == "FAILED_PRECONDITION"
+        host.run(f"losetup --detach {loop_device}")
+        host.csi.call("NodeUnpublishVolume", volume_id=disk, target_path="/run/ro")
+        wait_until(lambda: host.run("losetup --list; ls /run | grep fhv-csi- || true") == "", "the image's release")
 
         volume = cluster.get_volume(disk)
         cluster.run("verb", "detach", disk, "--node", volume["owner"], "--generation", volume["generation"])

@@ -12,6 +12,7 @@ from fhv_csi import mounts, reservations
 from fhv_csi.capabilities import DEFAULT_FILE_SYSTEM, check_capability, is_read_only
 from fhv_csi.commands import Fhv, check_volume_id, parse_reply, run_program
 from fhv_csi.protocol import CsiError, Message, Reply, StatusCode, format_capabilities, parse_map
+from fhv_csi.read_only_nodes import bind_read_only_node
 
 STAGE_UNSTAGE_VOLUME, GET_VOLUME_STATS, EXPAND_VOLUME = 1, 2, 3
 BYTES_UNIT, INODES_UNIT = 1, 2
@@ -96,8 +97,8 @@ class Node:
         for device in self.list_devices(volume_id):
             if device["is_read_only"] != is_device_read_only and Path(device["device"]).name in bound_names:
                 raise CsiError(StatusCode.FAILED_PRECONDITION,
-                               f"raw disk '{volume_id}' has a target with readonly={device['is_read_only']} on this "
-                               "host, and all of its targets must have the same value")
+                               f"raw disk '{volume_id}' has a target with another access mode on this host, through "
+                               f"{device['device']}")
 
     def list_devices(self, volume_id: str) -> list[Any]:
         return [device for device in self.fhv.run_command("device", "list")["devices"]
@@ -149,29 +150,36 @@ class Node:
         if not staging_path:
             raise CsiError(StatusCode.FAILED_PRECONDITION, "NodePublishVolume requires staging_target_path")
         is_target_read_only = request.readonly or is_read_only(capability)
-        options = ["ro"] if is_target_read_only else []
         if mounts.find_mount(target) and is_disconnected(target):
             mounts.unmount_path(target)
         mount = mounts.find_mount(target)
         if mount and mounts.is_mount_read_only(mount) != is_target_read_only:
             raise CsiError(StatusCode.ALREADY_EXISTS, f"{target!r} is mounted with {mount['options']}")
         if capability.HasField("block"):
-            # A read-only bind mount does not prevent writes to a device, so the device itself is read-only.
-            self.check_raw_targets(request.volume_id, is_target_read_only)
-            source = self.map_disk(request, is_target_read_only)
-        else:
-            source = staging_path
-            options = [*capability.mount.mount_flags, *options]
-            self.renew_staged_mount(request)
-        if mount and mounts.is_same_file(source, target):
+            self.publish_raw_disk(request)
+            return {}
+        self.renew_staged_mount(request)
+        if mount and mounts.is_same_file(staging_path, target):
             return {}
         mounts.unmount_path(target)
-        if capability.HasField("block"):
-            Path(target).touch()
-        else:
-            Path(target).mkdir(exist_ok=True)
-        mounts.bind_path(source, target, options)
+        Path(target).mkdir(exist_ok=True)
+        options = [*capability.mount.mount_flags, *(["ro"] if is_target_read_only else [])]
+        mounts.bind_path(staging_path, target, options)
         return {}
+
+    def publish_raw_disk(self, request: Message) -> None:
+        """Every target gets the staged device, since a kubelet passes each pod's own `readonly`."""
+        target, is_device_read_only = request.target_path, is_read_only(request.volume_capability)
+        self.check_raw_targets(request.volume_id, is_device_read_only)
+        device_path = self.map_disk(request, is_device_read_only)
+        if mounts.find_mount(target) and os.stat(target).st_rdev == os.stat(device_path).st_rdev:
+            return
+        mounts.unmount_path(target)
+        Path(target).touch()
+        if request.readonly and not is_device_read_only:
+            bind_read_only_node(device_path, target)
+        else:
+            mounts.bind_path(device_path, target, ["ro"] if is_device_read_only else [])
 
     def renew_staged_mount(self, request: Message) -> None:
         """The server of a tree may have ended, and the device of a disk may belong to an earlier publication."""
