@@ -27,7 +27,17 @@ confines errors to this case.
 
 A reply in the socket does not end a record: QEMU discards it if a send fails first. QEMU has at most 16 requests, so the last 16 answered
 writes of a connection stay recorded. They end once the socket has no unread output, which is checked every 100 ms, or when the process overwrites them.
-Without that last rule, one guest's A, B, restart, A would fail.
+Without that last rule, one guest's A, B, restart, A would fail. The gateway also checks the socket when it ends a connection itself.
+
+A process can have two overlapping writes in progress. After both have run, the disk lacks data of one, which shows no other client.
+
+| option | outcome |
+|---|---|
+| Fail that resend | The first version. A disk with one writer got `EIO` at a restart of the gateway |
+| Answer it with success | It loses the write of the second history |
+| Delay a write until the overlapping one's reply is read | Writes to a hot block would run one at a time, each with a poll of the socket |
+| Compare the disk with the other write's hash | That needs every overlapping record to stay, and fails for a chain of three |
+| Mark both records, and execute a marked resend as a new write if the comparison fails | Chosen. It can overwrite another machine's later write, as every resend did in 0.5 (`test_resend_of_an_overlapped_write_overwrites_nothing`) |
 
 ## What remains
 
@@ -58,4 +68,4 @@ fio's random writes over a Unix socket, in three alternating runs of 2 s, on a 3
 | 4 KiB, 16 | 12,807, 14,596, 16,700 | 16,188, 18,401, 9,528 |
 | 1 MiB, 4 | 584, 321, 822 | 722, 856, 656 |
 
-Each writing process has a file of 48 KiB, and leaves about 32 stored results in the volume for a day.
+Each writing process has a file of 56 KiB, and leaves about 32 stored results in the volume for a day.

@@ -27,6 +27,13 @@ def send_writes(client, *contents):
     return errors
 
 
+def wait_until_requests_are_sent(gateway):
+    """The gateway's only thread sends the requests that it has received before its second greeting."""
+    for _ in range(2):
+        with connect_unix_socket(gateway) as client:
+            client.recv(1)
+
+
 @contextlib.contextmanager
 def freeze_node(cluster, name):
     cluster.pause(name)
@@ -55,9 +62,7 @@ def test_qemu_resend_never_overwrites_a_later_write(cluster, outcome, command, c
         result = executor.submit(run_command, f"{command} 0 4k")
         wait_until(lambda: read_metric_sum(metrics_address, "fhv_nbd_bytes_total") > byte_count, "the request",
                    interval=0.001)
-        for _ in range(2):  # The gateway's thread sends the write before its second greeting.
-            with connect_unix_socket(gateway) as client:
-                client.recv(1)
+        wait_until_requests_are_sent(gateway)
         return result
 
     with start_qemu_client(f"server.type=unix,server.path={gateway.path}") as run_command, \
@@ -116,5 +121,45 @@ def test_write_that_only_resembles_an_earlier_one_is_executed(cluster, ending):
             assert client.recv(1) == b""
             assert list(cluster.root.glob("nbd.socket.clients/*.writes")) == []
             other.pwrite(b"b", 0)
+    with run_raw_handshake(connect_unix_socket(gateway), "disk") as client:
+        assert (send_writes(client, b"a"), other.pread(1, 0)) == ([0], b"a")
+
+
+def test_overlapping_writes_of_one_qemu_survive_a_restart(cluster):
+    volume = cluster.create_volume("disk", size="16M")
+    metrics_address = f"127.0.0.1:{reserve_port()}"
+    gateway = UnixGateway(cluster, "--retry-timeout", "60s", "--threads", "1", "--metrics-listen", metrics_address)
+    gateway.start()
+    other = connect_export(cluster.start_gateway("nbd", "--retry-timeout", "60s"), "disk")
+    other.pread(BLOCK, 0)
+    with start_qemu_client(f"server.type=unix,server.path={gateway.path}") as run_command:
+        assert run_command("write 1M 4k")
+        with freeze_node(cluster, volume["owner"]):
+            assert run_command("aio_write -P 97 0 8k") and run_command("aio_write -P 98 4k 8k")
+            wait_until(lambda: read_metric_sum(metrics_address, "fhv_nbd_bytes_total") == 5 * BLOCK, "the requests",
+                       interval=0.001)
+            wait_until_requests_are_sent(gateway)
+            gateway.process.send_signal(signal.SIGSTOP)
+        wait_until(lambda: other.pread(3 * BLOCK, 0)[::2 * BLOCK] == b"ab", "the effect of both writes")
+        gateway.kill()
+        gateway.start()
+        assert run_command("aio_flush")
+    assert other.pread(3 * BLOCK, 0)[::BLOCK] in (b"aab", b"abb")
+
+
+@pytest.mark.parametrize("ending", ["stop", "invalid_header"])
+def test_write_with_a_read_reply_is_new_after_the_gateway_has_ended_the_connection(cluster, ending):
+    cluster.create_volume("disk", size="16M")
+    gateway = UnixGateway(cluster).start()
+    other = connect_export(cluster.start_gateway("nbd"), "disk")
+    with run_raw_handshake(connect_unix_socket(gateway), "disk") as client:
+        assert send_writes(client, b"a") == [0]
+        if ending == "stop":
+            gateway.stop()
+            gateway.start()
+        else:
+            client.sendall(bytes(len(DISCONNECT_REQUEST)))
+            assert client.recv(1) == b""
+    other.pwrite(b"b", 0)
     with run_raw_handshake(connect_unix_socket(gateway), "disk") as client:
         assert (send_writes(client, b"a"), other.pread(1, 0)) == ([0], b"a")

@@ -2,6 +2,7 @@
 
 import socket
 
+from harness import wait_until
 from harness.gateway import UnixGateway
 from harness.nbd_client import (connect_export, connect_raw_export, connect_unix_socket, encode_write_request,
                                 run_raw_handshake)
@@ -74,6 +75,22 @@ def test_resend_over_tcp_overwrites_nothing(cluster, has_trigger):
         other.pwrite(b"new", 0)
         restart_gateway(gateway)
     with connect_client() as client:
+        client.sendall(encode_write_request(1, 0, b"old"))
+        client.makefile("rb").read(16)
+    expect_equal(bytes(other.pread(3, 0)), b"new")
+
+
+@parametrize_trigger("the gateway cannot tell the client's own overlapping write from another machine's")
+def test_resend_of_an_overlapped_write_overwrites_nothing(cluster, has_trigger):
+    cluster.create_volume("disk", size="16M")
+    gateway = UnixGateway(cluster).start()
+    other = connect_export(cluster.start_gateway("nbd"), "disk")
+    with run_raw_handshake(connect_unix_socket(gateway), "disk") as client:
+        client.sendall(encode_write_request(1, 0, b"old") + encode_write_request(2, 2 if has_trigger else 3, b"own"))
+        wait_until(lambda: len(client.recv(32, socket.MSG_PEEK)) == 32, "both replies")
+        other.pwrite(b"new", 0)
+        restart_gateway(gateway)
+    with run_raw_handshake(connect_unix_socket(gateway), "disk") as client:
         client.sendall(encode_write_request(1, 0, b"old"))
         client.makefile("rb").read(16)
     expect_equal(bytes(other.pread(3, 0)), b"new")

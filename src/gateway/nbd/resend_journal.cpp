@@ -24,12 +24,16 @@ struct Fingerprint {
   CommandType type{};
 
   bool operator==(const Fingerprint&) const = default;
+  bool overlaps_range(const Fingerprint& other) const {
+    return offset < other.offset + other.length && other.offset < offset + length;
+  }
 };
 struct Record {
   std::uint64_t first_number = 0;  // As in ModificationId. It is 0 in a free slot.
   std::uint64_t last_number = 0;
   Fingerprint fingerprint;
   std::chrono::system_clock::time_point start_time;
+  bool is_overlapped = false;
 };
 
 }  // namespace
@@ -71,6 +75,11 @@ std::optional<ResendJournal::Entry> ResendJournal::record_request(ConnectionId c
   const auto make_entry = [&](Slot slot, Repetition repetition) {
     connections_[slot] = connection;
     Record& record = file_->records[slot];
+    for (const Slot running_slot : running_slots_) {
+      Record& other = file_->records[running_slot];
+      if (other.fingerprint.overlaps_range(fingerprint)) other.is_overlapped = record.is_overlapped = true;
+    }
+    running_slots_.push_back(slot);
     return Entry{slot, {{file_->client, slot, record.first_number}, &record.last_number}, repetition};
   };
   const auto match = std::ranges::find_if(finished_slots_, [&](Slot slot) {
@@ -83,10 +92,7 @@ std::optional<ResendJournal::Entry> ResendJournal::record_request(ConnectionId c
     return make_entry(slot, is_expired ? Repetition::without_id : Repetition::possible);
   }
   // A client that overwrites a range has finished with its earlier writes there.
-  free_finished_slots([&](Slot slot) {
-    const Fingerprint& earlier = file_->records[slot].fingerprint;
-    return earlier.offset < request.offset + request.length && request.offset < earlier.offset + earlier.length;
-  });
+  free_finished_slots([&](Slot slot) { return file_->records[slot].fingerprint.overlaps_range(fingerprint); });
   // A client that never resends would otherwise fill the file with its interrupted connections.
   if (free_slots_.empty() && !finished_slots_.empty())
     free_finished_slots([oldest = finished_slots_.front()](Slot slot) { return slot == oldest; });
@@ -100,8 +106,14 @@ std::optional<ResendJournal::Entry> ResendJournal::record_request(ConnectionId c
   return make_entry(slot, Repetition::none);
 }
 
+bool ResendJournal::is_overlapped(Slot slot) {
+  const std::lock_guard lock(mutex_);
+  return file_->records[slot].is_overlapped;
+}
+
 void ResendJournal::record_reply(Slot slot) {
   const std::lock_guard lock(mutex_);
+  std::erase(running_slots_, slot);
   finished_slots_.push_back(slot);
   const auto has_same_connection = [&](Slot other) { return connections_[other] == connections_[slot]; };
   std::ptrdiff_t count = std::ranges::count_if(finished_slots_, has_same_connection);
@@ -118,8 +130,7 @@ void ResendJournal::end_connection(ConnectionId connection) {
   for (Slot slot = 0; slot < connections_.size(); ++slot) {
     if (connections_[slot] != connection) continue;
     connections_[slot] = {};
-    if (file_->records[slot].first_number != 0 && std::ranges::count(finished_slots_, slot) == 0)
-      finished_slots_.push_back(slot);
+    if (std::erase(running_slots_, slot) != 0) finished_slots_.push_back(slot);
   }
 }
 

@@ -26,6 +26,8 @@ class ResendJournal {
 
   // Returns none if no record is available.
   std::optional<Entry> record_request(ConnectionId connection, const Request& request);
+  // Whether the process has had another modification of the range of `slot` in progress at the same time.
+  bool is_overlapped(Slot slot);
   // Must follow the reply. It ends the older records of `connection` whose replies QEMU must have read.
   void record_reply(Slot slot);
   // For a connection whose client has read every reply.
@@ -46,6 +48,7 @@ class ResendJournal {
   std::shared_ptr<File> file_;
   std::vector<ConnectionId> connections_;  // By slot. None for a record whose connection has ended.
   std::vector<Slot> free_slots_;           // The volume stores a result for each, so the last one is reused first.
+  std::vector<Slot> running_slots_;        // Those between record_request and record_reply.
   std::vector<Slot> finished_slots_;       // Those that are answered or without a connection, the oldest first.
 };
 

@@ -63,6 +63,7 @@ class Transmission {
   Transmission& operator=(const Transmission&) = delete;
   ~Transmission() {
     scope_.cancel();
+    if (has_answered_records_ && has_client_read_replies()) journal_->end_answered_records(get_connection_id());
     journal_->end_connection(get_connection_id());
     release_buffer(buffered_bytes_);
   }
@@ -253,10 +254,22 @@ class Transmission {
       Modification modification{request.offset, request.length};
       if (request.type == CommandType::write) modification.data = std::move(request.payload);
       if (entry) std::tie(modification.id, modification.repetition) = std::tie(entry->id, entry->repetition);
-      status = co_await execute_modification(disk, std::move(modification));
+      status =
+          co_await (modification.repetition == Repetition::none ? execute_modification(disk, std::move(modification))
+                                                                : execute_resend(std::move(modification), entry->slot));
     }
     if (status) writer_.send_success(request.cookie);
     co_return status;
+  }
+
+  // Other content is no sign of another client if this one has overlapped the write itself, so it then runs as a new
+  // one.
+  Task<Status> execute_resend(Modification modification, ResendJournal::Slot slot) {
+    const Status status = co_await execute_modification(*negotiation_.disk, modification);
+    if (status || status.error().code != ErrorCode::exists || !journal_->is_overlapped(slot)) co_return status;
+    modification.id.reset();
+    modification.repetition = Repetition::none;
+    co_return co_await execute_modification(*negotiation_.disk, std::move(modification));
   }
 
   // QEMU passes any error reply to the guest, but resends after a lost connection. A refusal therefore closes it.
