@@ -70,6 +70,10 @@ Task<Status> await_parts(std::vector<Task<Status>> parts) {
   return parts.size() == 1 ? std::move(parts.front()) : await_concurrent_parts(std::move(parts));
 }
 
+WriteTag get_part_tag(const std::optional<ModificationId>& id, std::uint64_t end_offset) {
+  return id && id->tag ? WriteTag{id->tag.value + end_offset} : WriteTag();
+}
+
 std::optional<ModificationId> get_part_id(std::optional<ModificationId> id, std::size_t part_index) {
   if (id) id->first_request.client.value += 2 * part_index;
   return id;
@@ -374,7 +378,6 @@ Task<Status> DiskClient::execute_modification(std::uint32_t index, Modification 
                                               std::optional<ModificationId> id) {
   FHV_TRY(co_return, co_await open_shard(index));
   Shard& shard = shards_[index];
-  if (id) command.tag = id->tag;
   for (std::uint64_t attempt_index = 0;; ++attempt_index) {
     while (is_attaching_) co_await attach_finished_.wait();
     if (!is_writable()) co_return make_fenced_error();
@@ -425,7 +428,9 @@ Task<Status> DiskClient::write_range(std::uint64_t offset, Bytes data, std::opti
   std::uint64_t position = 0;
   do {
     FHV_TRY_VALUE(co_return, range, find_range(offset + position, data.size() - position));
-    const Write command{.offset = range.offset, .is_continued = position + range.length < data.size()};
+    const Write command{.offset = range.offset,
+                        .is_continued = position + range.length < data.size(),
+                        .tag = get_part_tag(id, offset + position + range.length)};
     writes.push_back(
         execute_modification(range.index, command, data.slice(position, range.length), get_part_id(id, writes.size())));
     position += range.length;
@@ -438,7 +443,10 @@ Task<Status> DiskClient::zero_range(std::uint64_t offset, std::uint64_t length, 
   std::vector<Task<Status>> parts;
   do {
     FHV_TRY_VALUE(co_return, range, find_range(offset, std::min(length, kMaxZeroLength)));
-    const Zero command{.offset = range.offset, .length = range.length, .is_continued = range.length < length};
+    const Zero command{.offset = range.offset,
+                       .length = range.length,
+                       .is_continued = range.length < length,
+                       .tag = get_part_tag(id, offset + range.length)};
     parts.push_back(execute_modification(range.index, command, {}, get_part_id(id, parts.size())));
     offset += range.length;
     length -= range.length;
@@ -446,21 +454,24 @@ Task<Status> DiskClient::zero_range(std::uint64_t offset, std::uint64_t length, 
   co_return co_await await_parts(std::move(parts));
 }
 
-Task<Result<bool>> DiskClient::find_tag(std::uint64_t offset, std::uint64_t length, WriteTag tag) {
-  for (const std::uint64_t end = offset + length; offset < end;) {
-    FHV_TRY_VALUE(co_return, range, find_range(offset, end - offset));
+Task<Result<std::vector<DiskRange>>> DiskClient::find_tag(std::uint64_t offset, std::uint64_t length, WriteTag tag) {
+  std::vector<DiskRange> executed_ranges;
+  for (std::uint64_t position = 0; position < length;) {
+    FHV_TRY_VALUE(co_return, range, find_range(offset + position, length - position));
     FHV_TRY(co_return, co_await open_shard(range.index));
-    for (FindTag command{tag};;) {
+    std::uint64_t executed_length = 0;
+    FindTag command{{tag.value + offset + position}, length - position};
+    do {
       Result<TagSearch> search = co_await execute_command<TagSearch>(*shards_[range.index].volume, command);
       if (!search && search.error().code == ErrorCode::invalid_argument) break;
       if (!search) co_return std::unexpected(std::move(search.error()));
-      if (search->is_found) co_return true;
-      if (search->cursor.empty()) break;
+      executed_length = std::clamp(search->length, executed_length, range.length);
       command.cursor = std::move(search->cursor);
-    }
-    offset += range.length;
+    } while (!command.cursor.empty() && executed_length < range.length);
+    if (executed_length != 0) executed_ranges.push_back({offset + position, offset + position + executed_length});
+    position += range.length;
   }
-  co_return false;
+  co_return executed_ranges;
 }
 
 Task<Result<std::vector<Extent>>> DiskClient::map_extents(MapExtents command) {

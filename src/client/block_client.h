@@ -31,6 +31,11 @@ struct ModificationId {
   bool* is_repeat = nullptr;  // If not null, it is set when a part succeeds with IoReply::is_repeat.
 };
 
+struct DiskRange {
+  std::uint64_t start = 0;
+  std::uint64_t end = 0;
+};
+
 // One writer's access to a block volume, such as one NBD connection. Any number of calls may be in progress. Errors are
 // those of VolumeClient::execute, and `fenced` after a restore, or for a modification while another holder has the
 // volume. A request that spans shards is split, so a failure can leave some of its parts applied.
@@ -104,8 +109,9 @@ class DiskClient {
   Task<Status> write_range(std::uint64_t offset, Bytes data, std::optional<ModificationId> id = {});
   // A long range is zeroed in parts, so a failure can leave some of them zeroed.
   Task<Status> zero_range(std::uint64_t offset, std::uint64_t length, std::optional<ModificationId> id = {});
-  // Whether a shard of the range stores the result of a modification with `tag`. An owner of 0.5 finds none.
-  Task<Result<bool>> find_tag(std::uint64_t offset, std::uint64_t length, WriteTag tag);
+  // Yields where the modification of the range with `tag` has run, in ascending order. Precondition: it has written
+  // each shard in that order. An owner of 0.5 finds nothing.
+  Task<Result<std::vector<DiskRange>>> find_tag(std::uint64_t offset, std::uint64_t length, WriteTag tag);
   Task<Result<std::vector<Extent>>> map_extents(MapExtents command);
   // Like map_extents, for what was written or discarded since the snapshot `earlier`.
   Task<Result<std::vector<snapshot::ChangedExtent>>> map_changes(snapshot::SnapshotInfo earlier, MapExtents command);

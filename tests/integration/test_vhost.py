@@ -5,6 +5,7 @@ import mmap
 import os
 import re
 import select
+import signal
 import socket
 import struct
 import termios
@@ -327,6 +328,64 @@ def test_write_is_not_repeated_on_another_host(cluster, outcome):
     guest.submit_request(1, WRITE, 0, b"a" * BLOCK)
     guest.wait_for_completions()
     assert (guest.get_status(1), other.pread(BLOCK, 0)) == (OK, b"a" * BLOCK)
+
+
+@pytest.mark.parametrize("is_overwritten", [False, True], ids=["intact", "overwritten"])
+@pytest.mark.parametrize("executed_part", ["first_shard", "second_shard", "first_buffer"])
+def test_write_that_has_run_in_part_is_finished_on_another_host(cluster, executed_part, is_overwritten):
+    def send_shard_verb(verb):
+        index = 0 if executed_part == "second_shard" else 1
+        shard = cluster.get_volume("disk")["shards"][index]
+        cluster.run("verb", verb, "disk", "--shard", index, "--node", shard["owner"], "--generation",
+                    shard["generation"])
+
+    def submit_request(head, request_type, offset, unit_count):
+        """Every descriptor has the same buffer."""
+        slot, flags = vhost.get_slot(head), vhost.HAS_NEXT | (vhost.IS_WRITABLE if request_type == READ else 0)
+        struct.pack_into("IIQ", guest.memory, slot + header_offset, request_type, 0, offset // 512)
+        guest.submit_descriptors(head, [
+            (slot + header_offset, 16, vhost.HAS_NEXT, 1),
+            *[(slot + vhost.SLOT_SIZE, unit, flags, index + 2) for index in range(unit_count)],
+            (slot + header_offset + 16, 1, vhost.IS_WRITABLE, 0)])
+
+    unit = 128 << 10  # The smallest buffer of the gateway.
+    header_offset = 2 * BLOCK  # After the longest table of descriptors.
+    status_address = vhost.get_slot(1) + header_offset + 16
+    cluster.run("volume", "create", "disk", "--kind", "block", "--size", "96M", "--shard-size", "32M")
+    gateway = VhostGateway(cluster, "--retry-timeout", "60s").start()
+    guest = FrontEnd(gateway.add_export("disk"))
+    other = connect_export(cluster.start_gateway("nbd", "--retry-timeout", "60s"), "disk")
+    offset = 0 if executed_part == "first_buffer" else 32 * MIB - unit
+    executed_offset = offset + unit if executed_part == "second_shard" else offset
+    assert guest.execute_request(WRITE, offset // 512, bytes(BLOCK)) == OK
+    guest.memory[vhost.get_slot(2):vhost.get_slot(3)] = b"a" * unit
+    send_shard_verb("detach")
+    if executed_part == "first_buffer":
+        owner = cluster.get_volume("disk")["owner"]
+        submit_request(3, READ, 32 * MIB, 255)  # It leaves one buffer for the write.
+        cluster.pause(owner)
+        submit_request(1, WRITE, offset, 2)
+        wait_until(lambda: guest.memory[status_address] == vhost.STARTED, "the start of the write", interval=0.001)
+        for _ in range(2):  # The gateway's thread sends the write before its second reply.
+            guest.exchange_message(vhost.GET_FEATURES)
+        gateway.process.send_signal(signal.SIGSTOP)
+        cluster.resume(owner)
+    else:
+        submit_request(1, WRITE, offset, 2)
+    wait_until(lambda: other.pread(unit, executed_offset) == b"a" * unit, "the effect of one part")
+    gateway.kill()
+    send_shard_verb("attach")
+    if is_overwritten:
+        other.pwrite(b"b", executed_offset + unit - 1)
+    assert other.pread(2 * unit, offset).count(0) == unit
+    guest.path = VhostGateway(cluster, "--retry-timeout", "60s", name="other").start().add_export("disk")
+    guest.connect()
+    guest.wait_for_completions()
+    status = guest.memory[status_address]
+    if is_overwritten:
+        assert (status, other.pread(1, executed_offset + unit - 1)) == (IO_ERROR, b"b")
+    else:
+        assert (status, other.pread(2 * unit, offset).count(b"a")) == (OK, 2 * unit)
 
 
 @pytest.mark.parametrize("sector", [0, 8], ids=["identical_write", "other_sector"])

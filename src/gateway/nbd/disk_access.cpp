@@ -84,7 +84,8 @@ Task<Result<Bytes>> DiskAccess::read_range(std::uint64_t offset, std::uint64_t l
   co_return co_await source->negotiation.disk->read_range(offset, length);
 }
 
-Task<Result<bool>> DiskAccess::find_tag(std::uint64_t offset, std::uint64_t length, block::WriteTag tag) {
+Task<Result<std::vector<block::DiskRange>>> DiskAccess::find_tag(std::uint64_t offset, std::uint64_t length,
+                                                                 block::WriteTag tag) {
   if (!current_) FHV_TRY(co_return, co_await open_export());
   const std::shared_ptr<Export> source = current_;
   co_return co_await source->negotiation.disk->find_tag(offset, length, tag);

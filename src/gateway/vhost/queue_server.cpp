@@ -124,14 +124,14 @@ Task<Result<std::uint64_t>> QueueServer::execute_request(const DescriptorChain& 
   const bool has_started = has_started_status(resources_.memory, chain);
   journal_.start_request(chain.head, request, has_started);
   block::WriteTag tag;
-  bool has_run = false;
+  std::vector<block::DiskRange> executed_ranges;
   if (request.type != read) {
     tag = compute_tag(resources_.memory, queue_.get_guest_address(), chain, request);
     // The record of a write that has started before a migration is on the source.
     if (const WriteJournal::Part part = journal_.get_part(chain.head);
         chain.is_inherited && has_started && part.offset == 0 && part.length == 0) {
-      FHV_TRY_VALUE(co_return, is_found, co_await resources_.disk.find_tag(request.offset, request.length, tag));
-      has_run = is_found;
+      FHV_TRY_VALUE(co_return, ranges, co_await resources_.disk.find_tag(request.offset, request.length, tag));
+      executed_ranges = std::move(ranges);
     }
     while (!resources_.memory.is_writable()) co_await resources_.changed.wait();
     write_started_status(resources_.memory, chain);
@@ -144,6 +144,11 @@ Task<Result<std::uint64_t>> QueueServer::execute_request(const DescriptorChain& 
     }
     if (part.length == 0) part.length = request.type == zero ? request.length : get_free_buffer_size();
     part.length = std::min<std::uint64_t>(part.length, request.length - part.offset);
+    const std::uint64_t start = request.offset + part.offset;
+    const auto executed = std::ranges::upper_bound(executed_ranges, start, {}, &block::DiskRange::end);
+    const bool has_run = executed != executed_ranges.end() && executed->start <= start;
+    if (executed != executed_ranges.end())
+      part.length = std::min<std::uint64_t>(part.length, (has_run ? executed->end : executed->start) - start);
     FHV_TRY(co_return, co_await execute_part(chain, request, part, tag, has_run));
   }
   co_return request.type == read ? request.length : 0;

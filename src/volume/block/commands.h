@@ -150,7 +150,8 @@ struct Read {
   bool is_continued = false;  // A further command has the rest of the client's request, and counts it for the bill.
 };
 
-// Identifies a modification for a gateway that does not know its request id.
+// Identifies a modification for a gateway that does not know its request id. Each of its commands adds the offset in
+// the disk at which it ends, so the stored results show how far the modification has run.
 using WriteTag = StrongId<struct WriteTagTag>;
 
 // Writes IoRequest::data. The result is empty, or the current Attachment if `epoch` was rejected.
@@ -217,14 +218,16 @@ struct ResetWriters {
   bool are_nodes_upgraded = true;  // Only an owner of version 0.4 reads it.
 };
 
-// Read-only. Searches a bounded number of the stored results (R10) for `tag`. The result is a TagSearch.
+// Read-only. Searches a bounded number of the stored results (R10) for tags that exceed `tag` by at most `length`.
+// The result is a TagSearch.
 struct FindTag {
   WriteTag tag;
+  std::uint64_t length = 0;
   std::string cursor;  // Empty at first.
 };
 struct TagSearch {
-  bool is_found = false;
-  std::string cursor;  // Where to continue, or empty at the end.
+  std::uint64_t length = 0;  // The largest such difference, or 0.
+  std::string cursor;        // Where to continue, or empty at the end.
 };
 
 using Command = std::variant<Describe, Attach, Read, Write, Zero, MapExtents, Share, Fence, ConfirmFence, RecordWriter,

@@ -242,11 +242,14 @@ class Executor {
     const std::string start{kReservedKeyPrefix, std::to_underlying(RequestRecordType::slot)};
     const std::string end{kReservedKeyPrefix, static_cast<char>(start[1] + 1)};
     const std::vector<KeyValue> rows = transaction_.scan_keys(std::max(start, command.cursor), end, kTagSearchPageSize);
-    const bool is_found = std::ranges::any_of(rows, [result = encode(command.tag)](const KeyValue& row) {
+    std::uint64_t length = 0;
+    for (const KeyValue& row : rows) {
       const Result<SlotValue> slot = decode<SlotValue>(row.value);
-      return slot && slot->result.view() == result.view();
-    });
-    return encode(TagSearch{is_found, rows.size() < kTagSearchPageSize ? "" : rows.back().key + '\0'});
+      if (!slot || slot->result.size() != sizeof(WriteTag)) continue;
+      const std::uint64_t difference = decode<WriteTag>(slot->result).value_or(command.tag).value - command.tag.value;
+      if (difference <= command.length) length = std::max(length, difference);
+    }
+    return encode(TagSearch{length, rows.size() < kTagSearchPageSize ? "" : rows.back().key + '\0'});
   }
 
   Result<Bytes> operator()(const MapExtents& command) {
