@@ -1,6 +1,6 @@
 # Balancing a drain's senders and receivers
 
-Of what follows, the plan of the destinations and the redirects remain. [sender-bound.md](sender-bound.md) replaced the spread, and sources that
+Of what follows, the plan of the destinations remains. [drain-tail.md](drain-tail.md) replaced the rules of the redirects. [sender-bound.md](sender-bound.md) replaced the spread, and sources that
 take the next chunk replaced the split between the two sources and the marks for slow ones.
 
 Unless a figure says otherwise, it is from `bench/drain --nodes 40 --copies 320 --link-rate 20mbit --probe-count 3

@@ -598,7 +598,8 @@ Task<> Reconciler::run_action(PlannedAction action, Duration delay) {
   auto* seed = std::get_if<SeedRequest>(&action.request);
   if (seed != nullptr) {
     seed->plan.id = draw_id<MoveId>();
-    own_moves_[action.volume] = seed->plan.id;
+    if (!action.preceding_abort) own_moves_.erase(action.volume);
+    own_moves_.emplace(action.volume, seed->plan.id);
     attempts.unconfirmed_move = seed->plan;
     volume.move = MoveStatus{seed->plan};
   }

@@ -106,7 +106,8 @@ class Reconciler {
   std::vector<VolumeId> pending_ids_;  // Of the last plan, which a scan does not clear.
   bool is_view_partial_ = false;       // The last update_view has not refreshed the blocked volumes and the backfills.
   std::map<VolumeId, Attempts> attempts_;
-  std::map<VolumeId, MoveId> own_moves_;  // The last seed that this reconciler sent for each volume.
+  // The seeds that this reconciler has sent. An earlier one continues if the abort that preceded the last one failed.
+  std::multimap<VolumeId, MoveId> own_moves_;
   // The planned moves of the last pass, each with the generation in which it was first seen.
   std::map<VolumeId, std::pair<MovePlan, Generation>> observed_moves_;
   // By the names of an owner and of a destination or new witness, when they last failed to reach each other or to

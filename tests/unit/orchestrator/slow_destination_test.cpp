@@ -1,6 +1,7 @@
 // A drain that would wait for one slow host, on a virtual clock.
 
 #include "simulated_fleet.h"
+#include "support/function_filter.h"
 
 namespace fhv {
 namespace {
@@ -24,15 +25,17 @@ class SlowDestination : public SimulatedFleet {
   }
 
   // Returns the drain's duration in seconds.
-  double drain_rack(const std::string& rack, const ProgressObserver& observer = {}) {
+  double drain_rack(const std::string& rack) {
     const Instant start_time = cluster->simulator.get_time();
-    const Status status = caller->run_task(drain_nodes(get_transport(), get_rack(rack), {}, observer));
+    const Status status = caller->run_task(drain_nodes(get_transport(), get_rack(rack), {}, {}));
     EXPECT_TRUE(status) << status.error().message;
     const double seconds = std::chrono::duration<double>(cluster->simulator.get_time() - start_time).count();
     fmt::print("{:.1f} s\n", seconds);
     set_link_rates(kGiB);
     return seconds;
   }
+
+  FunctionFilter filter;
 };
 
 TEST_F(SlowDestination, LosesItsMoves) {
@@ -40,6 +43,21 @@ TEST_F(SlowDestination, LosesItsMoves) {
   create_fleet(55);
   cluster->network.set_link_rate("n11", kLinkRate / 3);
   EXPECT_LT(drain_rack("r0"), 18);
+  expect_drained("r0");
+}
+
+TEST_F(SlowDestination, LosesItsMovesAfterTheirFirstAbortsHaveFailed) {
+  data_size = 2 * kMiB;
+  create_fleet(55);
+  cluster->network.set_link_rate("n11", kLinkRate / 3);
+  filter.is_rejected = [moves = std::set<MoveId>()](const ReceivedCall& call) mutable {
+    if (call.method != std::to_underlying(Method::verb)) return false;
+    const VerbRequest request = decode<VerbRequest>(call.body).value();
+    return request.verb == Verb::abort && moves.insert(request.move).second;
+  };
+  cluster->network.set_call_filter(&filter);
+  EXPECT_LT(drain_rack("r0"), 25);
+  cluster->network.set_call_filter(nullptr);
   expect_drained("r0");
 }
 
