@@ -1,5 +1,6 @@
 #include <fcntl.h>
 #include <sys/prctl.h>
+#include <sys/wait.h>
 
 #include <csignal>
 #include <fstream>
@@ -145,23 +146,46 @@ Result<map::MappedDevice> select_device(const std::string& text) {
                     devices[0].device.get_path(), devices[1].device.get_path());
 }
 
-// Writes the page cache back, and returns false if the device is mounted or open.
-Result<bool> try_disconnect_device(const map::KernelDevice& device) {
-  const std::string path = device.get_path();
-  UniqueDescriptor file(::open(path.c_str(), O_RDONLY | O_EXCL | O_CLOEXEC));
+// Returns false if the device is mounted or open.
+Result<bool> close_with_disconnect_flag(const map::KernelDevice& device) {
+  UniqueDescriptor file(::open(device.get_path().c_str(), O_RDONLY | O_EXCL | O_CLOEXEC));
   if (!file && errno == EBUSY) return false;
-  if (!file) return make_system_error(errno, "open " + path);
-  if (::fsync(file.get()) != 0) return make_system_error(errno, "write back the cached data of " + path);
-  // If this process ended with the flag set, another one's close would disconnect the device.
-  sigset_t all_signals, previous_signals;
-  ::sigfillset(&all_signals);
-  ::pthread_sigmask(SIG_SETMASK, &all_signals, &previous_signals);
+  if (!file) return make_system_error(errno, "open " + device.get_path());
   Status status = device.set_disconnect_on_close(true);
   file = UniqueDescriptor();
   if (status) status = device.set_disconnect_on_close(false);
-  ::pthread_sigmask(SIG_SETMASK, &previous_signals, nullptr);
   if (status || status.error().code == ErrorCode::not_found) return !status;
   return std::unexpected(std::move(status.error()));
+}
+
+// Writes the page cache back, and returns false if the device is mounted or open.
+Result<bool> try_disconnect_device(const map::KernelDevice& device) {
+  constexpr int kDisconnected = 0, kBusy = 1, kFailed = 2;
+  const std::string path = device.get_path();
+  {
+    const UniqueDescriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+    if (!file) return make_system_error(errno, "open " + path);
+    if (::fsync(file.get()) != 0) return make_system_error(errno, "write back the cached data of " + path);
+  }
+  // If a process ended with the flag set, another one's close would disconnect the device. So a child sets it, which no
+  // signal to this process or its group reaches.
+  std::signal(SIGCHLD, SIG_DFL);  // If the caller ignores it, waitpid reports no exit status.
+  const pid_t pid = ::fork();
+  if (pid == 0) {
+    sigset_t all_signals;
+    ::sigfillset(&all_signals);
+    ::pthread_sigmask(SIG_SETMASK, &all_signals, nullptr);
+    ::setsid();
+    const Result<bool> is_disconnected = close_with_disconnect_flag(device);
+    if (!is_disconnected) fmt::print(stderr, "fhv: {}\n", is_disconnected.error().message);
+    std::_Exit(!is_disconnected ? kFailed : *is_disconnected ? kDisconnected : kBusy);
+  }
+  int wait_status = 0;
+  if (pid < 0 || TEMP_FAILURE_RETRY(::waitpid(pid, &wait_status, 0)) < 0)
+    return make_system_error(errno, "run a process that disconnects " + path);
+  if (WIFEXITED(wait_status) && WEXITSTATUS(wait_status) != kFailed) return WEXITSTATUS(wait_status) == kDisconnected;
+  return make_error(ErrorCode::io_error, "the process that disconnects {} has the wait status {:#x}", path,
+                    wait_status);
 }
 
 Status disconnect_unused_device(const map::MappedDevice& mapped) {

@@ -232,6 +232,19 @@ def test_interrupted_unmap_leaves_the_device_mapped(cluster):
                 host.run(WRITE_BLOCK.format(device) + " seek=4000")
 
 
+def test_unmap_that_is_killed_while_the_flag_is_set_leaves_the_device_mapped(cluster):
+    cluster.create_volume("data", size="16M")
+    with ClientHost(cluster) as host:
+        device = host.run("fhv map data --retry-timeout 60s")
+        # The flag is set before the close of the exclusive descriptor, and strace delays that close.
+        host.run(f"""exec 3<{device}
+          strace -f -o /tmp/trace -P {device} -e trace=openat,close -e inject=close:delay_enter=2s \\
+            sh -c 'echo $$ >/tmp/pid; exec fhv unmap data' 3<&- &
+          until grep -s -A 1 O_EXCL /tmp/trace | grep -q close; do sleep 0.05; done
+          kill -KILL $(cat /tmp/pid); wait $! || true""")
+        host.run(WRITE_BLOCK.format(device) + " seek=4000")
+
+
 def test_device_outlasts_a_server_that_is_killed_while_it_configures_the_queue(cluster):
     cluster.create_volume("data", size="16M")
     with ClientHost(cluster) as host:
