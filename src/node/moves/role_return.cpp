@@ -47,9 +47,11 @@ void RoleReturn::check_space(TransferJob& job) {
   const StoreUsage usage = node_.store.get_usage(volume_.get_configuration().volume);
   const double headroom_bytes = (1 - kMaxPlacedFill) * static_cast<double>(usage.capacity_bytes);
   job.min_free_bytes = job.is_repair() || growth_bytes == 0 ? 0 : static_cast<std::uint64_t>(headroom_bytes);
+  const bool lacks_space = growth_bytes + *job.min_free_bytes > usage.free_bytes;
   // The stream's start, and with it the transfer's, precedes the reply that states the size.
-  if (job.is_running && growth_bytes + *job.min_free_bytes > usage.free_bytes) job.is_deferred = true;
-  deferral_time_ = job.is_deferred ? std::optional(deferral_time_.value_or(get_time())) : std::nullopt;
+  if (job.is_running && lacks_space) job.is_deferred = true;
+  // A job is also deferred behind other jobs, which is no reason to give up the role.
+  deferral_time_ = job.is_deferred && lacks_space ? std::optional(deferral_time_.value_or(get_time())) : std::nullopt;
   has_failed_ |= deferral_time_ && get_time() > *deferral_time_ + kReturnSpaceTimeout;
 }
 

@@ -85,6 +85,29 @@ TEST_F(TransferOrder, DrainPrecedesReturnsOfRedundantVolumes) {
   expect_prompt_drain_to("n3");
 }
 
+TEST_F(TransferOrder, BusyVolumeReturnsAfterWaitingForAnIdleOne) {
+  add_volumes(1, "n4", "n1");
+  write_volumes();
+  stop_node("n1");
+  const std::vector<VolumeSpec> all_specs = specs;
+  const auto write_volume = [&](std::size_t index, std::size_t byte_count) {
+    specs = {all_specs[index]};
+    data_size = byte_count;
+    write_volumes();
+  };
+  write_volume(0, 4 * kMiB);
+  write_volume(1, 32 * kMiB);
+  run_for(2min);
+  ASSERT_EQ(get_view().complete_copies.size(), 2);
+  cluster->network.set_link_rate("n1", kLinkRate);
+  start_node("n1");
+  for (int count = 0; count < 300; ++count) {
+    write_volume(0, 32 * kKiB);
+    run_for(500ms);
+  }
+  EXPECT_EQ(get_configuration().mirror.name, "n1");
+}
+
 class Rebuild : public VolumeFixture {
  protected:
   void mark_mirror() { set_node_intent("n1", {.slow_cause = SlowCause::link}); }
