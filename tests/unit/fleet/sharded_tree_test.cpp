@@ -132,6 +132,7 @@ TEST_F(ShardedTree, WritersDoNotWaitWhileNoShardCanBeAdded) {
   EXPECT_EQ(write_blocks(0, 32), 32 * kBlockSize);
   EXPECT_LT(cluster->simulator.get_time() - start_time, 1s);
   filter.is_rejected = {};
+  EXPECT_EQ(scan().volumes.size(), 1);
   EXPECT_EQ(measure_settled_space().unreferenced_bytes, 0);
   EXPECT_TRUE(has_expected_content());
 }
