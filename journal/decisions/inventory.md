@@ -77,4 +77,8 @@ A later ballot must adopt an accepted edit, since it may be chosen, however long
 | An uncordon publishes one only if a node reports a promise for the next version | Built. Completing only a visible edit is not enough, since a stopped voter can hold the only copy |
 
 An editor without a quorum of answers now asks for no promise, which would block uncordons. An uncordon misses an accepted removal only if a whole
-quorum of the voters is unresponsive, or if the two commands run at the same time.
+quorum of the voters is unresponsive.
+
+Against a [running removal](../bugs/membership/uncordon_misses_running_removal.md), each command writes first and reads second. The removal gets its
+promises, and then checks the cordon. The uncordon ends the cordon, and then looks for a promise. Repeating the whole erasure check inside the ballot
+was rejected unbuilt: it takes seconds with a frozen node, so two removals would keep voiding each other's ballots.

@@ -11,6 +11,7 @@
 #include "cli/local/local_cluster.h"
 #include "cli/units.h"
 #include "rpc/published_inventory.h"
+#include "rpc/unpublished_edit.h"
 
 namespace fhv {
 namespace {
@@ -164,7 +165,8 @@ Status run_on_cluster(const Arguments& arguments, Identity::Role role,
   EventLoop loop;
   const Result<std::unique_ptr<Transport>> transport = open_transport(arguments.cluster_directory);
   if (!transport) return make_failure(transport.error());
-  if (!LocalCluster::exists(arguments.cluster_directory)) loop.run(refresh_inventory(**transport));
+  if (!LocalCluster::exists(arguments.cluster_directory))
+    loop.run(refresh_inventory(**transport, needs_nodes_digest(arguments.cluster_directory)));
   return loop.run(run(**transport));
 }
 

@@ -58,11 +58,14 @@ Task<Result<NodeTable>> change_intent(const Arguments& arguments, Transport& tra
   if (!entries) co_return std::unexpected(std::move(entries.error()));
   FHV_TRY(co_return,
           co_await check_coverage(transport, *entries, arguments.get_text("--rack"), arguments.get_text("--host")));
-  if (request.is_draining == false) {
+  const bool ends_cordon = request.is_draining == false;
+  if (ends_cordon) {
     NodeTable fleet = co_await query_nodes(transport, transport.list_nodes());
     FHV_TRY(co_return, co_await remove_draining_peers(transport, std::move(fleet), get_node_names(*entries)));
   }
-  NodeTable nodes = co_await set_intent(transport, std::move(*entries), std::move(request));
+  NodeTable nodes = co_await set_intent(transport, *entries, std::move(request));
+  // The nodes that have answered serve again even if another one has not.
+  if (ends_cordon) FHV_TRY(co_return, co_await confirm_return_to_service(transport, get_node_names(*entries)));
   if (Status status = require_answers(nodes); !status) co_return std::unexpected(std::move(status.error()));
   co_return nodes;
 }
@@ -73,7 +76,6 @@ Task<Status> run_cordon(const Arguments& arguments, Transport& transport) {
   if (!kIsCordoned) request = make_drain_cancellation();
   const Result<NodeTable> nodes = co_await change_intent(arguments, transport, request);
   if (!nodes) co_return std::unexpected(nodes.error());
-  if (!kIsCordoned) co_await restore_voters(transport);
   print_nodes(*nodes, arguments.is_json);
   co_return Status();
 }

@@ -58,8 +58,8 @@ Task<PublishedInventory> fetch_inventory(Transport& transport, const NodeTable& 
 }
 
 // A quorum promises a ballot before any voter accepts its edit. Ballot 0 changes no vote.
-Task<bool> has_open_ballot(Transport& transport, const NodeTable& nodes) {
-  const VoteOnInventoryRequest request{.version = transport.get_inventory_version() + 1};
+Task<bool> has_open_ballot(Transport& transport, const NodeTable& nodes, std::uint64_t base_version) {
+  const VoteOnInventoryRequest request{.version = base_version + 1};
   std::vector<Task<Result<InventoryVoteReply>>> calls;
   for (const NodeView& node : nodes) {
     if (node.status) calls.push_back(transport.call(node.entry.name, request, make_broadcast_options(nodes.size())));
@@ -71,8 +71,11 @@ Task<bool> has_open_ballot(Transport& transport, const NodeTable& nodes) {
 
 class InventoryEditor {
  public:
-  InventoryEditor(Transport& transport, InventoryChange change, bool ignores_missing_voters)
-      : transport_(transport), change_(std::move(change)), ignores_missing_voters_(ignores_missing_voters) {}
+  InventoryEditor(Transport& transport, InventoryChange change, bool ignores_missing_voters, ProposalCheck check)
+      : transport_(transport),
+        change_(std::move(change)),
+        ignores_missing_voters_(ignores_missing_voters),
+        check_(std::move(check)) {}
 
   Task<Result<PublishedInventory>> publish_change() {
     const Instant deadline = get_time() + kContentionTimeout;
@@ -229,6 +232,7 @@ class InventoryEditor {
         ((highest_ballot_ >> kBallotRandomBits) + 1) << kBallotRandomBits | draw_random() >> (64 - kBallotRandomBits);
     VoteOnInventoryRequest request{base_.version + 1, highest_ballot_};
     FHV_TRY_VALUE(co_return, vote, co_await collect_votes(voters, request));
+    if (!vote.accepted_edit && check_) FHV_TRY(co_return, co_await check_());
     request.edit = vote.accepted_edit.value_or(own_edit);
     if (request.edit->id == edit_id_) proposed_version_ = request.version;
     FHV_TRY(co_return, co_await collect_votes(voters, request));
@@ -248,6 +252,7 @@ class InventoryEditor {
   Transport& transport_;
   const InventoryChange change_;
   const bool ignores_missing_voters_;
+  const ProposalCheck check_;
   const InventoryEditId edit_id_ = draw_id<InventoryEditId>();
   PublishedInventory base_;
   FleetStateReplies replies_;  // A node that has failed is asked again only if a later version's quorum needs it.
@@ -263,16 +268,19 @@ std::size_t get_inventory_quorum(std::size_t voter_count) {
 }
 
 Task<Result<PublishedInventory>> publish_inventory(Transport& transport, InventoryChange change,
-                                                   bool ignores_missing_voters) {
-  InventoryEditor editor(transport, std::move(change), ignores_missing_voters);
+                                                   bool ignores_missing_voters, ProposalCheck check) {
+  InventoryEditor editor(transport, std::move(change), ignores_missing_voters, std::move(check));
   co_return co_await editor.publish_change();
 }
 
 Task<Status> complete_pending_edit(Transport& transport, const NodeTable& nodes, std::set<std::string> node_names) {
   if (node_names.empty() || transport.get_inventory_version() == 0) co_return Status();
-  if (!co_await has_open_ballot(transport, nodes)) co_return Status();
-  const Result<PublishedInventory> published =
-      co_await publish_inventory(transport, [](const PublishedInventory& base) { return base.nodes; });
+  // A completed removal leaves no open ballot, and `transport` may lack its version.
+  Result<PublishedInventory> published = co_await fetch_inventory(transport, nodes);
+  if (published->version < transport.get_inventory_version())
+    published = PublishedInventory{transport.get_inventory_version(), transport.list_nodes()};
+  if (co_await has_open_ballot(transport, nodes, published->version))
+    published = co_await publish_inventory(transport, [](const PublishedInventory& base) { return base.nodes; });
   if (!published) {
     co_return make_error(published.error().code == ErrorCode::unreachable ? ErrorCode::unreachable : ErrorCode::busy,
                          "an interrupted change of the inventory may remove node '{}', and must be completed first: {}",
@@ -281,7 +289,7 @@ Task<Status> complete_pending_edit(Transport& transport, const NodeTable& nodes,
   for (const NodeEntry& node : published->nodes) node_names.erase(node.name);
   if (node_names.empty()) co_return Status();
   co_return make_error(ErrorCode::io_error,
-                       "an interrupted command has removed {}, so version {} of the inventory lacks it; "
+                       "another command has removed {}, so version {} of the inventory lacks it; "
                        "'fhv cluster add-node' lists a node again",
                        fmt::join(node_names, ", "), published->version);
 }

@@ -176,8 +176,8 @@ Task<Result<std::size_t>> cancel_existing_drain(Transport& transport, std::vecto
   }
   if (const Status status = co_await remove_draining_peers(transport, view.nodes, get_node_names(nodes)); !status)
     co_return make_partial_failure(status.error(), "the drain may be partly cancelled");
-  FHV_TRY_VALUE(co_return, move_count, co_await cancel_drain(transport, std::move(nodes)));
-  co_await restore_voters(transport);
+  FHV_TRY_VALUE(co_return, move_count, co_await cancel_drain(transport, nodes));
+  FHV_TRY(co_return, co_await confirm_return_to_service(transport, get_node_names(nodes)));
   co_return move_count;
 }
 

@@ -7,6 +7,7 @@
 #include "fleet/inventory_editor.h"
 #include "fleet/reachability.h"
 #include "fleet/scan.h"
+#include "io/partial_effect.h"
 #include "protocol/peer_drain.h"
 
 namespace fhv {
@@ -103,11 +104,14 @@ Task<Status> remove_draining_peers(Transport& transport, NodeTable nodes, std::s
   co_return co_await store_changes(transport, nodes, std::move(changes));
 }
 
-Task<> restore_voters(Transport& transport) {
-  if (transport.get_inventory_version() == 0) co_return;
-  if (const Status status = co_await update_voters(transport, co_await query_nodes(transport, transport.list_nodes()));
-      !status)
+Task<Status> confirm_return_to_service(Transport& transport, std::set<std::string> node_names) {
+  if (transport.get_inventory_version() == 0) co_return Status();
+  NodeTable nodes = co_await query_nodes(transport, transport.list_nodes());
+  if (const Status status = co_await complete_pending_edit(transport, nodes, std::move(node_names)); !status)
+    co_return make_partial_failure(status.error(), "the cordon has ended");
+  if (const Status status = co_await update_voters(transport, std::move(nodes)); !status)
     log_message(LogLevel::warning, "{}", status.error().message);
+  co_return Status();
 }
 
 Task<Status> transfer_peer_drains(Transport& transport, NodeTable nodes, std::set<std::string> node_names) {
@@ -135,7 +139,7 @@ Task<Result<std::vector<std::string>>> enable_new_disks(Transport& transport, st
   if (changes.empty()) co_return names;
   FHV_TRY(co_return, co_await complete_pending_edit(transport, nodes, std::set(names.begin(), names.end())));
   FHV_TRY(co_return, co_await store_changes(transport, nodes, std::move(changes)));
-  co_await restore_voters(transport);
+  FHV_TRY(co_return, co_await confirm_return_to_service(transport, std::set(names.begin(), names.end())));
   co_return names;
 }
 

@@ -24,6 +24,25 @@ Task<> end_removal_drain(Transport& transport, PeerDrain previous) {
   co_await store_drains(transport, std::move(nodes), std::move(changes));
 }
 
+bool is_out_of_service(const NodeTable& nodes, const std::string& name) {
+  const PeerDrains drains = list_latest_drains(nodes);
+  const Result<NodeStatus> status = nodes.get_status(name);
+  return (drains.contains(name) && is_open(drains.at(name))) || (status && status->intent.is_cordoned);
+}
+
+// Asks only the nodes that have answered in `earlier_nodes`, since a timeout would let other editors void the ballot.
+Task<Status> check_out_of_service(Transport& transport, const NodeTable& earlier_nodes, std::string name) {
+  std::vector<NodeEntry> entries;
+  for (const NodeView& node : earlier_nodes) {
+    if (node.status) entries.push_back(node.entry);
+  }
+  NodeTable nodes = co_await query_nodes(transport, std::move(entries));
+  co_await fetch_drain_tables(transport, nodes);
+  if (is_out_of_service(nodes, name)) co_return Status();
+  co_return make_error(ErrorCode::wrong_state,
+                       "node '{}' is not removed, since another command has ended its cordon, or it has stopped", name);
+}
+
 }  // namespace
 
 Task<Status> prepare_removal(Transport& transport, std::string name) {
@@ -34,13 +53,13 @@ Task<Status> prepare_removal(Transport& transport, std::string name) {
 }
 
 Task<Result<PublishedInventory>> publish_removal(Transport& transport, std::string name, InventoryChange removal) {
-  const NodeTable nodes = co_await query_nodes(transport, transport.list_nodes());
-  const PeerDrains drains = list_latest_drains(nodes);
+  NodeTable nodes = co_await query_nodes(transport, transport.list_nodes());
+  co_await fetch_drain_tables(transport, nodes);
   const NodeView* node = nodes.find_node(name);
-  if (node == nullptr || (drains.contains(name) && is_open(drains.at(name))) ||
-      (node->status && node->status->intent.is_cordoned)) {
-    co_return co_await publish_inventory(transport, std::move(removal));
-  }
+  if (node == nullptr) co_return co_await publish_inventory(transport, std::move(removal));
+  // A return to service that this check misses finds the ballot afterwards.
+  const ProposalCheck check = [&] { return check_out_of_service(transport, nodes, name); };
+  if (is_out_of_service(nodes, name)) co_return co_await publish_inventory(transport, std::move(removal), false, check);
   if (node->status) {
     std::vector<NodeEntry> entries{node->entry};
     FHV_TRY(co_return, require_answers(co_await set_intent(transport, std::move(entries), {.is_cordoned = true})));
@@ -48,10 +67,15 @@ Task<Result<PublishedInventory>> publish_removal(Transport& transport, std::stri
     std::set<std::string> names{name};
     co_await add_draining_peers(transport, nodes, std::move(names));
   }
+  const std::string effect = fmt::format("node '{}' stays cordoned until 'fhv node uncordon'", name);
   // The node can have gained a role since the first check.
   if (const Status status = co_await prepare_removal(transport, name); !status)
-    co_return make_partial_failure(status.error(), fmt::format("node '{}' is cordoned, but not removed", name));
-  FHV_TRY_VALUE(co_return, published, co_await publish_inventory(transport, std::move(removal)));
+    co_return make_partial_failure(status.error(), effect);
+  Result<PublishedInventory> published = co_await publish_inventory(transport, std::move(removal), false, check);
+  if (!published)
+    co_return published.error().code == ErrorCode::wrong_state ? published
+                                                               : make_partial_failure(published.error(), effect);
+  const PeerDrains drains = list_latest_drains(nodes);
   if (!node->status) co_await end_removal_drain(transport, drains.contains(name) ? drains.at(name) : PeerDrain{name});
   co_return published;
 }

@@ -35,6 +35,23 @@ std::string serialize_inventory(const Inventory& inventory) {
   return std::string(encode(base).view()) + hosts;
 }
 
+// Returns nullopt if another process holds the lock.
+std::optional<UniqueDescriptor> try_lock_directory(const std::filesystem::path& directory) {
+  UniqueDescriptor lock(open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (lock && flock(lock.get(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK) return std::nullopt;
+  return lock;
+}
+
+// Without a digest, the next version could not tell an edited file from an outdated one.
+void add_missing_digest(const std::filesystem::path& directory, const PublishedInventory& published) {
+  const std::optional<UniqueDescriptor> lock = try_lock_directory(directory);
+  if (!lock || !needs_nodes_digest(directory)) return;
+  const Result<Inventory> stored = load_inventory(directory);
+  if (!stored || stored->published_version != published.version) return;
+  if (const Status added = add_nodes_digest(directory, published.nodes); !added)
+    log_message(LogLevel::info, "{} stays without a digest: {}", kInventoryFileName, added.error().message);
+}
+
 }  // namespace
 
 ClusterFiles::ClusterFiles(const std::filesystem::path& cluster_directory, Use use)
@@ -116,7 +133,9 @@ void ClusterFiles::apply_published_nodes() {
 }
 
 bool ClusterFiles::adopt_inventory(const PublishedInventory& published) {
-  if (inventory_.is_pinned || published.version <= inventory_.published_version) return false;
+  if (inventory_.is_pinned || published.version == 0) return false;
+  if (published.version == inventory_.published_version) add_missing_digest(directory_, published);
+  if (published.version <= inventory_.published_version) return false;
   log_message(LogLevel::debug, "adopting version {} of the inventory", published.version);
   unsaved_inventory_ = published;
   apply_published_nodes();
@@ -126,15 +145,13 @@ bool ClusterFiles::adopt_inventory(const PublishedInventory& published) {
 
 // The file only seeds the next start, so a failure costs nothing while one of its nodes remains.
 void ClusterFiles::save_published_nodes() {
-  const UniqueDescriptor lock(open(directory_.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  const std::optional<UniqueDescriptor> lock = try_lock_directory(directory_);
   // The next refresh tries again, unless the holder of the lock has replaced the file.
-  if (lock && flock(lock.get(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK) return;
+  if (!lock) return;
   is_save_due_ = false;
   Result<Inventory> stored = load_inventory(directory_);
   if (!stored || stored->is_pinned || stored->published_version >= unsaved_inventory_->version) return;
-  Status saved;
-  if (stored->nodes != unsaved_inventory_->nodes)
-    saved = save_unpublished_edit(directory_, stored->nodes, has_seen_edit_);
+  Status saved = save_unpublished_edit(directory_, stored->nodes, unsaved_inventory_->nodes, has_seen_edit_);
   stored->nodes = unsaved_inventory_->nodes;
   stored->published_version = unsaved_inventory_->version;
   if (saved) saved = save_inventory(directory_, *stored);

@@ -23,9 +23,10 @@ struct FetchInventoryRequest {
   std::uint64_t known_version = 0;
 };
 
-// Adopts a later inventory of the node `informant`, if it has one. Yields false if it does not answer.
-Task<bool> fetch_inventory(Transport& transport, std::string informant);
+// Adopts a later inventory of the node `informant`, if it has one. Yields false if it does not answer. With
+// `includes_current_version`, the transport also gets the version that it has, for the digest of its cluster.toml.
+Task<bool> fetch_inventory(Transport& transport, std::string informant, bool includes_current_version = false);
 // Asks a few random nodes, and yields at the first answer, or after a short time.
-Task<> refresh_inventory(Transport& transport);
+Task<> refresh_inventory(Transport& transport, bool includes_current_version = false);
 
 }  // namespace fhv

@@ -216,6 +216,66 @@ def test_edit_that_a_later_version_replaces_is_kept_and_stops_a_publication(flee
     assert not list(cluster.root.glob("*/*.unpublished"))
 
 
+def test_published_edit_is_not_kept_whatever_the_order_of_its_nodes(fleet):
+    cluster, hosts = fleet
+    cluster.run("cluster", "publish")
+    path = cluster.directory / "cluster.toml"
+    next_entry = 'name = "b1"'
+    path.write_text(path.read_text().replace(
+        next_entry, f'name = "a3"\naddress = "127.0.0.1:1"\nrack = "a"\n\n[[node]]\n{next_entry}'))
+    assert cluster.run("cluster", "publish").stderr == ""
+    assert not list(cluster.root.glob("*/*.unpublished"))
+    assert cluster.run_json("cluster", "publish")["published_version"] == 3
+    assert list_names(hosts["b1"].directory) == sorted([*hosts, "a3"])
+
+
+@pytest.mark.parametrize("edit_time", ["never", "before a command", "after a command"])
+def test_file_without_a_digest_gets_one_and_keeps_its_edit(fleet, edit_time):
+    """Version 0.5 writes no digest."""
+    cluster, hosts = fleet
+    cluster.run("cluster", "publish")
+    path = cluster.directory / "cluster.toml"
+    path.write_text("\n".join(line for line in path.read_text().splitlines() if not line.startswith("#")))
+    if edit_time == "after a command":
+        cluster.run("node", "list")
+    if edit_time != "never":
+        path.write_text(path.read_text().replace('rack = "c"', 'rack = "e"'))
+    if edit_time != "after a command":
+        cluster.run("node", "list")
+    cluster.run("cluster", "add-node", "d1", "--address", "127.0.0.1:1", "--rack", "d",
+                "--cluster", hosts["b1"].directory)
+    cluster.run("node", "list")
+    cluster.run("cluster", "publish", expected_status=0 if edit_time == "never" else 3)
+    kept_texts = [kept_path.read_text() for kept_path in cluster.root.glob("*/*.unpublished")]
+    assert ['rack = "e"' in text for text in kept_texts] == ([] if edit_time == "never" else [True])
+
+
+def test_uncordon_stops_a_running_removal(fleet):
+    cluster, hosts = fleet
+    cluster.run("cluster", "publish")
+    hosts["a2"].process.send_signal(signal.SIGSTOP)  # Each step of the removal then waits for a timeout.
+    removal = cluster.spawn("cluster", "remove-node", "c2")
+    wait_until(lambda: "cordoned" in cluster.run("node", "list").stdout or removal.poll() is not None, "the cordon")
+    removal.send_signal(signal.SIGSTOP)
+    hosts["a2"].process.send_signal(signal.SIGCONT)
+    is_uncordoned = cluster.run("node", "uncordon", "c2", expected_status=None).returncode == 0
+    if is_uncordoned:
+        cluster.create_volume("disk", size="4M", owner="c2")
+    removal.send_signal(signal.SIGCONT)
+    assert (removal.wait(120) != 0) == is_uncordoned
+    cluster.run("node", "list")
+    assert ("c2" in list_names(cluster.directory)) == is_uncordoned
+
+
+def test_removal_without_a_quorum_reports_its_cordon(fleet):
+    cluster, hosts = fleet
+    cluster.run("cluster", "publish")
+    for name in ("a1", "a2", "b1"):
+        hosts[name].kill()
+    error = cluster.run("cluster", "remove-node", "c2", expected_status=1).stderr
+    assert "4 of its 6 voters" in error and "'c2' stays cordoned" in error
+
+
 def test_nodes_are_voters_after_an_uncordon_without_an_orchestrator(fleet):
     cluster, hosts = fleet
     cluster.run("cluster", "publish")

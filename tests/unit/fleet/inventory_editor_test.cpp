@@ -223,11 +223,39 @@ TEST_F(InterruptedRemoval, LeavesAnUndrainedNodeCordoned) {
           return make_error(ErrorCode::io_error, "stop");
         });
     ASSERT_FALSE(published);
-    EXPECT_EQ(published.error().message, "stop");
+    EXPECT_EQ(published.error().message, "node 'n5' stays cordoned until 'fhv node uncordon': stop");
     if (!is_running) cluster->get_host("n5").start();
     cluster->simulator.run_for(5s);
     EXPECT_TRUE(query_fleet().get_status("n5").value().intent.is_cordoned);
   }
+}
+
+TEST_F(InterruptedRemoval, ThatHasPassedItsCheckIsVoidedByTheEndOfAnUncordon) {
+  start_fleet(1);
+  std::optional<Result<PublishedInventory>> removal;
+  int check_count = 0;
+  // NOLINTNEXTLINE(*-capturing-lambda-coroutines): the closure outlives its tasks.
+  const ProposalCheck check = [&]() -> Task<Status> {
+    if (++check_count > 1) co_return make_error(ErrorCode::wrong_state, "n5 is in service");
+    co_await sleep_for(5s);
+    co_return Status();
+  };
+  editors[0]->spawn([](Task<Result<PublishedInventory>> task, auto& result) -> Task<> {
+    result = co_await task;
+  }(publish_inventory(editors[0]->get_transport(), make_removal("n5"), false, check), removal));
+  cluster->simulator.run_for(1s);
+  ASSERT_EQ(check_count, 1);
+  ASSERT_TRUE(caller->run_task(confirm_return_to_service(get_transport(), {"n5"})));
+  cluster->simulator.run_for(10s);
+  EXPECT_FALSE(removal.value());
+  EXPECT_TRUE(is_listed_after_next_edit());
+}
+
+TEST_F(InterruptedRemoval, ThatAnotherProcessHasCompletedFailsAnUncordon) {
+  start_fleet(1);
+  ASSERT_TRUE(end_drain());
+  ASSERT_TRUE(editors[0]->run_task(publish_inventory(editors[0]->get_transport(), make_removal("n5"))));
+  EXPECT_FALSE(caller->run_task(confirm_return_to_service(get_transport(), {"n5"})));
 }
 
 TEST_F(InterruptedRemoval, CompletedOneLeavesNoDrainForTheNextNodeOfThatName) {
