@@ -10,7 +10,7 @@ from drain_benchmark.options import (KINDS, LoadOptions, add_path_arguments, che
 HOST_SCENARIOS = ("host-loss", "drain-host-loss", "reboot")
 DESTINATION_SCENARIOS = ("slow-destination", "slow-move")
 SCENARIOS = (*HOST_SCENARIOS, "rack-loss", "restart", "overload", "idle", "slow-host", *DESTINATION_SCENARIOS,
-             "starved-host")
+             "starved-host", "starved-restart")
 SLOW_FAULTS = ("link", "disk", "loss", "cpu", "tenant")
 MIN_RACK_COUNT = 5  # Three racks must remain besides the drained and the failed one.
 

@@ -10,13 +10,13 @@ from outage_benchmark.rack_loss import run_rack_loss
 from outage_benchmark.restart import run_restart
 from outage_benchmark.slow_faults import prepare_slow_disks
 from outage_benchmark.slow_host import run_slow_destination, run_slow_host, run_slow_move
-from outage_benchmark.starved_host import run_starved_host
+from outage_benchmark.starved_host import run_starved_host, run_starved_restart
 
 SCENARIO_FUNCTIONS = {"host-loss": run_host_loss, "drain-host-loss": run_drain_host_loss, "reboot": run_reboot,
                       "rack-loss": run_rack_loss, "restart": run_restart, "overload": run_overload, "idle": run_idle,
                       "slow-host": run_slow_host, "slow-destination": run_slow_destination,
                       "slow-move": run_slow_move,
-                      "starved-host": run_starved_host}
+                      "starved-host": run_starved_host, "starved-restart": run_starved_restart}
 MAX_VIOLATION_COUNT = 5
 
 

@@ -1,11 +1,14 @@
 """One host receives only a limited number of packets a second, and queues the others, like a starved tunnel."""
 
+import concurrent.futures
 import json
 import subprocess
 import time
 
 from drain_benchmark.cluster import Document, log_progress
+from drain_benchmark.report import summarize_values
 from outage_benchmark.fleet import FAILED_RACK, LoadedFleet
+from outage_benchmark.restart import DOWNTIME_SECONDS
 
 PACKET_COST_BYTES = 30_000  # Added to each packet's size, so that the queue's rate hardly depends on it.
 QUEUE_BYTES = 4_000_000_000
@@ -45,6 +48,12 @@ class PacketQueue:
         return round((end_count - start_count) / seconds), queued_count
 
 
+def summarize_samples(samples: list[tuple[int, int]], normal_rate: int, capacity: float) -> Document:
+    return {"normal_packets_per_second": normal_rate,
+            "relative_packet_rates": [round(rate / normal_rate, 1) for rate, _ in samples],
+            "queue_seconds": [round(queued_count / capacity, 1) for _, queued_count in samples]}
+
+
 def run_starved_host(fleet: LoadedFleet) -> Document:
     options = fleet.options
     queue = PacketQueue(fleet.nodes[fleet.list_rack_nodes(FAILED_RACK)[0]])
@@ -58,6 +67,26 @@ def run_starved_host(fleet: LoadedFleet) -> Document:
     samples += [queue.measure_arrivals(SAMPLE_SECONDS) for _ in range(round(options.duration / SAMPLE_SECONDS))]
     queue.set_rate(UNLIMITED_PACKET_RATE)
     fleet.stop_load()
-    return {"normal_packets_per_second": normal_rate,
-            "relative_packet_rates": [round(rate / normal_rate, 1) for rate, _ in samples],
-            "queue_seconds": [round(queued_count / capacity, 1) for _, queued_count in samples]}
+    return summarize_samples(samples, normal_rate, capacity)
+
+
+def run_starved_restart(fleet: LoadedFleet) -> Document:
+    """Every node is killed and started again, while the queue passes a multiple of the host's normal packet rate."""
+    cluster, options = fleet.cluster, fleet.options
+    queue = PacketQueue(fleet.nodes[fleet.list_rack_nodes(FAILED_RACK)[0]])
+    fleet.set_load(1)
+    time.sleep(options.window)
+    normal_rate, _ = queue.measure_arrivals(options.window)
+    log_progress(f"Killing every node; the starved host receives {normal_rate} packets a second")
+    queue.set_rate(capacity := (options.severity or DEFAULT_RATE_FACTOR) * normal_rate)
+    cluster.kill_processes(list(fleet.nodes))
+    time.sleep(DOWNTIME_SECONDS)
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        # A start waits for the node's answer, which the queue can delay beyond the command's timeout.
+        for name in fleet.nodes:
+            executor.submit(cluster.run_command, "cluster", "start", name)
+        samples = [queue.measure_arrivals(SAMPLE_SECONDS) for _ in range(round(options.duration / SAMPLE_SECONDS))]
+        queue.set_rate(UNLIMITED_PACKET_RATE)
+    fleet.stop_load()
+    return {**summarize_samples(samples, normal_rate, capacity),
+            "latency_seconds": summarize_values([(end - start) / 1e9 for start, end in fleet.list_requests(fleet.names)])}
