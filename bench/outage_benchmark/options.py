@@ -63,7 +63,8 @@ def create_parser() -> argparse.ArgumentParser:
     add("--fault", choices=SLOW_FAULTS, default="link", help="for slow-host; 'tenant' saturates a healthy host")
     add("--severity", type=float, help="the divisor of the link's rate (25), the disk's delay in ms (50), the share of "
         "lost packets in percent (2), the length of the CPU's pauses in ms (190), the tenant's share of a link (2), "
-        "or the starved host's capacity over its normal packet rate (3)")
+        "the starved host's capacity over its normal packet rate (3), or for starved-restart its packets a second "
+        "(2000)")
     add("--slows-fleet", action="store_true", help="for slow-host, give every host the fault")
     add("--drain", action="store_true", help="for slow-host, drain a rack meanwhile")
     add("--timeout", type=parse_duration, default="10m", help="for each phase")

@@ -15,6 +15,7 @@ QUEUE_BYTES = 4_000_000_000
 UNLIMITED_PACKET_RATE = 1_000_000
 STARVED_RATE_FACTOR = 0.5  # Of the host's normal packet rate, during --window.
 DEFAULT_RATE_FACTOR = 3  # The same afterwards.
+DEFAULT_RESTART_PACKET_RATE = 2000  # Not relative, since a restart's work does not depend on the tenants' load.
 SAMPLE_SECONDS = 10
 
 
@@ -71,14 +72,14 @@ def run_starved_host(fleet: LoadedFleet) -> Document:
 
 
 def run_starved_restart(fleet: LoadedFleet) -> Document:
-    """Every node is killed and started again, while the queue passes a multiple of the host's normal packet rate."""
+    """Every node is killed and started again, while the queue passes --severity packets a second."""
     cluster, options = fleet.cluster, fleet.options
     queue = PacketQueue(fleet.nodes[fleet.list_rack_nodes(FAILED_RACK)[0]])
     fleet.set_load(1)
     time.sleep(options.window)
     normal_rate, _ = queue.measure_arrivals(options.window)
     log_progress(f"Killing every node; the starved host receives {normal_rate} packets a second")
-    queue.set_rate(capacity := (options.severity or DEFAULT_RATE_FACTOR) * normal_rate)
+    queue.set_rate(capacity := options.severity or DEFAULT_RESTART_PACKET_RATE)
     cluster.kill_processes(list(fleet.nodes))
     time.sleep(DOWNTIME_SECONDS)
     with concurrent.futures.ThreadPoolExecutor() as executor:
@@ -88,5 +89,5 @@ def run_starved_restart(fleet: LoadedFleet) -> Document:
         samples = [queue.measure_arrivals(SAMPLE_SECONDS) for _ in range(round(options.duration / SAMPLE_SECONDS))]
         queue.set_rate(UNLIMITED_PACKET_RATE)
     fleet.stop_load()
-    return {**summarize_samples(samples, normal_rate, capacity),
-            "latency_seconds": summarize_values([(end - start) / 1e9 for start, end in fleet.list_requests(fleet.names)])}
+    latencies = [(end - start) / 1e9 for start, end in fleet.list_requests(fleet.names)]
+    return {**summarize_samples(samples, normal_rate, capacity), "latency_seconds": summarize_values(latencies)}

@@ -47,8 +47,8 @@ static_assert(kUnreachableCopyTimeout > kSlowPeerTimeout);
 
 // Connections.
 
-// A node closes a connection that has not authenticated within this time.
-inline constexpr Duration kAuthenticationTimeout = 5s;
+// Both ends close a connection that has not authenticated within this time of the client's hello.
+inline constexpr Duration kAuthenticationTimeout = 60s;
 // A client probes the path to an owner whose requests are late by this much.
 inline constexpr Duration kPathProbeDelay = 3s;
 static_assert(kPathProbeDelay < kAuthenticationTimeout, "the probe must start before the node closes the connection");

@@ -13,19 +13,26 @@
 namespace fhv {
 namespace {
 
-// Short, so that a new attempt replaces the kernel's growing pauses between SYNs after a partition ends.
+// How long calls wait for each step of the set-up. The step itself continues, since repeating it on an overloaded host
+// would discard the work that waits in that host's queues (journal/decisions/slow-handshakes.md).
 constexpr Duration kConnectTimeout = 4s;
 static_assert(kConnectTimeout <= CongestionGate::kClosingRoundTrip);
 constexpr Duration kHandshakeTimeout = 10s;
+constexpr Duration kMaxConnectDuration = 20s;
+// A quicker handshake shows a path on which a connection is cheap to replace.
+constexpr Duration kSlowHandshakeDuration = 1s;
 constexpr Duration kMinIdleTimeout = 5s;
 constexpr Duration kMaxIdleTimeout = 2min;
 constexpr Duration kFirstConnectRetryDelay = 100ms;
-constexpr int kMaxConnectAttemptCount = 4;
+// The kernel resends a SYN after a second. An attempt that runs beside the first ends before that.
+constexpr Duration kSingleSynTimeout = 950ms;
 // Of the whole process. More slow attempts than this indicate congestion, which further SYNs would sustain.
 constexpr int kMaxExtraAttemptCount = 64;
-// Of the whole process, for attempts that follow a timeout. The more nodes are unreachable, the less often each is
-// tried.
+// Of the whole process, for attempts that follow a timeout or outlast kConnectTimeout. The more nodes are unreachable,
+// the less often each is tried.
 constexpr int kMaxRepeatedAttemptCount = 256;
+// Of the whole process, for the attempts that run beside those.
+constexpr int kMaxSingleSynAttemptCount = 80;
 // The same while the host is saturated. Its processes share one queue, in which their attempts would time out again.
 constexpr int kMaxSaturatedAttemptCount = 16;
 constexpr Duration kRepeatedAttemptPollInterval = 200ms;
@@ -34,6 +41,7 @@ constexpr Duration kTimeoutResolution = 1ms;
 constexpr Duration kPathCheckDelay = 1s;
 constexpr Duration kPathCheckResolution = 500ms;  // The checks of all connections share one wake-up per this period.
 constexpr std::size_t kMaxBacklogSize = 512 * kMiB;
+constexpr const char* kTimeoutMessage = "the connection attempt timed out";
 
 // Callers that ask many nodes treat a refusing node as an unresponsive one, so the cause would otherwise be lost.
 void log_handshake_refusal(const Error& error) {
@@ -43,7 +51,9 @@ void log_handshake_refusal(const Error& error) {
   log_message(LogLevel::warning, "{}", error.message);
 }
 
-Task<> run_connect_attempt(std::string address, Future<Result<std::unique_ptr<Stream>>> first_result) {
+using ConnectResult = Future<Result<std::unique_ptr<Stream>>>;
+
+Task<> run_connect_attempt(std::string address, ConnectResult first_result) {
   static Metric& attempt_count =
       get_metric(MetricType::counter, "fhv_rpc_connection_attempts_total", "Outgoing connections that were attempted");
   ++attempt_count;
@@ -59,8 +69,12 @@ class AttemptQuota {
   AttemptQuota& operator=(const AttemptQuota&) = delete;
   ~AttemptQuota() { process_count_ -= own_count_; }
 
+  static bool is_exhausted() {
+    return process_count_ >= kLimit || (process_count_ >= kMaxSaturatedAttemptCount && is_host_saturated());
+  }
+
   bool try_acquire() {
-    if (process_count_ >= kLimit || (process_count_ >= kMaxSaturatedAttemptCount && is_host_saturated())) return false;
+    if (is_exhausted()) return false;
     ++process_count_;
     ++own_count_;
     return true;
@@ -71,21 +85,36 @@ class AttemptQuota {
   int own_count_ = 0;
 };
 
-// The kernel resends a lost SYN only after a second, so further attempts run beside a slow one, unless the
-// previous connection has timed out.
-Task<Result<std::unique_ptr<Stream>>> connect_with_retries(std::string address, bool follows_timeout) {
-  AttemptQuota<kMaxRepeatedAttemptCount> repeat_quota;
-  while (follows_timeout && !repeat_quota.try_acquire()) co_await sleep_for(draw_jitter(kRepeatedAttemptPollInterval));
-  const Future<Result<std::unique_ptr<Stream>>> first_result;
+// The durations of this thread's last two successful connects. One slow peer lengthens only one of them.
+thread_local std::array<Duration, 2> recent_connect_durations{};
+
+// The kernel resends a lost SYN only after a second, so further attempts run beside a slow one until then. If all
+// connects are slow, the cause is a queue, and they start later or not at all.
+Task<> run_early_attempts(std::string address, ConnectResult first_result) {
+  const Instant end_time = get_time() + kSingleSynTimeout;
   AttemptQuota<kMaxExtraAttemptCount> quota;
   TaskScope attempts;
-  const int attempt_count = follows_timeout ? 1 : kMaxConnectAttemptCount;
-  for (int index = 0; index < attempt_count && !first_result.is_ready(); ++index) {
-    if (index == 0 || quota.try_acquire()) attempts.spawn(run_connect_attempt(address, first_result));
-    // In a busy process, the attempt may have completed in the same pass as the timer.
-    if (!co_await first_result.wait_for(kFirstConnectRetryDelay * (1 << index))) co_await defer_until_idle();
+  for (Duration delay = std::max(kFirstConnectRetryDelay, 2 * std::ranges::min(recent_connect_durations));
+       get_time() + delay < end_time; delay *= 2) {
+    co_await sleep_for(delay);
+    co_await defer_until_idle();  // In a busy process, the attempt may have completed in the same pass as the timer.
+    if (!first_result.is_ready() && quota.try_acquire()) attempts.spawn(run_connect_attempt(address, first_result));
   }
-  co_return co_await first_result;
+  co_await sleep_until(end_time);
+  co_await defer_until_idle();
+}
+
+// Replaces the kernel's growing pauses between the SYNs of a long attempt, so that the end of a partition shows soon.
+Task<> run_late_attempts(std::string address, ConnectResult first_result, std::function<bool()> is_needed) {
+  while (true) {
+    co_await sleep_for(draw_jitter(kMaxReconnectDelay));
+    AttemptQuota<kMaxSingleSynAttemptCount> quota;
+    TaskScope attempt;
+    if (!is_needed() || !quota.try_acquire()) continue;
+    attempt.spawn(run_connect_attempt(address, first_result));
+    co_await sleep_for(kSingleSynTimeout);
+    co_await defer_until_idle();
+  }
 }
 
 }  // namespace
@@ -154,11 +183,41 @@ void ClientConnection::send_wakeup(Instant now) {
 
 void ClientConnection::close_connection(const std::string& reason) {
   scope_.cancel();
-  fail_calls({ErrorCode::unreachable, reason}, ReconnectBackoff::Failure::timeout);
+  end_connection({ErrorCode::timeout, reason});
 }
 
-Task<> ClientConnection::run_connection() {
-  fail_calls(co_await exchange_frames(), ReconnectBackoff::Failure::refusal);
+void ClientConnection::disconnect() {
+  const Error cause{ErrorCode::timeout, "disconnected by the caller"};
+  if (is_closed_ || get_time() >= progress_deadline_) return close_connection(cause.message);
+  fail_calls(cause);
+}
+
+Task<> ClientConnection::run_connection() { end_connection(co_await exchange_frames()); }
+
+Task<Result<std::unique_ptr<Stream>>> ClientConnection::connect_socket() {
+  const bool follows_timeout = backoff_.follows_timeout();
+  AttemptQuota<kMaxRepeatedAttemptCount> quota;
+  while (follows_timeout && !quota.try_acquire()) co_await sleep_for(draw_jitter(kRepeatedAttemptPollInterval));
+  const Instant start_time = get_time();
+  progress_deadline_ = start_time + kMaxConnectDuration;
+  const ConnectResult first_result;
+  TaskScope attempts;
+  attempts.spawn(run_connect_attempt(node_.address, first_result));
+  if (!follows_timeout) attempts.spawn(run_early_attempts(node_.address, first_result));
+  if (!co_await first_result.wait_for(kConnectTimeout)) co_await defer_until_idle();
+  if (!first_result.is_ready()) {
+    // Repeated attempts to hosts that show no sign of life must not keep those to others waiting.
+    const bool continues =
+        follows_timeout ? !decltype(quota)::is_exhausted() || gate_.is_congested(node_.address) : quota.try_acquire();
+    if (!continues) co_return make_error(ErrorCode::timeout, "{}", kTimeoutMessage);
+    if (!follows_timeout) attempts.spawn(gate_.watch_attempt(node_.address));
+    attempts.spawn(run_late_attempts(node_.address, first_result, [this] {
+      return !gate_.is_congested(node_.address) && (!pending_.empty() || get_time() < last_use_time_ + kMinIdleTimeout);
+    }));
+  }
+  Result<std::unique_ptr<Stream>> socket = co_await first_result;
+  if (socket) recent_connect_durations = {recent_connect_durations[1], get_time() - start_time};
+  co_return socket;
 }
 
 Task<Error> ClientConnection::exchange_frames() {
@@ -175,11 +234,14 @@ Task<Error> ClientConnection::exchange_frames() {
   setup_deadline_ = get_time() + kConnectTimeout;
   TaskScope attempt_watch;
   if (backoff_.follows_timeout()) attempt_watch.spawn(gate_.watch_attempt(node_.address));
-  Result<std::unique_ptr<Stream>> socket = co_await connect_with_retries(node_.address, backoff_.follows_timeout());
+  Result<std::unique_ptr<Stream>> socket = co_await connect_socket();
   if (!socket) co_return socket.error();
   set_tcp_timeouts(**socket, CallSide::client);
 
-  setup_deadline_ = get_time() + kHandshakeTimeout;
+  is_connected_ = true;
+  const Instant hello_time = get_time();
+  setup_deadline_ = hello_time + kHandshakeTimeout;
+  progress_deadline_ = hello_time + kAuthenticationTimeout;
   const std::shared_ptr<const Credential> credential = files_.get_credential();
   Result<Session> session = co_await start_client_session(
       **socket, *credential, files_.requires_encryption(is_peer_local(**socket)), files_.get_min_node_level());
@@ -187,6 +249,9 @@ Task<Error> ClientConnection::exchange_frames() {
   attempt_watch.cancel();
   gate_.record_success(node_.address);
   setup_deadline_ = Instant::max();
+  const Duration round_trip = get_time() - hello_time;
+  progress_deadline_ = round_trip < kSlowHandshakeDuration ? Instant::min() : get_time() + 2 * round_trip;
+  last_use_time_ = get_time();
   attempt_time_.reset();
   backoff_.record_success();
 
@@ -265,7 +330,7 @@ void ClientConnection::handle_deadline() {
       if (now < last_use_time_ + kPathCheckDelay) schedule_path_check(last_use_time_);
     }
   }
-  Instant next_deadline = std::min(setup_deadline_, path_check_time_);
+  Instant next_deadline = path_check_time_;
   boost::unordered::erase_if(pending_, [&](const auto& entry) {
     const PendingCall& call = entry.second;
     const Instant deadline = call.is_query && link_ != nullptr ? call.deadline + kOverdueQueryTimeout : call.deadline;
@@ -279,16 +344,20 @@ void ClientConnection::handle_deadline() {
     return true;
   });
   std::erase_if(unsent_, [this](const UnsentCall& call) { return !pending_.contains(call.call_id); });
-  const Instant idle_deadline = (pending_.empty() ? last_use_time_ : now) + get_idle_timeout();
+  if (setup_deadline_ <= now && now < progress_deadline_) {
+    fail_calls({ErrorCode::timeout, kTimeoutMessage});
+    setup_deadline_ = std::min(now + (is_connected_ ? kHandshakeTimeout : kConnectTimeout), progress_deadline_);
+  }
+  const Instant idle_deadline =
+      std::max((pending_.empty() ? last_use_time_ : now) + get_idle_timeout(), progress_deadline_);
   if (setup_deadline_ <= now || idle_deadline <= now) {
-    close_connection("the connection attempt timed out");  // An idle connection has no call to report this to.
+    close_connection(kTimeoutMessage);  // An idle connection has no call to report this to.
   } else {
-    timer_.set_deadline(std::max(std::min(next_deadline, idle_deadline), now + kTimeoutResolution));
+    timer_.set_deadline(std::max(std::min({next_deadline, setup_deadline_, idle_deadline}), now + kTimeoutResolution));
   }
 }
 
-void ClientConnection::fail_calls(const Error& cause, ReconnectBackoff::Failure failure) {
-  if (attempt_time_) backoff_.record_failure(failure, *std::exchange(attempt_time_, {}));
+void ClientConnection::fail_calls(const Error& cause) {
   Error error{ErrorCode::unknown, fmt::format("lost the connection to node {}: {}", node_.name, cause.message)};
   if (link_ == nullptr) {
     const bool is_denied = cause.code == ErrorCode::permission_denied;
@@ -297,11 +366,19 @@ void ClientConnection::fail_calls(const Error& cause, ReconnectBackoff::Failure 
     if (is_denied || cause.code == ErrorCode::unsupported) log_handshake_refusal(error);
   }
   for (const auto& [call_id, call] : std::exchange(pending_, {})) call.set_error(error);
+  unsent_.clear();
+  if (link_ == nullptr) std::exchange(setup_ended_, {}).set_value({});
+}
+
+void ClientConnection::end_connection(const Error& cause) {
+  using enum ReconnectBackoff::Failure;
+  if (attempt_time_)
+    backoff_.record_failure(cause.code == ErrorCode::timeout ? timeout : refusal, *std::exchange(attempt_time_, {}));
+  fail_calls(cause);
   is_closed_ = true;
   setup_ended_.set_value({});
   session_ = nullptr;
   link_ = nullptr;
-  unsent_.clear();
   timer_.clear_deadline();
 }
 

@@ -19,14 +19,16 @@ class ClientConnection {
                    CongestionGate& gate, const ClientConnection* predecessor);
   ~ClientConnection();
 
-  // Connects unless that has begun, and restarts the idle timeout. The result is ready once the set-up has ended.
-  // Precondition, also of start_call: !is_closed().
+  // Connects unless that has begun, and restarts the idle timeout. The result is ready once the set-up has ended or
+  // is overdue. Precondition, also of start_call: !is_closed().
   const Future<Done>& start_use(Instant now);
   Future<Result<Bytes>> start_call(std::uint16_t method, ByteChain body, Instant now, CallOptions options);
   // Only connects, unless the connection is ready and has no backlog.
   void send_wakeup(Instant now);
   // Fails the calls in progress. Must not be called from one of the connection's own coroutines.
   void close_connection(const std::string& reason);
+  // The same, but a set-up continues, and a connection stays open if it has had no time for a round trip since.
+  void disconnect();
 
   bool is_closed() const { return is_closed_; }
   // Empty until the lookup has ended.
@@ -49,13 +51,15 @@ class ClientConnection {
   Task<> run_connection();
   // Yields the error that ended the connection.
   Task<Error> exchange_frames();
+  Task<Result<std::unique_ptr<Stream>>> connect_socket();
   Task<> run_path_checks(Stream& socket);
   void schedule_path_check(Instant now);
   void send_frame(ByteChain frame);
   void complete_call(const Frame& response);
   Duration get_idle_timeout() const;
   void handle_deadline();
-  void fail_calls(const Error& cause, ReconnectBackoff::Failure failure);
+  void fail_calls(const Error& cause);
+  void end_connection(const Error& cause);
 
   NodeEntry node_;
   Channel channel_;
@@ -71,7 +75,10 @@ class ClientConnection {
   Instant first_use_time_;          // Inherited from a predecessor that was used recently.
   Instant last_use_time_;
   Future<Done> setup_ended_;
-  Instant setup_deadline_;
+  Instant setup_deadline_;     // For the calls that wait for the set-up.
+  bool is_connected_ = false;  // TCP's handshake has ended.
+  // Until then an answer may be on its way, so only the peer or close_connection ends the connection.
+  Instant progress_deadline_ = Instant::min();
   ReconnectBackoff backoff_;             // Inherited from the predecessor.
   std::optional<Instant> attempt_time_;  // Set from the end of the backoff until the end of the set-up.
   Instant path_check_time_ = Instant::max();

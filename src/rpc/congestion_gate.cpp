@@ -51,6 +51,11 @@ Task<> CongestionGate::watch_attempt(std::string address) {
   send_echo_request_(address);
 }
 
+bool CongestionGate::is_congested(const std::string& address) const {
+  const auto entry = congested_hosts_.find(get_host(address));
+  return entry != congested_hosts_.end() && get_time() < entry->second.expiry_time;
+}
+
 void CongestionGate::record_success(const std::string& address) {
   const auto entry = congested_hosts_.find(get_host(address));
   if (entry == congested_hosts_.end()) return;

@@ -7,7 +7,7 @@
 
 namespace fhv {
 
-// Postpones the connection attempts to a host while packets take so long that no handshake can finish in time. Each
+// Postpones the new connection attempts to a host while its packets take seconds and no handshake finishes. Each
 // attempt would add a dozen packets to that queue, and those of all peers would keep it full for good
 // (journal/decisions/saturated-hosts.md). One echo request at growing intervals replaces them.
 //
@@ -15,9 +15,9 @@ namespace fhv {
 // not reach. They must span kMinDuration: a busy host has stalls of seconds, between which attempts succeed.
 class CongestionGate {
  public:
-  // A server allows kAuthenticationTimeout for the two round trips that follow TCP's.
+  // A server of 0.5 allows 5 s for the two round trips that follow TCP's.
   static constexpr Duration kMaxRoundTrip = 2s;
-  // No connection attempt lasts longer, so the gate closes only on attempts that cannot succeed.
+  // No call waits longer for TCP's handshake, so the gate closes only on calls that would fail anyway.
   static constexpr Duration kClosingRoundTrip = 4s;
   static constexpr Duration kSlowAttemptTime = 3s;
   static constexpr Duration kMinDuration = 10s;
@@ -31,6 +31,8 @@ class CongestionGate {
   Task<> wait_for_path(std::string address);
   // For the duration of an attempt that follows a timeout. Sends one echo request after kSlowAttemptTime.
   Task<> watch_attempt(std::string address);
+  // True while the latest echo replies from the host of `address` were later than kClosingRoundTrip.
+  bool is_congested(const std::string& address) const;
   // `round_trip` excludes the delays of both processes.
   void record_round_trip(const std::string& address, Duration round_trip);
   // For a completed handshake, and ends the host's congestion.

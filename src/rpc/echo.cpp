@@ -157,6 +157,8 @@ void EchoClient::send_saturation_notice(std::string address, NodeId sender) {
 }
 
 void EchoClient::send_request(std::string address, Answer answer) {
+  if (const auto* done = std::get_if<Future<Done>>(&answer); done != nullptr && !pacer_.admit_request(address, *done))
+    return;
   while (!pending_.empty() && pending_.front().departure_time + kRequestRetention <= get_time()) pending_.pop_front();
   EchoDatagram request{.nonce = draw_random(), .reference = files_.get_credential()->reference};
   if (std::holds_alternative<Future<TransitTimes>>(answer)) request.version = EchoDatagram::Version::timed;
@@ -194,6 +196,7 @@ void EchoClient::handle_reply(const EchoDatagram& reply, Instant arrival_time) {
     observe_round_trip_(request->address, times.outbound + times.inbound);
     if (age < kRequestLifetime) answer->set_value(times);
   } else {
+    pacer_.record_reply(request->address, arrival_time - request->departure_time, age < kRequestLifetime);
     if (age <= max_untimed_round_trip_) observe_round_trip_(request->address, age);
     if (age < kRequestLifetime) std::get<Future<Done>>(request->answer).set_value({});
   }

@@ -14,6 +14,7 @@
 #include "io/loop_watch.h"
 #include "io/socket_address.h"
 #include "rpc/cluster_files.h"
+#include "rpc/echo_pacer.h"
 #include "rpc/transport.h"
 
 namespace fhv {
@@ -111,6 +112,7 @@ class EchoClient {
   const ClusterFiles& files_;
   RoundTripObserver observe_round_trip_;
   Duration max_untimed_round_trip_;
+  EchoPacer pacer_;
   std::deque<PendingRequest> pending_;  // Oldest first.
   std::map<sa_family_t, EchoSocket> sockets_;
   TaskScope scope_;

@@ -2,6 +2,7 @@
 
 #include <netinet/in.h>
 #include <netinet/tcp.h>
+#include <poll.h>
 
 #include <cstring>
 
@@ -118,27 +119,31 @@ Task<Result<Session>> start_client_session(Stream& socket, const Credential& cre
   co_return session;
 }
 
-Task<Result<Session>> start_server_session(Stream& socket, ClusterFiles& files) {
-  const Result<ClientHello> hello = co_await read_hello<ClientHello>(socket);
-  if (!hello) co_return std::unexpected(hello.error());
+Task<Result<ClientHello>> read_client_hello(Stream& socket) {
+  Result<ClientHello> hello = co_await read_hello<ClientHello>(socket);
+  if (pollfd entry{.fd = socket.get_descriptor(), .events = POLLRDHUP}; hello && ::poll(&entry, 1, 0) > 0)
+    co_return make_error(ErrorCode::io_error, "connection closed during the handshake");
+  co_return hello;
+}
+
+Task<Result<Session>> start_server_session(Stream& socket, ClientHello hello, ClusterFiles& files) {
   files.refresh_files();
-  const std::optional<Block256> key = files.get_credential()->derive_key(hello->reference);
+  const std::optional<Block256> key = files.get_credential()->derive_key(hello.reference);
   ServerHello answer{.nonce = draw_secret()};
-  if (hello->version < kWireVersion) {
+  if (hello.version < kWireVersion) {
     answer.outcome = ServerHello::Outcome::unsupported_version;
   } else if (!key) {
     answer.outcome = ServerHello::Outcome::unknown_key;
-  } else if (hello->is_encrypted == 0 && files.requires_encryption(is_peer_local(socket))) {
+  } else if (hello.is_encrypted == 0 && files.requires_encryption(is_peer_local(socket))) {
     answer.outcome = ServerHello::Outcome::encryption_required;
   }
-  Session session{.socket = &socket,
-                  .transcript = compute_transcript(*hello, answer),
-                  .client_feature_level = hello->feature_level};
-  Status status = check_outcome(*hello, answer);
+  Session session{
+      .socket = &socket, .transcript = compute_transcript(hello, answer), .client_feature_level = hello.feature_level};
+  Status status = check_outcome(hello, answer);
   if (status) answer.proof = compute_server_proof(*key, session);
   if (Status written = co_await write_hello(socket, answer); status) status = std::move(written);
-  if (status && hello->is_encrypted != 0) {
-    session.tls_stream = create_tls_stream(socket, TlsRole::server, *key, *hello);
+  if (status && hello.is_encrypted != 0) {
+    session.tls_stream = create_tls_stream(socket, TlsRole::server, *key, hello);
     status = co_await session.tls_stream->complete_handshake();
   }
   if (!status) co_return std::unexpected(std::move(status.error()));

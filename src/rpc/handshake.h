@@ -47,8 +47,10 @@ struct Session {
 // or if it is below kMinFeatureLevel or `min_node_level`.
 Task<Result<Session>> start_client_session(Stream& socket, const Credential& credential, bool is_encrypted,
                                            FeatureLevel min_node_level = kMinFeatureLevel);
+// Fails with `io_error` if the client has closed the connection, so that it costs no key exchange.
+Task<Result<ClientHello>> read_client_hello(Stream& socket);
 // The peer is not authenticated until verify_authentication accepts its first frame.
-Task<Result<Session>> start_server_session(Stream& socket, ClusterFiles& files);
+Task<Result<Session>> start_server_session(Stream& socket, ClientHello hello, ClusterFiles& files);
 
 inline constexpr std::size_t kMaxAuthenticationSize = sizeof(KeyReference) + sizeof(Block256) + kMaxGrantSize;
 

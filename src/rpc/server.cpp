@@ -16,6 +16,8 @@ namespace {
 
 // Beyond this the oldest is closed, so stalled peers cannot lock others out. It exceeds three per node of a full fleet.
 constexpr std::size_t kMaxUnauthenticatedCount = 4096;
+// The hello follows TCP's handshake without a round trip, so only the client's own delay counts.
+constexpr Duration kHelloTimeout = 15s;
 constexpr Duration kRejectionLogInterval = 10s;
 
 // A connection is not read while it exceeds one of these.
@@ -216,10 +218,13 @@ class SocketServer final : public RpcServer {
     ++accepted_count_;
     set_tcp_timeouts(*socket, CallSide::server);
     DeadlineTimer timer([&socket] { socket->shut_down(); });
-    timer.set_timeout(kAuthenticationTimeout);
+    timer.set_timeout(kHelloTimeout);
     UnauthenticatedPeer peer{.socket = socket.get()};
     add_unauthenticated(peer);
-    Result<Session> session = co_await start_server_session(*socket, files_);
+    const Result<ClientHello> hello = co_await read_client_hello(*socket);
+    timer.set_timeout(kAuthenticationTimeout);
+    Result<Session> session =
+        hello ? co_await start_server_session(*socket, *hello, files_) : std::unexpected(hello.error());
     std::optional<ServerConnection> connection;
     const Status status =
         session ? co_await connection.emplace(*session, timer, files_, dispatcher_, queries_).read_authentication()

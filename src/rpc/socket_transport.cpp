@@ -96,7 +96,7 @@ class SocketTransport final : public Transport {
     const auto entry = connections_.find(node_name);
     if (entry == connections_.end()) return;
     for (const auto& connection : entry->second) {
-      if (connection) connection->close_connection("disconnected by the caller");
+      if (connection) connection->disconnect();
     }
   }
 

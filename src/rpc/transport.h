@@ -121,7 +121,7 @@ class Transport {
   virtual void send_timed_echo_request(const std::string& /*node_name*/, const Future<TransitTimes>& /*answered*/) {}
   // Sends one datagram, for Dispatcher::handle_saturation_notice at the node's address. It may be lost.
   virtual void send_saturation_notice(const std::string& /*node_name*/, NodeId /*sender*/) {}
-  // Closes the connections to `node_name`, and fails their calls. An attempt in progress counts as timed out.
+  // Fails the calls to `node_name`, and closes its connections. One that is being set up, however slowly, may stay.
   virtual void disconnect(const std::string& node_name) = 0;
   // From now on, a connection to a node below `level` fails as in check_node_level.
   virtual void require_node_level(FeatureLevel /*level*/) {}

@@ -3,6 +3,7 @@
 #include <arpa/inet.h>
 #include <sys/socket.h>
 
+#include "io/stream.h"
 #include "rpc_fixture.h"
 
 namespace fhv {
@@ -41,6 +42,17 @@ class DroppedSyn : public RpcTest {
     return peak_count;
   }
 
+  // Returns the local addresses of the sockets that wait for a SYN-ACK from `listener_`.
+  std::set<std::string> list_connecting_sockets() const {
+    std::set<std::string> addresses;
+    std::ifstream table("/proc/self/net/tcp");
+    for (std::string index, local, remote, state, rest;
+         table >> index >> local >> remote >> state && std::getline(table, rest);) {
+      if (state == "02" && remote.ends_with(fmt::format(":{:04X}", port_))) addresses.insert(local);
+    }
+    return addresses;
+  }
+
   // Increments `repeating_count` once, when the first attempt has ended.
   static Task<> repeat_attempts(Transport& transport, std::size_t& repeating_count) {
     for (bool is_first = true;; is_first = false) {
@@ -74,6 +86,22 @@ TEST_F(DroppedSyn, AttemptsAfterATimeoutShareALimit) {
   EXPECT_LT(count_descriptors() - initial_count, 350);
   // A first attempt does not wait for that limit.
   EXPECT_TRUE(call_echo(*transport_));
+}
+
+TEST_F(DroppedSyn, AttemptOutlastsItsCallsAndDisconnects) {
+  const std::string address = fmt::format("127.0.0.1:{}", port_);
+  const std::unique_ptr<Stream> queued = loop_.run(connect_stream(address)).value();  // Fills the accept queue.
+  inventory_.nodes.push_back({"stalled", address, "r0"});
+  ASSERT_TRUE(save_inventory(directory_, inventory_));
+  transport_ = open_transport(directory_).value();
+  auto call = transport_->call("stalled", EchoRequest{}, {.timeout = 60s});
+  run_for(2s);
+  const std::set<std::string> sockets = list_connecting_sockets();
+  EXPECT_EQ(sockets.size(), 1);  // The further attempts have ended before their first retransmission.
+  EXPECT_EQ(loop_.run(std::move(call)).error().code, ErrorCode::unreachable);
+  transport_->disconnect("stalled");
+  run_for(10ms);
+  EXPECT_TRUE(std::ranges::includes(list_connecting_sockets(), sockets));
 }
 
 }  // namespace
