@@ -41,14 +41,15 @@ Each row is one run on a loaded machine, with logging. The host's normal rate di
 | Set-ups continue | 2,000; 1,030 | 5,400 | 10 s | 63 s | 2,030 |
 | Also paced echoes | 2,000; 1,110 | 5,000 | 5.5 s | 33 s | 0 |
 | | 2,000; 860 | 5,600 | 6.7 s | 40 s | 0 |
+| | 2,000; 840 | 4,600 | 4.0 s | 34 s | 0 |
 | Before (53729afb, without logging) | 1,270; 630 | | 25 s | 73 s | 1,097 |
 | Both changes | 1,300; 830 | | 25 s, and growing | 73 s | 1,189 |
 
-With stopped processes, about 2,500 abandoned set-ups fell to about 100 without the paced echoes, but the tenants had 400 errors against 463. The changes have not run on separate hosts.
+With stopped processes, about 2,500 abandoned set-ups fell to about 100 without the paced echoes, and the tenants had 400 errors against 463. With both changes, one run had 50. The changes have not run on separate hosts.
 
 ## What remains
 
-The last row still collapses. Calls with a fixed timeout are repeated on connections that work, and their replies are discarded: 3,600 catch-ups and 1,200 probes even in the run without errors. TCP's limit of 4 s also
+The last row still collapses. Calls with a fixed timeout are repeated on connections that work, and their replies are discarded: 3,600 catch-ups and 1,200 probes even in a run without errors. TCP's limit of 4 s also
 retransmits every segment of a longer queue. A catch-up that waits for its first reply is the next thing to try.
 
 The simulator's transport still ends a set-up at a disconnect, since it does not retransmit.
