@@ -60,3 +60,4 @@ to half an hour slow. A reverted virtual machine can have such a clock too. So t
 | Both branches serve at once, on different nodes | One's writes are discarded when they meet, with an error in the log | Neither can know of the other, by the argument above, and two histories of a disk cannot be merged. Keeping both for an operator is possible, and was not built |
 | Every member restarts as the disk returns, and the clocks were reverted too | The higher generation is followed | The disks are the same whichever branch came first |
 | The forgotten branch is about 30 generations ahead, has a branch point with the revival's start sequence, and no longer has that generation's history entry | It is followed | Its configuration is also that of an honest successor. The entries of the last four branch points are kept for this. A random id in each branch point would close it, but a node of 0.5 could not decode that configuration |
+| Only some shards of a volume were written since the revival | Those keep the revived history, and the others follow the forgotten one | Each shard has its own members. A decision for the whole volume would need all shards to answer first, and was not attempted |

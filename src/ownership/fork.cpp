@@ -43,7 +43,10 @@ std::optional<Fork> compare_branch_points(const Configuration& own, const Config
 
 std::optional<Fork> find_fork(const Configuration& own, const Configuration& other) {
   const std::optional<Fork> fork = compare_histories(own, other);
-  return fork ? fork : compare_branch_points(own, other);
+  if (fork && fork->own_start_sequence != 0) return fork;
+  // A trimmed history can start within the branches, and then does not show where they began.
+  const std::optional<Fork> point_fork = compare_branch_points(own, other);
+  return point_fork && (!fork || point_fork->generation <= fork->generation) ? point_fork : fork;
 }
 
 bool has_own_mutations(const Configuration& own, const Fork& fork, Sequence highest_held) {

@@ -1,5 +1,8 @@
 """Disks that remember another history than the rest of the fleet (R13, R46)."""
 
+import functools
+import os
+
 import pytest
 
 from harness import wait_until
@@ -43,3 +46,49 @@ def test_old_data_disks_of_all_members_do_not_list_a_deleted_volume(cluster):
     restore_images(cluster, NODE_NAMES, images)
     wait_until(lambda: all(volume["lost_writes"] > 0 for volume in cluster.run_json("scan")["volumes"]))
     assert cluster.run_json("scan")["volumes"] == []
+
+
+def write_file(cluster, data):
+    mount = cluster.start_mount("tree", "--retry-timeout", "60s")
+    with open(mount.path / "file", "wb", buffering=0) as file:
+        file.write(data)
+        os.fsync(file.fileno())
+    mount.stop()
+
+
+def read_file(cluster):
+    mount = cluster.start_mount("tree", "--retry-timeout", "60s")
+    data = (mount.path / "file").read_bytes()
+    mount.stop()
+    return data
+
+
+@pytest.mark.parametrize("name", ["disk", pytest.param("tree", marks=pytest.mark.root)])
+@pytest.mark.parametrize("writes_after_revert", [False, True])
+def test_current_disk_returns_its_writes_unless_a_client_has_written_since(cluster, name, writes_after_revert):
+    write, read = write_disk, functools.partial(read_disk, retry_timeout="60s")
+    if name == "tree":
+        write, read = write_file, read_file
+        cluster.create_volume(name, kind="file", owner="n0", mirror="n1")
+        write(cluster, b"old")
+    old_images = save_images(cluster, NODE_NAMES, includes_position_files=True)
+    write(cluster, b"two")
+    for iops in range(100_000, 100_010):
+        cluster.run("volume", "limit", name, "--iops", iops)
+    forgotten_generation = cluster.wait_until_healthy(name)["generation"]
+    current_images = save_images(cluster, ["n0"], includes_position_files=False)
+    restore_images(cluster, NODE_NAMES, old_images)
+    assert read(cluster) == b"old"
+    if writes_after_revert:
+        write(cluster, b"new")
+
+    restore_images(cluster, ["n0"], current_images)
+    wait_until(lambda: (cluster.get_volume(name) or {}).get("generation", 0) > forgotten_generation)
+    if not writes_after_revert:
+        wait_until(lambda: (volume := cluster.get_volume(name))["lost_writes"] or volume["state"] == "attached")
+        # As a keeper, the returning disk can show the mirror that it was reverted. Both copies are then old (R28).
+        if cluster.get_volume(name)["lost_writes"]:
+            cluster.run("volume", "accept-loss", name)
+    cluster.wait_until_healthy(name)
+    assert read(cluster) == (b"new" if writes_after_revert else b"two")
+    cluster.run("verify", name)

@@ -1,6 +1,7 @@
 #include "node/generations/branch_guard.h"
 
 #include "base/log.h"
+#include "node/generations/content_changes.h"
 #include "node/generations/proposer.h"
 #include "replication/copy.h"
 
@@ -23,18 +24,27 @@ bool BranchGuard::refuse_configuration(const Configuration& other) {
   if (role == Role::none && highest_held == 0) return false;
   // The witness may not have heard of a write, and a copy that has one needs its vote.
   if (role != Role::witness && !has_own_mutations(own, *fork, highest_held)) return false;
+  if (replaceable_position_ == HistoryPosition{other.generation, highest_held}) return false;
   if (!std::exchange(is_resolving_, true)) volume_.spawn(resolve_fork(other, *fork));
   return true;
 }
 
 void BranchGuard::start_generation() {
   has_yielded_ = is_resolving_ = false;
+  replaceable_position_.reset();
   if (volume_.get_configuration().generation > forgotten_generation_) forgotten_generation_ = 0;
   if (forgotten_generation_ != 0 && is_copy(volume_.get_role())) volume_.spawn(overtake_forgotten_branch());
 }
 
 // If this ends without a result, the next refusal repeats it.
 Task<> BranchGuard::resolve_fork(Configuration other, Fork fork) {
+  // The volume serves during the check, so `learn` refuses if a mutation has been logged since.
+  const HistoryPosition position{other.generation, volume_.get_copy().get_last_sequence()};
+  if (forgotten_generation_ == 0 && co_await is_replaceable_by(other, fork)) {
+    replaceable_position_ = position;
+    is_resolving_ = false;
+    co_return co_await volume_.learn(std::move(other));
+  }
   if (!fork.is_own_later || !volume_.is_in_listed_boot()) has_yielded_ = co_await has_running_majority(other);
   if (!has_yielded_ && !is_copy(volume_.get_role())) has_yielded_ = co_await consult_copies(other);
   if (has_yielded_) {
@@ -51,6 +61,25 @@ Task<> BranchGuard::resolve_fork(Configuration other, Fork fork) {
     co_await overtake_forgotten_branch();
   }
   is_resolving_ = false;
+}
+
+Task<bool> BranchGuard::is_replaceable_by(const Configuration& other, const Fork& fork) {
+  NodeContext& node = volume_.get_node();
+  const Configuration& own = volume_.get_configuration();
+  if (other.generation == own.generation || !is_copy(volume_.get_role()) || !volume_.is_complete()) co_return false;
+  if (co_await may_have_content_changes(node.store, own, fork.own_start_sequence)) co_return false;
+  // Following discards this copy, including what both branches have in common.
+  for (const Member& copy : {other.owner, other.mirror}) {
+    const Result<VolumeStatus> status = co_await node.transport.call(
+        copy.name, LocateRequest{.volume = own.volume, .includes_history = true}, {.timeout = kPeerTimeout});
+    if (!status || !node.check_peer(status->node)) continue;
+    const Configuration& held = status->configuration;
+    if (held.generation >= other.generation && find_fork(own, held) && !held.is_deleted &&
+        is_copy(find_role(held, status->node.id)) && held.backfill_sources.empty() &&
+        status->last_sequence >= held.start_sequence)
+      co_return true;
+  }
+  co_return false;
 }
 
 // A boot that both branches list has missed the fork, and counts for neither.

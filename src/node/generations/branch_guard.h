@@ -23,6 +23,8 @@ class BranchGuard {
 
  private:
   Task<> resolve_fork(Configuration other, Fork fork);
+  // Yields true if this copy has only been read since `fork`, and a copy of the later `other` can replace it.
+  Task<bool> is_replaceable_by(const Configuration& other, const Fork& fork);
   Task<bool> has_running_majority(const Configuration& other);
   Task<> overtake_forgotten_branch();
   // Yields true if no copy defends this branch against `forgotten`.
@@ -33,6 +35,8 @@ class BranchGuard {
   // These apply to the current generation only.
   bool is_resolving_ = false;
   bool has_yielded_ = false;
+  // This copy follows the other branch's `generation`, unless it has logged a mutation after `sequence`.
+  std::optional<HistoryPosition> replaceable_position_;
 };
 
 }  // namespace fhv

@@ -28,6 +28,8 @@ auto find_record(std::vector<Writer>& writers, const Writer& writer) {
 
 }  // namespace
 
+bool is_writers_key(std::string_view key) { return key == kWritersKey; }
+
 Result<std::vector<Writer>> load_writers(Transaction& transaction) {
   return decode_writers(transaction.get_value(kWritersKey));
 }

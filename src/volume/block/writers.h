@@ -12,6 +12,7 @@
 
 namespace fhv::block {
 
+bool is_writers_key(std::string_view key);
 Result<std::vector<Writer>> load_writers(Transaction& transaction);
 Result<std::vector<Writer>> load_writers(Store& store, VolumeId volume);
 // For the applied state of a copy. It is implemented in executor.cpp.

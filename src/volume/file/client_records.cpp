@@ -40,6 +40,12 @@ Status check_not_exported(Transaction& transaction) {
                     transaction.get_properties().name);
 }
 
+bool is_session_key(std::string_view key) {
+  const auto has_type = [&](KeyType type) { return key.starts_with(std::to_underlying(type)); };
+  return has_type(KeyType::session) || has_type(KeyType::expired_session) || has_type(KeyType::service_clock) ||
+         has_type(KeyType::capabilities);
+}
+
 RecordCharge get_record_charge(std::string_view key) {
   if (key.empty()) return RecordCharge::full;
   switch (static_cast<KeyType>(key.front())) {

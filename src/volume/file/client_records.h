@@ -18,6 +18,9 @@ Status check_not_exported(Transaction& transaction);
 // that they retain. The session commands limit the total size of the sessions, and an orphan gains no holder.
 RecordCharge get_record_charge(std::string_view key);
 
+// True for the keys that a mount changes even if it only reads.
+bool is_session_key(std::string_view key);
+
 // The key whose presence records an export.
 std::string make_export_rules_key();
 

@@ -46,8 +46,14 @@ class ForgottenBranch : public VolumeFixture {
   }
 
   // Each branch writes the first sector, and so uses the same sequence for other bytes.
-  void write_sector(char byte) { ASSERT_TRUE(caller->run_task(access_sector(byte))); }
-  std::optional<char> read_sector() { return caller->run_task(access_sector(std::nullopt)); }
+  void write_sector(char byte, std::uint64_t offset = 0) {
+    ASSERT_TRUE(caller->run_task(execute_command(block::Write{.offset = offset}, byte)));
+  }
+  std::optional<char> read_sector() { return caller->run_task(execute_command(block::Read{.length = kSectorSize})); }
+  // As a gateway does when a client connects.
+  void record_writer() {
+    ASSERT_TRUE(caller->run_task(execute_command(block::RecordWriter{{.id = block::WriterId{1}}})));
+  }
 
   // With `starts_with_restart`, the two branches have the same branch point.
   void forget_generations(std::size_t count, bool starts_with_restart = false) {
@@ -92,16 +98,15 @@ class ForgottenBranch : public VolumeFixture {
   }
 
   // Its client is new, and so presents no position.
-  Task<std::optional<char>> access_sector(std::optional<char> byte) {
+  Task<std::optional<char>> execute_command(block::Command command, std::optional<char> byte = std::nullopt) {
     const std::shared_ptr<Client> client = create_client(get_transport(), {30s});
     auto volume = co_await client->open_volume("v0");
     if (!volume) co_return std::nullopt;
-    const bool is_write = byte.has_value();
-    const block::Command command = is_write ? block::Command(block::Write{}) : block::Read{.length = kSectorSize};
-    const Bytes data = is_write ? Bytes::copy_from(std::string(kSectorSize, *byte)) : Bytes();
-    const Result<IoReply> reply = co_await (*volume)->execute({encode(command), data, is_write});
+    const bool is_mutation = !std::holds_alternative<block::Read>(command);
+    const Bytes data = byte ? Bytes::copy_from(std::string(kSectorSize, *byte)) : Bytes();
+    const Result<IoReply> reply = co_await (*volume)->execute({encode(command), data, is_mutation});
     if (!reply) co_return std::nullopt;
-    co_return is_write ? *byte : Bytes::concatenate(reply->data).view().front();
+    co_return is_mutation ? byte.value_or(0) : Bytes::concatenate(reply->data).view().front();
   }
 };
 
@@ -152,6 +157,50 @@ TEST_F(ForgottenBranch, ReturnsItsWritesIfNothingWasWrittenSinceTheRevival) {
   expect_equal_copies_with('f');
 }
 
+TEST_F(ForgottenBranch, ReturnsItsWritesIfAClientHasOnlyConnectedSinceTheRevival) {
+  forget_generations(5);
+  record_writer();
+  return_disk("n0");
+  expect_equal_copies_with('f');
+}
+
+TEST_F(ForgottenBranch, YieldsToAWriteBetweenTwoConnections) {
+  forget_generations(5);
+  record_writer();
+  write_sector('r');
+  record_writer();
+  return_disk("n0");
+  expect_equal_copies_with('r');
+}
+
+TEST_F(ForgottenBranch, ItsWitnessAloneReplacesNoCopyToWhichAClientHasConnected) {
+  write_sector('c');
+  forget_generations(5);
+  record_writer();
+  return_disk("n2");
+  expect_equal_copies_with('c');
+}
+
+// The parameter is the number of forgotten generations. With some, the history starts within the revived branch.
+class TrimmedHistory : public ForgottenBranch, public testing::WithParamInterface<std::size_t> {};
+
+TEST_P(TrimmedHistory, ReturnsItsWritesIfNothingWasWrittenSinceTheRevival) {
+  write_sector('c');
+  forget_generations(GetParam());
+  return_disk("n0");
+  expect_equal_copies_with('f');
+}
+
+TEST_P(TrimmedHistory, KeepsTheWritesSinceTheRevival) {
+  write_sector('c');
+  forget_generations(GetParam());
+  write_sector('r');
+  return_disk("n0");
+  expect_equal_copies_with('r');
+}
+
+INSTANTIATE_TEST_SUITE_P(, TrimmedHistory, testing::Range(kHistoryLimit - 2, kHistoryLimit + 4));
+
 TEST_F(ForgottenBranch, YieldsAlthoughBothBranchesHaveTheSameBranchPoint) {
   forget_generations(5, /*starts_with_restart=*/true);
   write_sector('r');
@@ -173,7 +222,7 @@ TEST_F(ForgottenBranch, LowerGenerationIsRebuiltAfterManyRestarts) {
   advance_generations(80);
   for (int count = 0; count < 4; ++count) {
     restart_hosts();
-    write_sector('r');
+    write_sector('r', kSectorSize);  // A write to the first sector would repair a copy that was not rebuilt.
   }
   advance_generations(1);
   return_disk("n0");

@@ -138,6 +138,18 @@ TEST(BranchPoints, CondemnACopyWhoseOwnGenerationStartedOnAForgottenBranch) {
             find_divergence_limit(forgotten.configuration, record.configuration));
 }
 
+TEST(BranchPoints, CondemnACopyOfAForgottenBranchThatTheHistoryNoLongerShows) {
+  Record forgotten = make_record();
+  advance_record(forgotten, 3, false, 0);
+  Record record = make_record();
+  advance_record(record, 1, true, 0);
+  const Sequence common_sequence = record.configuration.start_sequence;
+  advance_record(record, 3, false, 0);
+  advance_record(record, 8, true, 0);
+  advance_record(record, 2 * kHistoryLimit, false, 0);
+  EXPECT_EQ(find_divergence_limit(forgotten.configuration, record.configuration), common_sequence);
+}
+
 TEST(BranchPoints, AreNotAssumedToBeCompleteIfAnEarlierVersionOmittedThem) {
   Record record = make_record();
   const Configuration old_record = record.configuration;
