@@ -23,7 +23,7 @@ The undisturbed runs show no regression, also with the part checksums of the age
 
 ### Tenants' I/O
 
-Quiet, with `bench/io --repeats 1 --duration 1s --data-size 512M`, per second.
+Quiet, with `bench/io --repeats 1 --duration 1s --data-size 512M`, per second. The handshake of 88af8fcd, since reverted, runs only when a connection opens.
 
 | job | b8a1312f | 88af8fcd | ratio of the medians |
 |---|---|---|---|
@@ -72,18 +72,20 @@ allocates for each step of the key schedule, and discloses the secrets only as h
 | Fewer signature algorithms, ciphers or registered names in OpenSSL | 475 to 511 µs per handshake in a loop, against 488 |
 | No X25519 exchange | Not built: it gives up forward secrecy |
 | Resuming a pair's earlier session | Not built. Most of OpenSSL's overhead would stay |
-| **The handshake's messages and key schedule in fhv, with OpenSSL's X25519, HMAC and SHA-256** | Chosen. With one cipher, one group and no certificate it is about 550 lines. The records were [already fhv's](bulk-network-path.md), and the wire is unchanged |
+| The handshake's messages and key schedule in fhv, with OpenSSL's X25519, HMAC and SHA-256 | Built in 88af8fcd, and reverted. With one cipher, one group and no certificate it was about 550 lines, and the wire was unchanged |
+| **OpenSSL's handshake, with SHA-256 and HMAC looked up once for fhv's own uses** | Chosen (ce1d8ff7) |
 | Sending each side's hello and its first TLS message in one packet | 732, 641, 626 µs per connection against 714, 709, 676, and no higher rate, since the ends no longer work at once. Not committed |
 
-The price is protocol code that a library had provided. It is tested against OpenSSL in both roles, with 0.5.0 in the rolling upgrade, with every byte of every message altered and truncated, and by a fuzzer. It sends no alerts.
-A node now checks the binder before any X25519 operation. The first version lacked HelloRetryRequest, which no release needs; the existing test's OpenSSL client preferred P-384, and showed that.
+**Why 88af8fcd lost.** It put an unreviewed implementation of a security protocol before every connection, by default, to save 6 to 12% of a drain's CPU time and none of its duration.
+It was tested against OpenSSL in both roles, with 0.5.0 in the rolling upgrade, with every byte of every message altered and truncated, and by a fuzzer, but those tests do not show that a handshake is secure. Its interoperation cases remain in `tls_records_test.cpp`.
+It sent no alerts, and checked the binder before any X25519 operation. The first version lacked HelloRetryRequest, which no release needs; the existing test's OpenSSL client preferred P-384, and showed that.
 
 ### Each change
 
 | change | by itself, loaded |
 |---|---|
 | SHA-256 and HMAC are looked up once | A MAC takes 0.9, 1.1, 1.2 µs instead of 1.9, 1.8, 1.9, and a digest 0.13 to 0.18 instead of 0.46. Echoes, positions and NFS handles use them too |
-| The handshake | A connection and a call (`rpc_benchmark --tls`) take 482, 468, 577 µs instead of 778, 794, 810; without TLS, 167 to 191 |
+| The handshake of 88af8fcd (reverted) | A connection and a call (`rpc_benchmark --tls`) take 482, 468, 577 µs instead of 778, 794, 810; without TLS, 167 to 191 |
 | Both | In the profile of 600 role changes among 48 nodes, cryptography takes 1.5 and 1.3 s instead of 2.6 and 2.9, and the nodes 10.0 and 8.3 s instead of 10.5 and 11.2 |
 | A node's status looks each copy up once | 102 and 73 ms of that profile instead of 112 and 106, which is within the noise. With 600 volumes per node, the status was 8% of the event loops |
 
@@ -94,13 +96,15 @@ The middle rows are 88af8fcd with the former `tls_stream.cpp`, and `crypto.cpp`.
 |---|---|---|---|---|
 | b8a1312f | 17.1, 18.3, 18.7, 18.3 | 18.3 | | 2.1, 2.4, 2.8, 2.2 |
 | Neither change | 14.0, 18.0, 15.3, 15.1 | 15.2 | 19.4, 20.8, 19.5, 18.3 | 1.7, 2.7, 1.4, 1.8 |
-| The lookups | 15.2, 16.9, 15.6, 17.7 | 16.2 | 20.2, 20.0, 18.0, 20.5 | 1.1, 1.9, 2.1, 2.2 |
-| Also the handshake | 15.2, 15.8, 13.5, 13.5 | 14.4 | 17.9, 18.4, 17.3, 14.7 | 2.1, 2.0, 1.4, 2.4 |
+| **The lookups** (kept) | 15.2, 16.9, 15.6, 17.7 | 16.2 | 20.2, 20.0, 18.0, 20.5 | 1.1, 1.9, 2.1, 2.2 |
+| Also the handshake (reverted) | 15.2, 15.8, 13.5, 13.5 | 14.4 | 17.9, 18.4, 17.3, 14.7 | 2.1, 2.0, 1.4, 2.4 |
 
-So the handshake saves 6 to 12% of the CPU time, with overlapping ranges, and a tenth of a move's latency. The lookups are not visible. **The drain's time did not improve**: [the pacer](drain-start-rate.md) sets it.
+So the handshake of 88af8fcd saved 6 to 12% of the CPU time, with overlapping ranges, and a tenth of a move's latency. The lookups are not visible. **The drain's time did not improve**: [the pacer](drain-start-rate.md) sets it.
 On the loaded machine, 1,808 changes among 120 nodes on 100 Mbit/s took 47 s, of which the hosts waited for it during 87%.
 
 ## What remains
+
+OpenSSL's handshakes still take about a quarter of a role change's CPU time among 48 nodes.
 
 **The cost per moved GiB is unchanged.** Without tenants it was 4.1 s on the loaded machine:
 

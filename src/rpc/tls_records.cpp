@@ -4,16 +4,18 @@
 
 #include <algorithm>
 
-#include "rpc/hmac.h"
-
 namespace fhv {
 namespace {
 
 using namespace std::string_view_literals;
-using namespace tls;
 
+constexpr std::uint8_t kAlertType = 21, kHandshakeType = 22, kApplicationDataType = 23;
 // Every protected record starts with the type of application data and the version of TLS 1.2. Its length follows.
 constexpr std::string_view kHeaderPrefix = "\x17\x03\x03";
+constexpr std::size_t kHeaderSize = 5;
+constexpr std::size_t kMaxContentSize = 16 * kKiB;
+constexpr std::size_t kRecordOverhead = kHeaderSize + 1 + AesGcm::kTagSize;
+constexpr std::size_t kMaxRecordSize = kMaxContentSize + kRecordOverhead;
 
 constexpr std::string_view kKeyUpdate = "\x18\0\0\x01\0"sv;
 constexpr std::string_view kRequestingKeyUpdate = "\x18\0\0\x01\x01"sv;
@@ -22,11 +24,21 @@ constexpr char kCloseNotify = 0;
 // The content of one system call. It stays in the L2 cache between the cipher and the kernel's copy.
 constexpr std::size_t kBatchSize = 256 * kKiB;
 
+// HKDF-Expand-Label with an empty context, for at most 32 bytes. The zero byte that compute_mac inserts is the length
+// of the context, and the message is HKDF's block counter.
 template <typename Output>
-Output expand_to(const Block256& secret, std::string_view label) {
+Output expand_secret(const Block256& secret, std::string_view label) {
   Output output;
-  std::copy_n(expand_secret(secret, label, {}, output.size()).begin(), output.size(), output.begin());
+  const std::string full_label = fmt::format("tls13 {}", label);
+  const std::string prefix{'\0', static_cast<char>(output.size()), static_cast<char>(full_label.size())};
+  std::copy_n(compute_mac(secret, prefix + full_label, "\x01").begin(), output.size(), output.begin());
   return output;
+}
+
+// Returns SIZE_MAX while the header is incomplete.
+std::size_t get_record_size(std::string_view input) {
+  if (input.size() < kHeaderSize) return SIZE_MAX;
+  return kHeaderSize + (static_cast<std::uint8_t>(input[3]) << 8 | static_cast<std::uint8_t>(input[4]));
 }
 
 // Shared by the connections of a thread, each of which has copied its bytes out before it suspends.
@@ -36,26 +48,6 @@ std::span<char> get_ciphertext_buffer() {
 }
 
 }  // namespace
-
-std::size_t tls::get_record_size(std::string_view input) {
-  if (input.size() < kHeaderSize) return SIZE_MAX;
-  return kHeaderSize + (static_cast<std::uint8_t>(input[3]) << 8 | static_cast<std::uint8_t>(input[4]));
-}
-
-RecordContent tls::parse_inner_plaintext(std::string_view plaintext) {
-  const std::size_t type_offset = plaintext.find_last_not_of('\0');  // Zeros after the type are padding.
-  if (type_offset == std::string_view::npos) return {};
-  return {static_cast<std::uint8_t>(plaintext[type_offset]), plaintext.substr(0, type_offset)};
-}
-
-// The last byte is HKDF's block counter.
-Block256 tls::expand_secret(const Block256& secret, std::string_view label, std::string_view context,
-                            std::size_t size) {
-  constexpr std::string_view kLabelPrefix = "tls13 ";
-  const std::string sizes{'\0', static_cast<char>(size), static_cast<char>(kLabelPrefix.size() + label.size())};
-  const std::string context_size{static_cast<char>(context.size())};
-  return compute_hmac(secret, {sizes, kLabelPrefix, label, context_size, context, "\x01"});
-}
 
 TlsTrafficKey::~TlsTrafficKey() { OPENSSL_cleanse(secret_.data(), secret_.size()); }
 
@@ -77,12 +69,12 @@ bool TlsTrafficKey::open_record(std::string_view record, char* output) {
                           record.data() + record.size() - AesGcm::kTagSize);
 }
 
-void TlsTrafficKey::update_key() { install_secret(expand_secret(secret_, "traffic upd")); }
+void TlsTrafficKey::update_key() { install_secret(expand_secret<Block256>(secret_, "traffic upd")); }
 
 void TlsTrafficKey::install_secret(const Block256& secret) {
   secret_ = secret;
-  initialization_vector_ = expand_to<AesGcm::Nonce>(secret, "iv");
-  cipher_ = create_aes_gcm(expand_to<AesGcm::Key>(secret, "key"));
+  initialization_vector_ = expand_secret<AesGcm::Nonce>(secret, "iv");
+  cipher_ = create_aes_gcm(expand_secret<AesGcm::Key>(secret, "key"));
   record_count_ = 0;
 }
 
@@ -155,7 +147,10 @@ std::string_view TlsRecordLayer::open_record(std::string_view record, char* outp
     fail_reads("a record failed authentication");
     return {};
   }
-  const auto [type, content] = parse_inner_plaintext({output, record.size() - kHeaderSize - AesGcm::kTagSize});
+  std::string_view content(output, record.size() - kHeaderSize - AesGcm::kTagSize);
+  const std::size_t type_offset = content.find_last_not_of('\0');  // Zeros after the type are padding.
+  const std::uint8_t type = type_offset == std::string_view::npos ? 0 : content[type_offset];
+  content = content.substr(0, type_offset);
   if (type == kHandshakeType && !content.empty()) {
     handle_handshake_bytes(content);
   } else if (type == kApplicationDataType && partial_key_update_.empty()) {

@@ -5,29 +5,6 @@
 #include "rpc/crypto.h"
 
 namespace fhv {
-namespace tls {
-
-inline constexpr std::uint8_t kChangeCipherSpecType = 20, kAlertType = 21, kHandshakeType = 22;
-inline constexpr std::uint8_t kApplicationDataType = 23;
-inline constexpr std::size_t kHeaderSize = 5;
-inline constexpr std::size_t kMaxContentSize = 16 * kKiB;
-inline constexpr std::size_t kRecordOverhead = kHeaderSize + 1 + AesGcm::kTagSize;
-inline constexpr std::size_t kMaxRecordSize = kMaxContentSize + kRecordOverhead;
-
-struct RecordContent {
-  std::uint8_t type = 0;
-  std::string_view bytes;
-};
-
-// Returns the size of the first record of `input`, with its header, or SIZE_MAX while that is incomplete.
-std::size_t get_record_size(std::string_view input);
-// Splits the output of TlsTrafficKey::open_record. The type is 0 if it has none.
-RecordContent parse_inner_plaintext(std::string_view plaintext);
-// HKDF-Expand-Label. The first `size` bytes of the result are its output.
-Block256 expand_secret(const Block256& secret, std::string_view label, std::string_view context = {},
-                       std::size_t size = sizeof(Block256));
-
-}  // namespace tls
 
 // RFC 8446, section 5.5, allows 2^24.5 records under one AES-GCM key.
 inline constexpr std::uint64_t kTlsRecordsPerKey = 1 << 22;

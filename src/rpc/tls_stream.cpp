@@ -7,8 +7,6 @@
 #include <cstring>
 
 #include "base/log.h"
-#include "base/try.h"
-#include "rpc/tls_handshake.h"
 
 namespace fhv {
 namespace {
@@ -24,18 +22,44 @@ std::unexpected<Error> make_tls_error(ErrorCode code, std::string_view operation
   return make_error(code, "{}: {}", operation, reason != nullptr ? reason : "TLS failure");
 }
 
-// A server with a certificate. OpenSSL reads from input_ and writes to output_ through a BIO, and the coroutines here
-// exchange those with the stream.
+// OpenSSL reads from input_ and writes to output_ through a BIO, and the coroutines here exchange those with the
+// stream.
 class OpenSslStream final : public TlsStream {
  public:
-  OpenSslStream(Stream& stream, SSL_CTX* context) : stream_(stream), session_(SSL_new(context), SSL_free) {
+  OpenSslStream(Stream& stream, SSL_CTX* context, TlsRole role, std::optional<Block256> shared_key)
+      : stream_(stream), shared_key_(shared_key), session_(SSL_new(context), SSL_free) {
     BIO* bio = BIO_new(get_bio_method());
     FHV_CHECK(session_ && bio != nullptr);
     BIO_set_data(bio, this);
     BIO_set_init(bio, 1);
     SSL_set_bio(session_.get(), bio, bio);
+    SSL_set_app_data(session_.get(), this);
     SSL_set_mode(session_.get(), SSL_MODE_RELEASE_BUFFERS);
-    SSL_set_accept_state(session_.get());
+    (role == TlsRole::client ? SSL_set_connect_state : SSL_set_accept_state)(session_.get());
+  }
+
+  static unsigned copy_shared_key(SSL* session, unsigned char* output, unsigned capacity) {
+    const Block256& key = *static_cast<OpenSslStream*>(SSL_get_app_data(session))->shared_key_;
+    FHV_CHECK(capacity >= key.size());
+    std::ranges::copy(key, output);
+    return key.size();
+  }
+
+  // OpenSSL discloses the traffic secrets only as lines of a key log: a label, the client's random value, the secret.
+  static void record_secret(const SSL* session, const char* line) {
+    auto& stream = *static_cast<OpenSslStream*>(SSL_get_app_data(session));
+    const std::string_view text = line;
+    const bool is_of_client = text.starts_with("CLIENT_TRAFFIC_SECRET_0 ");
+    if (!is_of_client && !text.starts_with("SERVER_TRAFFIC_SECRET_0 ")) return;
+    const bool is_own = is_of_client != (SSL_is_server(session) == 1);
+    (is_own ? stream.send_secret_ : stream.receive_secret_) = parse_secret(line + text.rfind(' ') + 1);
+  }
+
+  // Precondition: a handshake by shared key is complete, and nothing has been read or written since.
+  std::unique_ptr<TlsRecordLayer> create_record_layer(std::uint64_t records_per_key) {
+    FHV_CHECK(send_secret_ && receive_secret_ && SSL_has_pending(session_.get()) == 0);
+    return std::make_unique<TlsRecordLayer>(stream_, *send_secret_, *receive_secret_, std::move(input_),
+                                            records_per_key);
   }
 
   Task<Status> start_handshake() override {
@@ -50,10 +74,12 @@ class OpenSslStream final : public TlsStream {
   Task<Status> complete_handshake() override {
     while (true) {
       if (Status status = co_await start_handshake(); !status) co_return status;
-      if (SSL_is_init_finished(session_.get())) co_return Status{};
+      if (SSL_is_init_finished(session_.get())) break;
       if (Status status = co_await receive_input(); !status) co_return status;
       if (input_.empty()) co_return make_error(ErrorCode::io_error, "connection closed during the TLS handshake");
     }
+    if (!shared_key_ || SSL_session_reused(session_.get())) co_return Status{};
+    co_return make_error(ErrorCode::permission_denied, "the TLS handshake did not use the shared key");
   }
 
   Task<Result<std::size_t>> read_some(std::span<char> buffer) override {
@@ -158,30 +184,24 @@ class OpenSslStream final : public TlsStream {
   Bytes input_;
   ByteChain output_;
   std::uint64_t record_count_ = 0;
+  std::optional<Block256> shared_key_;
+  std::optional<Block256> send_secret_;
+  std::optional<Block256> receive_secret_;
   std::unique_ptr<SSL, decltype(&SSL_free)> session_;
 };
 
-// A TlsHandshake, which is then replaced with a TlsRecordLayer.
+// OpenSSL performs the handshake, and is then replaced with a TlsRecordLayer.
 class SharedKeyStream final : public TlsStream {
  public:
-  SharedKeyStream(Stream& stream, TlsRole role, const Block256& shared_key, std::uint64_t records_per_key)
-      : stream_(stream),
-        role_(role),
-        handshake_(std::make_unique<TlsHandshake>(stream, shared_key)),
-        records_per_key_(records_per_key) {}
+  SharedKeyStream(Stream& stream, std::unique_ptr<OpenSslStream> handshake, std::uint64_t records_per_key)
+      : stream_(stream), handshake_(std::move(handshake)), records_per_key_(records_per_key) {}
 
-  Task<Status> start_handshake() override {
-    if (role_ == TlsRole::server || std::exchange(is_started_, true)) co_return Status{};
-    co_return co_await handshake_->send_client_hello();
-  }
+  Task<Status> start_handshake() override { return handshake_->start_handshake(); }
 
   Task<Status> complete_handshake() override {
-    FHV_TRY(co_return, co_await start_handshake());
-    Task<Status> completion =
-        role_ == TlsRole::client ? handshake_->complete_as_client() : handshake_->complete_as_server();
-    FHV_TRY(co_return, co_await completion);
-    records_ = std::exchange(handshake_, nullptr)->create_record_layer(records_per_key_);
-    co_return Status{};
+    const Status status = co_await handshake_->complete_handshake();
+    if (status) records_ = std::exchange(handshake_, nullptr)->create_record_layer(records_per_key_);
+    co_return status;
   }
 
   Task<Result<std::size_t>> read_some(std::span<char> buffer) override { return records_->read_some(buffer); }
@@ -194,18 +214,38 @@ class SharedKeyStream final : public TlsStream {
 
  private:
   Stream& stream_;
-  TlsRole role_;
-  bool is_started_ = false;
-  std::unique_ptr<TlsHandshake> handshake_;
+  std::unique_ptr<OpenSslStream> handshake_;
   std::uint64_t records_per_key_;
   std::unique_ptr<TlsRecordLayer> records_;
 };
+
+SSL_CTX* create_shared_key_context() {
+  SSL_CTX* context = SSL_CTX_new(TLS_method());
+  FHV_CHECK(context != nullptr && SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) == 1);
+  FHV_CHECK(SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256") == 1);
+  FHV_CHECK(SSL_CTX_set1_groups_list(context, "X25519") == 1);
+  SSL_CTX_set_num_tickets(context, 0);
+  SSL_CTX_set_keylog_callback(context, OpenSslStream::record_secret);
+  SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
+  SSL_CTX_clear_options(context, SSL_OP_ENABLE_MIDDLEBOX_COMPAT);
+  SSL_CTX_set_psk_client_callback(context, [](SSL* session, const char*, char* identity, unsigned identity_capacity,
+                                              unsigned char* key, unsigned key_capacity) {
+    OPENSSL_strlcpy(identity, "fhv", identity_capacity);
+    return OpenSslStream::copy_shared_key(session, key, key_capacity);
+  });
+  SSL_CTX_set_psk_server_callback(context, [](SSL* session, const char*, unsigned char* key, unsigned key_capacity) {
+    return OpenSslStream::copy_shared_key(session, key, key_capacity);
+  });
+  return context;
+}
 
 }  // namespace
 
 std::unique_ptr<TlsStream> create_shared_key_tls_stream(Stream& stream, TlsRole role, const Block256& shared_key,
                                                         std::uint64_t records_per_key) {
-  return std::make_unique<SharedKeyStream>(stream, role, shared_key, records_per_key);
+  static SSL_CTX* const kContext = create_shared_key_context();
+  return std::make_unique<SharedKeyStream>(stream, std::make_unique<OpenSslStream>(stream, kContext, role, shared_key),
+                                           records_per_key);
 }
 
 Result<TlsContext> load_tls_server_context(const std::filesystem::path& certificate_file,
@@ -225,7 +265,7 @@ Result<TlsContext> load_tls_server_context(const std::filesystem::path& certific
 }
 
 std::unique_ptr<TlsStream> create_tls_server_stream(Stream& stream, const TlsContext& context) {
-  return std::make_unique<OpenSslStream>(stream, context.get());
+  return std::make_unique<OpenSslStream>(stream, context.get(), TlsRole::server, std::nullopt);
 }
 
 }  // namespace fhv
