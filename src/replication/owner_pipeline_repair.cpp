@@ -11,6 +11,15 @@ namespace {
 constexpr std::uint64_t kRepairMargin = 4 * kKiB;
 constexpr Duration kEvacuationTimeout = 5s;
 
+// A former copy keeps its data until it has offered its sectors (R6), which can be after any number of generations.
+bool may_witness_have_data(const Configuration& configuration) {
+  const Member& witness = configuration.witness;
+  return is_displaced(configuration, witness.id) ||
+         std::ranges::any_of(configuration.history, [&](const HistoryEntry& entry) {
+           return entry.owner == witness.name || entry.mirror == witness.name;
+         });
+}
+
 }  // namespace
 
 Task<bool> OwnerPipeline::repair_index(DamagedRead read) {
@@ -50,7 +59,7 @@ Task<OwnerPipeline::RepairOutcome> OwnerPipeline::repair_addresses(AddressRange 
   // An incomplete mirror refuses the whole range, but holds the latest writes. The superseded copies hold the others.
   std::vector<Member> holders = configuration_.backfill_sources;
   const Member& witness = configuration_.witness;
-  if (is_displaced(configuration_, witness.id) && std::ranges::count(holders, witness.id, &Member::id) == 0)
+  if (may_witness_have_data(configuration_) && std::ranges::count(holders, witness.id, &Member::id) == 0)
     holders.push_back(witness);
   if (!was_mirror_complete) holders.insert(holders.begin(), configuration_.mirror);
   for (const Member& member : holders) {

@@ -67,6 +67,37 @@ TEST_F(DegradedRead, FailureIsNotFinalWhileTheSupersededCopyIsDown) {
   expect_readable_block();
 }
 
+// An operator's failover leaves no displacement, and the first generation after the backfill lists no backfill source.
+TEST_F(DegradedRead, SupersededWitnessIsConsultedInLaterGenerations) {
+  stop_node(configuration.mirror);
+  damage_block(configuration.owner, kBlockCount - 1);
+  replace_mirror();
+  cluster->simulator.run_for(2min);
+  stop_node(configuration.witness);
+  start_node(configuration.witness);
+  write_block(0);
+  const Configuration current = get_view().configuration;
+  ASSERT_TRUE(current.backfill_sources.empty());
+  ASSERT_FALSE(current.displacement);
+  ASSERT_EQ(current.witness.id, configuration.mirror.id);
+  const Result<IoReply> reply = read_blocks(kBlockCount - 1, 1);
+  ASSERT_FALSE(reply);
+  EXPECT_TRUE(is_retryable(reply.error())) << reply.error().message;
+  start_node(configuration.mirror);
+  expect_readable_block();
+}
+
+TEST_F(DegradedRead, FailureIsFinalOnceTheWitnessHasDeletedItsCopy) {
+  replace_mirror();
+  cluster->simulator.run_for(5min);
+  ASSERT_FALSE(has_data(configuration.mirror));
+  damage_block(configuration.owner, kBlockCount - 1);
+  damage_block(configuration.witness, kBlockCount - 1);
+  const Result<IoReply> reply = read_blocks(kBlockCount - 1, 1);
+  ASSERT_FALSE(reply);
+  EXPECT_EQ(reply.error().code, ErrorCode::corrupt) << reply.error().message;
+}
+
 // The backfill has ended while the replaced node, which alone has the last block, was down.
 class BackfilledLoss : public DegradedRead {
  protected:
