@@ -13,4 +13,5 @@
 
 **Cost:** Such a deletion fails until the merge has ended.
 
-**Test:** `UsageTest.MergingOwnerIsNoEvidenceOfAbsentSnapshots`.
+**Test:** `UsageTest.MergingOwnerIsNoEvidenceOfAbsentSnapshots`. It rejects the merge's pulls. With a slow link instead, the deletion's calls waited behind
+[the merge's reserved bytes](../limits/merge_starves_behind_full_source.md) until the merge had ended.

@@ -3,6 +3,7 @@
 #include "orchestrator/volume_requests.h"
 #include "replication/owner_transaction.h"
 #include "snapshot_fixture.h"
+#include "support/function_filter.h"
 #include "volume/block/snapshot_support.h"
 
 namespace fhv::snapshot {
@@ -18,6 +19,7 @@ class UsageTest : public SnapshotFixture {
   }
   void TearDown() override {
     gateway.reset();
+    cluster->network.set_call_filter(nullptr);
     SnapshotFixture::TearDown();
   }
 
@@ -56,6 +58,7 @@ class UsageTest : public SnapshotFixture {
   }
 
   Configuration members;
+  FunctionFilter filter;
   std::unique_ptr<SimulatedCaller> gateway;
 };
 
@@ -124,7 +127,11 @@ TEST_F(UsageTest, MergingOwnerIsNoEvidenceOfAbsentSnapshots) {
   outdated_owner.freeze(false);
   ASSERT_TRUE(write_text(open_disk(), 0, std::string(kShardSize, 'a')));
   ASSERT_TRUE(create("s"));
-  cluster->network.set_link_rate(members.owner.name, 50 * kKiB);
+  // The merge must outlast the deletion's retries.
+  filter.is_rejected = [&](const ReceivedCall& call) {
+    return call.client_name == members.owner.name && call.method == std::to_underlying(Method::pull_changes);
+  };
+  cluster->network.set_call_filter(&filter);
   cluster->get_host(members.mirror.name).crash(/*loses_power=*/false);
   outdated_owner.resume();
   const std::unique_ptr<SimulatedCaller> orchestrator = start_orchestrator("orchestrator");
@@ -133,6 +140,8 @@ TEST_F(UsageTest, MergingOwnerIsNoEvidenceOfAbsentSnapshots) {
   ASSERT_EQ(get_shard(0).owner.name, members.owner.name);
   ASSERT_FALSE(cluster->get_host(members.owner.name).get_store().get_copy(members.volume).gaps.empty());
   ASSERT_EQ(get_outcome(delete_disk()), "wrong_state");
+  ASSERT_FALSE(cluster->get_host(members.owner.name).get_store().get_copy(members.volume).gaps.empty());
+  cluster->network.set_call_filter(nullptr);
   cluster->simulator.run_for(2min);
   EXPECT_EQ(list().snapshots.size(), 1);
 }
