@@ -208,3 +208,43 @@ def test_date_conditions_see_a_rollback(endpoint, client, key, cause):
     assert get_page({"If-Unmodified-Since": old_date})[:2] == (200, old_content)
     with expect_s3_error("PreconditionFailed"):
         client.copy_object(Bucket=name, Key="copy", CopySource=f"{name}/page", CopySourceIfUnmodifiedSince=new_date)
+
+
+@pytest.mark.parametrize("is_increment", [False, True], ids=["full", "increment"])
+def test_date_conditions_see_the_import_of_an_older_object(endpoint, client, key, tmp_path, is_increment):
+    cluster, name = endpoint.cluster, f"reverted-{int(is_increment)}"
+    source = f"{name}-source"
+
+    def transfer_snapshot(snapshot_name, *arguments):
+        with open(tmp_path / "stream", "w+b") as stream:
+            cluster.run("snapshot", "export", f"{source}@{snapshot_name}", *arguments, stdout=stream)
+            stream.seek(0)
+            cluster.run("snapshot", "import", name, stdin=stream)
+
+    def get_page(headers=None):
+        response = endpoint.send_signed(key, "GET", f"/{name}/page", headers)
+        return response.status, response.body, response.headers["Last-Modified"]
+
+    client.create_bucket(Bucket=source)
+    set_versioning(client, source, "Enabled")
+    old_id = client.put_object(Bucket=source, Key="page", Body=b"old")["VersionId"]
+    old_date = endpoint.send_signed(key, "HEAD", f"/{source}/page").headers["Last-Modified"]
+    cluster.run("snapshot", "create", f"{source}@old")
+    time.sleep(1.1)
+    client.put_object(Bucket=source, Key="page", Body=b"new")
+    client.delete_object(Bucket=source, Key="page", VersionId=old_id)
+    cluster.run("snapshot", "create", f"{source}@new")
+    transfer_snapshot("new")
+    new_date = get_page()[2]
+    if is_increment:
+        cluster.run("snapshot", "restore", f"{source}@old")
+        cluster.run("snapshot", "create", f"{source}@restored")
+        transfer_snapshot("restored", "--since", "new")
+    else:
+        cluster.run("snapshot", "delete", f"{name}@new")
+        cluster.run("volume", "delete", name, "--force")
+        transfer_snapshot("old")
+    assert get_page({"If-Modified-Since": new_date}) == (200, b"old", old_date)
+    assert get_page({"If-Unmodified-Since": new_date})[0] == 412
+    assert get_page({"If-Modified-Since": old_date})[0] == 304
+    assert get_page({"If-Unmodified-Since": old_date})[0] == 200

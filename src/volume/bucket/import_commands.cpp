@@ -113,8 +113,8 @@ Handled<BlobId> apply_change(Bucket& bucket, VersionChange& change, const LockAu
   if (stored && !is_update) free_object_data(bucket, version.key, stored->record);
   if (change.type == Type::removal) return 0;
 
-  // A reader here has seen the key's earlier content until now, whenever the source has changed it.
-  const bool changes_content = is_current && stored && !(is_update && stored->is_current());
+  // A reader can have seen other content until now, also of a deleted version or in a deleted bucket with this name.
+  const bool changes_content = is_current && !(is_update && stored->is_current());
   ObjectRecord record = is_update ? std::move(stored->record) : store_content(bucket, change);
   ObjectInfo& info = record.info;
   if (is_update) info.revision = make_range_shard_id(bucket.get_transaction());
