@@ -71,6 +71,19 @@ def test_stalled_get_survives_an_overwrite(endpoint):
     wait_for_allocated_bytes(endpoint.cluster, "overwritten", 3 * MIB)
 
 
+def test_limited_get_starts_its_response_on_a_node_with_little_space(create_cluster):
+    cluster = create_cluster(3, arguments=["--capacity", "1G"])
+    endpoint = S3Endpoint(cluster, "--retry-timeout", "60s")
+    key = endpoint.create_bucket("data")
+    client, content = endpoint.create_client(key), os.urandom(3 * MIB)
+    client.put_object(Bucket="data", Key="key", Body=content)
+    cluster.run("volume", "limit", "data", "--bandwidth", "1K")
+    body = client.get_object(Bucket="data", Key="key")["Body"]
+    assert body.read(1024) == content[:1024]
+    cluster.run("volume", "limit", "data", "--bandwidth", "0")
+    assert body.read() == content[1024:]
+
+
 @pytest.mark.parametrize("arguments", [[], ["--capacity", "1G"]], ids=["default", "short_grace_period"])
 def test_get_outlasts_a_stall_of_its_gateway_and_a_deletion(create_cluster, arguments):
     cluster = create_cluster(4, arguments=arguments)

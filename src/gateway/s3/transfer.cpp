@@ -110,18 +110,19 @@ ObjectReader::ObjectReader(BucketHandle& bucket, const std::string& key,
     scope_.spawn(bucket_.renew_reader_lease(info_.blob, key_));
 }
 
-// A selection that fits into the pipeline needs no write.
+// A selection that fits into the pipeline needs no write, unless a limit or a slow shard would delay the response.
 Task<S3Status> ObjectReader::secure_remainder() {
   if (remainder_.empty()) {
-    TaskScope lease_scope;
-    lease_scope.spawn(bucket_.renew_reader_lease(info_.blob, key_));
-    co_return co_await pipeline_.wait_for_results();
+    std::optional<S3Status> status = co_await await_with_timeout(pipeline_.wait_for_results(), kLateReplyDelay);
+    if (status) co_return std::move(*status);
   }
   const Future<bool> first_renewal;
   scope_.spawn(bucket_.renew_reader_lease(info_.blob, key_, first_renewal));
   co_await first_renewal.wait_until(Instant::max());
+  if (first_renewal.get_value()) co_return S3Status();
+  if (remainder_.empty()) co_return co_await pipeline_.wait_for_results();
   // A bucket that takes no write must stay readable, so the get fails only if the blob is gone.
-  if (!first_renewal.get_value()) FHV_TRY(co_return, co_await fetch_chunk({}, bucket::kUnbilled));
+  FHV_TRY(co_return, co_await fetch_chunk({}, bucket::kUnbilled));
   co_return S3Status();
 }
 
