@@ -18,5 +18,6 @@ Only the last was built.
 
 ## What remains
 
-Two reservations for one key can be published out of order. The lower one is then refused, and its client repeats the copy. A copy that ends within 12 s does not use its reservation, and so never conflicts.
+Two reservations for one key can be published out of order. The lower one is then refused, and its client repeats the copy. A copy whose data is written within 12 s does not use its reserved ordinal, and so never outdates one
+([it still fixes its id first](../bugs/s3/stalled_copy_sends_no_keepalives.md)).
 If the range moves to an owner of 0.5 during the copy, that ignores the id, and the gateway reports an error.

@@ -66,6 +66,36 @@ def test_slow_copy_announces_the_id_of_its_version(cluster):
     assert client.get_object(Bucket="media", Key="target", VersionId=copy_id)["Body"].read() == data
 
 
+@pytest.mark.parametrize("step", ["staging", "publication"])
+@pytest.mark.parametrize("is_versioned", [False, True], ids=["unversioned", "versioned"])
+def test_copy_starts_its_response_while_its_target_is_stalled(cluster, is_versioned, step):
+    endpoint = S3Endpoint(cluster, "--retry-timeout", "120s")
+    client = endpoint.create_client(key := cluster.run_json("key", "create", "--tenant", "acme"))
+    for name in ("sources", "media"):
+        client.create_bucket(Bucket=name)
+    if is_versioned:
+        client.put_bucket_versioning(Bucket="media", VersioningConfiguration={"Status": "Enabled"})
+    data = os.urandom(2 * MIB)
+    client.put_object(Bucket="sources", Key="source", Body=data)
+    connection = endpoint.connect()  # One connection has one thread, and so one cache of the settings.
+
+    def send_request(method, target, headers=None, body=None):
+        connection.request(method, target, body, dict(endpoint.sign_request(key, method, target, headers)[0].headers))
+        return connection.getresponse()
+
+    send_request("PUT", "/media/target", body=b"earlier").read()
+    # A command starts once the earlier ones' bytes are paid for. That takes 500 s for `debt`, or 10 s for each chunk.
+    cluster.run("volume", "limit", "media", "--bandwidth", "1K" if step == "staging" else "100K")
+    if step == "staging":
+        send_request("PUT", "/media/debt", body=bytes(500 << 10)).read()
+    response = send_request("PUT", "/media/target", {"x-amz-copy-source": "sources/source"})
+    assert response.chunked, "the response started only at the end of the copy"
+    cluster.run("volume", "limit", "media", "--bandwidth", "0")
+    assert xml.etree.ElementTree.fromstring(response.read()).tag.endswith("CopyObjectResult")
+    stored = client.get_object(Bucket="media", Key="target")
+    assert (stored.get("VersionId"), stored["Body"].read()) == (response.headers["x-amz-version-id"], data)
+
+
 def test_renewed_certificate_is_served_once_its_key_matches(cluster, tmp_path):
     def fetch_certificate():
         return ssl.get_server_certificate((gateway.host, gateway.port)).split()

@@ -121,13 +121,17 @@ Task<S3Status> Context::send_document(Bytes document, HttpResponse response) {
 Task<> Context::send_keepalives() {
   constexpr int kPrefixByteCount = 3;
   constexpr Duration kPrefixInterval = 3s;
-  constexpr Duration kInterval = 1s;  // These bytes also serve a LivenessProof.
+  constexpr Duration kInterval = 1s;                      // These bytes also serve a LivenessProof.
+  constexpr std::uint64_t kOrdinalDistance = 1ULL << 40;  // Above 255 consecutive reservations of an owner.
   for (int count = 0; count < kPrefixByteCount; ++count) {
     co_await sleep_for(kPrefixInterval);
     exchange.send_probe(ProbeKind::acceleration);
   }
   co_await sleep_for(kPrefixInterval);
-  while (early_headers && !early_headers->is_ready) co_await sleep_for(kInterval);
+  while (early_headers && early_headers->state == EarlyHeaders::State::owner_chooses) co_await sleep_for(kInterval);
+  if (early_headers && early_headers->state == EarlyHeaders::State::unreserved &&
+      bucket.get_settings().versioning.status == bucket::VersioningStatus::enabled)
+    early_headers->version = bucket::VersionId{get_unix_milliseconds() + kOrdinalDistance, draw_random() | 1U};
   has_started_document = true;
   HttpResponse response = create_response();
   if (early_headers && early_headers->version)

@@ -27,7 +27,9 @@ struct Context {
   bool has_started_document = false;  // The status 200 is sent, so an error must follow as the document.
   // What send_keepalives announces for a CopyObject, since no header can follow the document's start.
   struct EarlyHeaders {
-    bool is_ready = false;  // False while `version` is unknown, or may differ from the one that is being published.
+    // `unreserved` lasts until the owner has staged the copy, and `owner_chooses` while it publishes it without an id.
+    enum class State : std::uint8_t { unreserved, known, owner_chooses };
+    State state = State::unreserved;
     std::optional<bucket::VersionId> version;
   };
   std::optional<EarlyHeaders> early_headers;

@@ -10,6 +10,8 @@
 namespace fhv::s3 {
 namespace {
 
+using HeaderState = Context::EarlyHeaders::State;
+
 using ObjectResult = bucket::ClientResult<bucket::ObjectReply>;
 
 constexpr int kMaxCopyAttempts = 3;
@@ -163,7 +165,7 @@ Task<S3Result<bucket::ObjectInfo>> store_object(Context& context, Content conten
   ContentWriter writer(context.bucket);
   if (early_headers && !context.has_started_document) {
     writer.observe_reservation = [&](std::optional<bucket::VersionId> version) {
-      if (!context.has_started_document) early_headers = {.is_ready = true, .version = version};
+      if (!context.has_started_document) early_headers = {HeaderState::known, version};
     };
   }
   S3Result<bucket::ObjectInfo> stored = verify_content(
@@ -176,16 +178,19 @@ Task<S3Result<bucket::ObjectInfo>> store_object(Context& context, Content conten
   command.elapsed_ms = (get_time() - context.start_time) / 1ms;
   command.start_unix_ms = get_unix_milliseconds() - command.elapsed_ms;
   if (stored->size != content.size) command.size = stored->size;
-  // Two reserved ids can conflict, so only a copy that has announced its id uses it.
   if (early_headers && early_headers->version) {
-    early_headers->is_ready = context.has_started_document;
-    if (context.has_started_document) command.version = early_headers->version;
+    // A reserved ordinal would outdate those of the long copies in progress. The response can still start meanwhile.
+    if (!context.has_started_document) early_headers->version->ordinal = get_unix_milliseconds();
+    command.version = early_headers->version;
   }
-  const std::optional<bucket::VersionId> announced_version = command.version;
-  FHV_TRY(co_return,
-          finish_publication(writer, co_await context.bucket.execute(std::move(command), writer.get_unstaged_data()),
-                             *stored));
-  if (announced_version && stored->version != announced_version)
+  auto published = co_await context.bucket.execute(command, writer.get_unstaged_data());
+  if (!published && published.error().is_version_outdated && !context.has_started_document) {
+    early_headers = {HeaderState::owner_chooses};
+    command.version.reset();
+    published = co_await context.bucket.execute(command, writer.get_unstaged_data());
+  }
+  FHV_TRY(co_return, finish_publication(writer, std::move(published), *stored));
+  if (context.has_started_document && command.version && stored->version != command.version)
     co_return make_s3_error(kInternalError, "An owner of release 0.5 has stored the copy with another version id.");
   co_return stored;
 }
@@ -254,7 +259,7 @@ Task<S3Status> copy_object(Context& context) {
     if (!is_same_key || !stored.error().has_kind(kPreconditionFailed))
       co_return std::unexpected(std::move(stored.error()));
     previous_source = info;
-    context.early_headers->is_ready = context.has_started_document;
+    if (!context.has_started_document) context.early_headers = Context::EarlyHeaders{};
   }
   co_return make_s3_error(kConditionalRequestConflict, "The object was replaced during each of {} attempts to copy it.",
                           kMaxCopyAttempts);

@@ -81,8 +81,12 @@ std::unexpected<S3Error> translate_outcome(bucket::Outcome outcome, std::string_
     case invalid_versioning:
       return make_s3_error(kInvalidBucketState, "With object lock, the versioning of the bucket '{}' must be enabled.",
                            bucket_name);
-    case version_outdated:
-      return make_s3_error(kSlowDown, "Another long copy to the key, or a change of the versioning, has ended first.");
+    case version_outdated: {
+      auto error =
+          make_s3_error(kSlowDown, "Another write to the key, or a change of the versioning, has ended first.");
+      error.error().is_version_outdated = true;
+      return error;
+    }
     case settings_changed:
     case settings_differ:
     case restored:

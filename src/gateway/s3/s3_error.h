@@ -78,6 +78,7 @@ struct S3Error {
   ErrorKind kind;
   std::string message;
   std::vector<HttpHeader> headers;
+  bool is_version_outdated = false;  // The cause is that outcome of a PutObject.
 
   bool has_kind(const ErrorKind& other) const { return kind.code == other.code; }
 };
