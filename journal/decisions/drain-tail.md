@@ -66,6 +66,29 @@ Both actions on a volume with one complete copy are existing ones: the move of a
 The first version (7260cb47) passed every simulated test, because the simulated network did not count bulk bytes: no simulated drain had ever redirected a move. With the count, six tests of outages failed.
 On 40 hosts that version had a tail of 2%, but printed up to 43 minutes left after a rack's outage. The backfills that it counted without polling them are the suspected cause, and no longer count.
 
+## With the pull window of 98fc592a
+
+The redirects and [that window](filling-the-links.md) passed their tests separately, and failed three together.
+
+| failure | cause | change | result |
+|---|---|---|---|
+| `DrainOutages` sent 1.23 bytes per byte | The window's allowance of 20 kB is 100 ms of queue at 200 KiB/s. Each return took 1.2 s, so three of a node's 14 had not ended when their other copy froze. Their backfills made two hosts late, and the planner restarted those hosts' moves | The 20 kB count as at most 6 ms, which changes nothing while transfers get 27 Mbit/s | 1.06 and 1.06 |
+| A drain waited 60 s for a slow node's return | A repair's reserved 64 KiB are 2.5 s of that link, so the node's statuses timed out, and each timeout restarted the return's delay | The delay starts with the first reply or with the return's move, and a missing status does not restart it | 21.5 s from the first reply; 88 s from the move, see below |
+| The drain then moved a copy to that slow node | The node retained the data, and with one move there is no rate to compare | After an overdue return, the owner's volumes avoid the node for 60 s | 14 s |
+| A destination's slow disk was not marked | In 8 of 18 runs, the planner had redirected all its moves, and the drain had ended, in 3 to 4.4 s. A mark needs 4 s of evidence. No such run handed a copy to the host | None. The test accepts a run without a mark only if the host got no handoff | |
+
+Wrong guesses for the first: without restarts of started moves the ratio was still 1.13, and the drain 5 s longer. Without held moves it was 1.20, and without reserved bytes 1.19.
+
+| bound in ms | 0 | 4 | 5 | **6** | 8 | 10 | 12 | 16 | 20 | 40 | none |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| bytes per byte of the worse parameter | 1.07 | 1.10 | 1.07 | 1.06 | 1.07 | 1.08 | 1.10 | 1.10 | 1.07 | 1.21 | 1.23 |
+
+So any bound up to 20 ms removes the step, and the rest scatters with the schedule, up to the test's limit. 6 ms was chosen from this table, and costs the undisturbed drain on those links 1% (48.6 s instead of 47.9).
+With 8 ms, and none of eight other values, one of five restarts in `BusyMove.StreamRestartsAsSoonAsAStalledDestinationAnswers` came after its 300 ms. That was not explained.
+
+Reserved bytes still delay the replies of a node whose link needs seconds for them. Limiting them to 0.1 s of the measured rate gave 6.6 s in the second test. It was not chosen, because
+that rate is also low where tenants fill the source's link, which is the case that they exist for.
+
 ## On one machine
 
 `bench/drain --nodes 20 --racks 10 --nodes-per-link 1 --link-rate 40mbit --copies 500 --data-size 1500M --kinds block --no-aged`, with one link outside the rack slowed by a scratch patch, beside compilers. The same nodes

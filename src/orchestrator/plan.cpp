@@ -509,16 +509,20 @@ std::uint64_t get_uncopied_bytes(const VolumeView& volume) {
   return planned_bytes - std::min(planned_bytes, volume.move ? volume.move->copied_bytes : 0);
 }
 
-const NodeStatus* find_returning_node(const NodeTable& nodes, const VolumeView& volume) {
+const Member* find_displaced_member(const VolumeView& volume) {
   for (const Member& source : volume.configuration.backfill_sources) {
-    if (is_displaced(volume.configuration, source.id) && volume.complete_copies.size() < 2)
-      return nodes.find_status(source);
+    if (is_displaced(volume.configuration, source.id) && volume.complete_copies.size() < 2) return &source;
   }
   return nullptr;
 }
 
+bool has_repair_to(const VolumeView& volume, const Member& destination) {
+  return volume.move && volume.move->plan.is_repair && volume.move->plan.destination_name == destination.name;
+}
+
 std::uint64_t get_running_backfill_bytes(const NodeTable& nodes, const VolumeView& volume) {
-  const NodeStatus* displaced = find_returning_node(nodes, volume);
+  const Member* member = find_displaced_member(volume);
+  const NodeStatus* displaced = member != nullptr ? nodes.find_status(*member) : nullptr;
   const bool is_waiting =
       displaced != nullptr ? !is_slow(displaced->intent) : is_witness_displaced(volume.configuration);
   const bool is_replaced = volume.move && volume.move->plan.source == volume.configuration.mirror.id;

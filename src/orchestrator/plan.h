@@ -66,12 +66,13 @@ struct PlanInput {
   ReceiveRates receive_rates;  // Empty unless a drain runs.
   double peak_fleet_rate = 0;  // The sum of the nodes' LinkRateMeter::get_peak_rate.
   std::set<MoveId> own_moves;  // The moves that this planner started.
-  // By an owner's name, the nodes that it cannot reach. They get a role in its volumes only if no other node qualifies.
+  // By an owner's name, the nodes that it cannot reach or whose return was overdue. They get a role in its volumes only
+  // if no other node qualifies.
   std::map<std::string, std::set<std::string>> unreachable_peers;
   std::set<MoveId> cut_off_moves;       // Their destinations and owners run, but do not reach each other.
   Duration grace = 60s;                 // How long an unresponsive node may take to return before it loses its roles.
   std::set<std::string> crashed_nodes;  // The unreachable nodes that refuse connections.
-  // For how long the displaced node of a volume with an incomplete mirror has answered without taking its role back.
+  // For each volume with an incomplete mirror, the time since its displaced node first answered or began its return.
   std::map<VolumeId, Duration> return_delays;
   // By the name of a draining node, how many of its roles one plan relocates at most.
   std::map<std::string, std::size_t> relocation_limits;
@@ -210,7 +211,8 @@ inline CopyLoad get_copy_load(const VolumeView& volume) {
 // The planned bytes that the destination of the volume's move, if any, has yet to receive.
 std::uint64_t get_uncopied_bytes(const VolumeView& volume);
 // Returns the displaced node whose return the volume's incomplete mirror may wait for, or nullptr.
-const NodeStatus* find_returning_node(const NodeTable& nodes, const VolumeView& volume);
+const Member* find_displaced_member(const VolumeView& volume);
+bool has_repair_to(const VolumeView& volume, const Member& destination);
 // The bytes that the volume's mirror has yet to receive, or 0 if it waits for a displaced node or is being replaced.
 std::uint64_t get_running_backfill_bytes(const NodeTable& nodes, const VolumeView& volume);
 // The node names of the volume's two copies once its move, if any, has been committed.

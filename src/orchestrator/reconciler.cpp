@@ -455,13 +455,21 @@ PlanInput Reconciler::make_input() {
 void Reconciler::update_return_delays(PlanInput& input) {
   const std::map<VolumeId, Instant> previous_times = std::exchange(return_wait_times_, {});
   for (const VolumeView* volume : active_volumes_->get_volumes()) {
-    const NodeStatus* displaced = find_returning_node(view_.nodes, *volume);
-    if (displaced == nullptr || displaced->intent.is_in_maintenance) continue;
+    const Member* displaced = find_displaced_member(*volume);
+    if (displaced == nullptr) continue;
     const VolumeId id = volume->configuration.volume;
     const auto previous = previous_times.find(id);
+    const NodeStatus* status = view_.nodes.find_status(*displaced);
+    // A return can delay its node's replies beyond their timeout, so a missing status does not restart the delay.
+    const bool is_returning = previous != previous_times.end() || has_repair_to(*volume, *displaced);
+    if (status != nullptr ? status->intent.is_in_maintenance : !is_returning) continue;
     return_wait_times_[id] = previous != previous_times.end() ? previous->second : get_time();
     input.return_delays[id] = get_time() - return_wait_times_[id];
   }
+  std::erase_if(overdue_return_times_,
+                [](const auto& entry) { return get_time() > entry.second + kPeerFailureLifetime; });
+  for (const auto& [owner_name, node_name] : std::views::keys(overdue_return_times_))
+    input.unreachable_peers[owner_name].insert(node_name);
 }
 
 // Repeated rollbacks end a move to a slow disk. That node retains the data, so placement would prefer it again.
@@ -602,6 +610,12 @@ Task<> Reconciler::run_action(PlannedAction action, Duration delay) {
     own_moves_.emplace(action.volume, seed->plan.id);
     attempts.unconfirmed_move = seed->plan;
     volume.move = MoveStatus{seed->plan};
+  }
+  // A node whose return is overdue retains the data, so placement would prefer it as the next destination.
+  const auto* verb = std::get_if<VerbRequest>(&action.request);
+  if (verb != nullptr && verb->verb == Verb::end_displacement && return_wait_times_.contains(action.volume)) {
+    if (const Member* displaced = find_displaced_member(volume))
+      overdue_return_times_[{volume.configuration.owner.name, displaced->name}] = get_time();
   }
   const std::pair peers(volume.configuration.owner.name, get_joining_node(action));
   const bool is_last_resort = peer_failure_times_.contains(peers);

@@ -114,6 +114,8 @@ class Reconciler {
   // complete a handoff.
   std::map<std::pair<std::string, std::string>, Instant> peer_failure_times_;
   std::map<VolumeId, Instant> return_wait_times_;  // The starts of PlanInput::return_delays.
+  // When a displacement was ended during a return, by the names of the owner and of the displaced node.
+  std::map<std::pair<std::string, std::string>, Instant> overdue_return_times_;
   std::set<VolumeId> outdated_volumes_;
   std::map<VolumeId, Generation> queued_volumes_;      // Those whose actions wait in pacer_, as of the plan.
   std::map<std::string, std::size_t> started_counts_;  // Of the last plan's role changes, by the leaving node.

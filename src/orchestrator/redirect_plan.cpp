@@ -139,9 +139,8 @@ class RedirectPlanner {
     const PlanInput& input = planner_.get_input();
     const auto delay = input.return_delays.find(volume.configuration.volume);
     if (delay == input.return_delays.end()) return false;
-    const NodeStatus* displaced = find_returning_node(input.view.nodes, volume);
-    if (volume.move && !(volume.move->plan.is_repair && volume.move->plan.destination_name == displaced->node.name))
-      return false;
+    const Member& displaced = *find_displaced_member(volume);
+    if (planner_.is_in_maintenance(displaced) || (volume.move && !has_repair_to(volume, displaced))) return false;
     const double seconds =
         static_cast<double>(get_backfill_bytes(volume)) / planner_.get_typical_rate().value_or(kAssumedRate);
     return delay->second > kMinReturnDelay + seconds * 1s && mean_seconds_ < add_tolerance(seconds);

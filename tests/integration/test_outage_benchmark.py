@@ -77,4 +77,7 @@ def test_healthy_host_is_not_marked(tmp_path, arguments):
 @pytest.mark.root
 def test_drain_avoids_a_destination_with_a_slow_disk(tmp_path):
     report = run_scenario(tmp_path, f"slow-destination {SLOW_FLEET} --volumes 60 --severity 400")
-    assert report["causes"] == ["disk"] and report["copies_on_host"]["after"] == 0
+    copy_counts = report["copies_on_host"]
+    assert copy_counts["seeded"] > 0 and copy_counts["after"] == 0 and not report["wrongly_marked_nodes"]
+    # A mark needs 4 s of evidence. Without one, the drain must have redirected every move before its handoff.
+    assert report["causes"] == ["disk"] or (report["causes"] == [] and copy_counts["handed_off"] == 0)

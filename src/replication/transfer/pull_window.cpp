@@ -16,6 +16,8 @@ constexpr double kQueueFragmentCount = 0.75;
 // many round trips, or the time of so many bytes (journal/decisions/filling-the-links.md).
 constexpr double kAllowedRoundTripCount = 1.5;
 constexpr double kAllowedBytes = 20e3;
+// Bounds the time of those bytes. Every round trip of a return or a handoff waits in the same queues.
+constexpr double kMaxAllowedSeconds = 6e-3;
 constexpr double kOutboundGain = 1.0 / 16;
 // Where the allowance is most of the target, a longer delay counts as so many targets. It shows a pause of a host,
 // which a smaller window would not shorten.
@@ -126,8 +128,7 @@ void PullWindow::record_reply(const Request& request, const Delays& delays) {
       (std::min(kQueueGain * (queue_target - queue_delay), kReplyGain * reply_error) + acceleration_ * latency) /
       period;
   window_bytes_ += byte_count * std::clamp(step, -kMaximumStep, is_full ? kMaximumAcceleration : 0);
-  const double minimum =
-      std::max({kMinimumFragmentBytes, get_fragment_size() * share_, starvation_floor_bytes_});
+  const double minimum = std::max({kMinimumFragmentBytes, get_fragment_size() * share_, starvation_floor_bytes_});
   window_bytes_ = std::min(std::max(window_bytes_, minimum), kMaximumWindowBytes);
 }
 
@@ -137,8 +138,8 @@ void PullWindow::record_probe(std::optional<Probe> probe) {
     return slack_seconds_.reset();
   }
   outbound_seconds_ += kOutboundGain * (to_seconds(probe->outbound_delay) - outbound_seconds_);
-  const double max_allowance =
-      std::max(kAllowedRoundTripCount * to_seconds(probe->base_round_trip), kAllowedBytes / (rate_ + sibling_rate_));
+  const double max_allowance = std::max(kAllowedRoundTripCount * to_seconds(probe->base_round_trip),
+                                        std::min(kAllowedBytes / (rate_ + sibling_rate_), kMaxAllowedSeconds));
   allowance_seconds_ = std::min(std::max(outbound_seconds_, 0.0), max_allowance);
 
   const double slack = slack_seconds_.value_or(kMaximumSlackSeconds);

@@ -318,6 +318,15 @@ TEST_F(PullWindowTest, ReservedBytesKeepAShareOfASourceLinkThatTenantsFill) {
   EXPECT_GT(measure_utilization(20s), 3 * unreserved_share);
 }
 
+TEST(PullWindowAllowance, IsBoundedInTimeOnASlowLink) {
+  PullWindow window;
+  const Duration initial_target = window.get_queue_target();
+  for (int index = 0; index < 100; ++index)
+    window.record_probe(PullWindow::Probe{.queue_delay = 0ms, .outbound_delay = 200ms, .base_round_trip = 200us});
+  EXPECT_GT(window.get_queue_target(), initial_target);
+  EXPECT_LT(window.get_queue_target(), initial_target + 10ms);
+}
+
 TEST_F(PullWindowTest, FollowsALinkThatBecomesSlower) {
   create_nodes(1000 * kMegabit, 200us, 1);
   start_tenant(100, 5ms);
