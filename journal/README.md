@@ -36,6 +36,7 @@ Some entries name commits that followed b8a1312f (0.5.0) and are not in the hist
 - [Placement](decisions/placement.md)
 - [Bounding what each host shares with each rack](decisions/sender-bound.md)
 - [Balancing a drain's senders and receivers](decisions/drain-balance.md)
+- [The tail of a drain](decisions/drain-tail.md)
 - [Tenants' p99 during a drain at 25 Gbit/s](decisions/drain-tenant-tail.md)
 - [The order of a drain's moves at peak load](decisions/drain-at-peak-load.md)
 - [Brief outages during a drain](decisions/drain-outages.md)
@@ -45,6 +46,7 @@ Some entries name commits that followed b8a1312f (0.5.0) and are not in the hist
 - [Where the time of a drain goes in 0.5.0, at full size](decisions/time-table-0.5.md)
 - [Where the time of a drain goes on 100 hosts](decisions/where-the-time-goes.md)
 - [Where the time of a drain goes on one machine](decisions/drain-on-one-machine.md)
+- [The CPU cost of the fixes of 0.6, and of a role change](decisions/cpu-cost-0.6.md)
 - [Interrupted seeds](decisions/interrupted-seeds.md)
 - [When a repair starts](decisions/repair-start.md)
 - [Evening out the receivers of a repair](decisions/witness-balance.md)
@@ -58,13 +60,16 @@ Some entries name commits that followed b8a1312f (0.5.0) and are not in the hist
 - [The network path of transfers: threads, records and cipher](decisions/bulk-network-path.md)
 - [A checksum that follows a write](decisions/write-checksums.md)
 - [Checksums for the parts of an extent](decisions/part-checksums.md)
+- [A checksum for every write](decisions/small-write-checksums.md)
 - [Checking moved bytes, and comparing copies](decisions/end-to-end-checks.md)
 - [Moving keys off the event loop](decisions/key-transfer.md)
 - [Pacing transfers](decisions/transfer-pacing.md)
+- [One order for all copying on a node](decisions/transfer-classes.md)
 - [One pull window per host](decisions/transfer-window.md)
 - [One window and one measure of progress per peer](decisions/peer-links.md)
 - [The pull window's signal](decisions/queue-delay-probes.md)
 - [Delay that the link's own queue does not cause](decisions/external-delay.md)
+- [Filling the links of many hosts](decisions/filling-the-links.md)
 
 ### Failures and large fleets
 
@@ -79,6 +84,7 @@ Some entries name commits that followed b8a1312f (0.5.0) and are not in the hist
 - [The order of a restarted node's catch-ups](decisions/restart-order.md)
 - [Returning roles to a host that is short of CPU time](decisions/role-returns.md)
 - [What the transport sends after a timeout](decisions/transport-overload.md)
+- [Connections to a host with long queues](decisions/slow-handshakes.md)
 - [What a client sends for stalled volumes](decisions/stalled-clients.md)
 - [How a client follows the owner](decisions/client-routing.md)
 - [Location hints](decisions/location-hints.md)
@@ -89,6 +95,7 @@ Some entries name commits that followed b8a1312f (0.5.0) and are not in the hist
 - [Measuring at 1,000 nodes and on 100 machines](decisions/scale-measurements.md)
 - [A rack's loss during a drain, on separate hosts](decisions/rack-loss-on-separate-hosts.md)
 - [4,000 nodes and 2,200 gateways: the opens collapsed the fleet](decisions/full-size-run.md)
+- [Waits that remain, and why](decisions/remaining-outages.md)
 
 ### The store and the event loop
 
@@ -122,6 +129,8 @@ Some entries name commits that followed b8a1312f (0.5.0) and are not in the hist
 - [What a restarted vhost gateway may assume](decisions/vhost-restarts.md)
 - [A kernel block device that survives its gateway](decisions/kernel-block-device.md)
 - [A kernel device's write takes effect at most once](decisions/kernel-device-resends.md)
+- [QEMU's resend takes effect at most once](decisions/nbd-resends.md)
+- [A read-only raw target shares the writable device](decisions/csi-read-only-targets.md)
 
 ### File trees
 
@@ -150,6 +159,7 @@ Some entries name commits that followed b8a1312f (0.5.0) and are not in the hist
 - [The cost of a plain request against 0.4.0](decisions/request-cost.md)
 - [Profile-guided optimization](decisions/profile-guided.md)
 - [The layout of versions, and the clock of locks](decisions/bucket-versions.md)
+- [The version id of a long copy](decisions/reserved-version-ids.md)
 - [Compliance locks against a forced deletion](decisions/compliance-deletion.md)
 - [The cost of lifecycle rules](decisions/bucket-lifecycle.md)
 - [Access keys without a central store](decisions/s3-access-keys.md)
@@ -176,6 +186,7 @@ Some entries name commits that followed b8a1312f (0.5.0) and are not in the hist
 - [Tenants' tokens and repeated creations in the HTTP API](decisions/api-tenants-and-retries.md)
 - [What a bucket policy tests, and what that may cost](decisions/policy-evaluation.md)
 - [Billing, one quota and suspension](decisions/tenants.md)
+- [Counting each request once](decisions/billing.md)
 - [A quota over all buckets of a tenant](decisions/tenant-quota.md)
 - [Quotas and suspensions outside plain creations](decisions/tenant-entry-points.md)
 - [Where the audit log is stored](decisions/administrative-entries.md)
@@ -189,6 +200,7 @@ Some entries name commits that followed b8a1312f (0.5.0) and are not in the hist
 - [What the simulation found](decisions/simulation-findings.md)
 - [Checking the promises on real processes](decisions/fault-checking.md)
 - [The audit of 0.5.0](decisions/audit-0.5.md)
+- [Verdicts on the limits that 0.5.0 admitted](decisions/admitted-limits.md)
 - [Closing the losses of 0.4.0 by their own scripts](decisions/reproduction-scripts.md)
 - [Testing the disk store's crash behaviour](decisions/store-crash-test.md)
 - [Addresses and throttled links of a local cluster](decisions/local-cluster-network.md)

@@ -1,6 +1,6 @@
 # Verdicts on the limits that 0.5.0 admitted
 
-The manual and the journal of 0.5.0 described losses and wrong answers as limits, and testers' notes had suspicions without a reproduction. Each needs a fix, a failed attempt, or the reason why none is possible.
+The manual and the journal of 0.5.0 described losses and wrong answers as limits, and some suspected bugs had no reproduction. Each needs a fix, a failed attempt, or the reason why none is possible.
 "By reading" marks a verdict for which nothing was run anew.
 
 ## Lost data
