@@ -291,7 +291,8 @@ std::optional<double> estimate_remaining_seconds(Planner& planner) {
   const FleetView& view = planner.get_input().view;
   for (const PendingVolume& pending : planner.get_pending_volumes()) {
     const VolumeView& volume = view.volumes.at(pending.volume);
-    if (volume.move) count_receiver(volume.move->plan.destination_name);
+    // A return can wait behind hundreds of others, but the drain ends it once it is overdue.
+    if (volume.move && !volume.move->plan.is_repair) count_receiver(volume.move->plan.destination_name);
     if (get_running_backfill_bytes(view.nodes, volume) > 0) count_receiver(volume.configuration.mirror.name);
   }
   return seconds;

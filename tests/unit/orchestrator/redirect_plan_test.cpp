@@ -98,6 +98,18 @@ TEST_F(RedirectTest, EstimatesTheEndOfTheLatestHost) {
   EXPECT_NEAR(seconds.value(), 105, 1);
 }
 
+TEST_F(RedirectTest, EstimateOmitsReturns) {
+  input.own_moves.clear();
+  input.receive_rates["n10"] = 10e6;
+  for (MoveStatus* move : moves) move->plan.is_repair = move->plan.destination_name == "n10";
+  std::optional<double> seconds;
+  make_plan(fleet, [&](Planner& planner) {
+    plan_drain(planner, tracked);
+    seconds = estimate_remaining_seconds(planner);
+  });
+  EXPECT_NEAR(seconds.value(), 10.5, 1);
+}
+
 TEST_F(RedirectTest, SendsNoMoveToASlowHostThatItHasRelieved) {
   input.receive_rates["n11"] = 2e6;
   input.receive_rates["n10"] = 40e6;
