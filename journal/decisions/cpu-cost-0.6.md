@@ -126,3 +126,44 @@ A role change still makes about 39 calls, and the system calls that send and awa
 | A hash table for `find_volume` | 1% of a node with many tenants. The request's second lookup, which a fix added, is not among its five largest callers |
 | A faster X25519 key generation than OpenSSL's portable one | 4% of a role change, for a further library |
 | One source for a volume of a few chunks | 1.5 connections per move |
+
+## After the last change of the pull window
+
+Quiet, b8a1312f against 05d3d492, which includes 98fc592a. Both are from `make build`, and run with their own `bench/` and `fhv-load`. So 05d3d492 has the stored profile of 4d665263, which omits the functions
+that changed since, and b8a1312f has none. There were three pairs, and the old version again ran first in each. No completed drain had a tenant error, a wrong block or a failover.
+
+### Drains
+
+`bench/drain --data-size 8G --before 2s --seed 2201`, which is aged and has 10 Gbit/s:
+
+| | b8a1312f | 05d3d492 |
+|---|---|---|
+| Ratio | 1.67, 1.81, 1.28 | 1.21, **1.39**, 1.25 |
+| Seconds | 3.98, 4.30, 3.03 | 2.81, 3.15, 2.96 |
+| CPU s per GiB | 10.0, 10.6, 8.3 | 7.6, 8.0, 7.7 |
+| p99 of moved volumes before; during, ms | 10, 5, 3; 18, 38, 12 | 18, 3, 4; 14, 14, 12 |
+| p99 of steady tenants before; during, ms | 9, 4, 3; 18, 20, 12 | 9, 3, 3; 13, 13, 12 |
+| Stolen seconds during the drain | 4.4, 3.5, 2.5 | 0.4, 6.6, 1.7 |
+
+The new version is faster in each pair, though the ranges overlap. **All three runs miss the target of 1.17,** and none is below the 1.17 and 1.21 that 4d665263 had on another VM with seeds 1312 and 1313 (0.4.0: 1.57, 1.65).
+That commit was not in this series, so the window's own cost is unknown.
+
+**25 Gbit/s was not measured for 05d3d492.** A timeout of 150 s covered all commands of a run, which was a wrong guess: the aged benchmark alone took 58 to 134 s with its fill and verification.
+It ended `bench/drain --no-aged --link-rate 25gbit --data-size 10G --before 3s --seed 2202` in five of six runs, those of 05d3d492 after 44 to 58 s. The one complete run, of b8a1312f, took 73 s in all.
+It had a ratio of 3.04, 7.6 CPU s per GiB, and a p99 of 25 ms for steady tenants.
+
+### NBD
+
+`bench/io --repeats 1 --duration 1s --data-size 512M 'nbd_*_4k_depth_1' 'nbd_*_4k_depth_32' 'nbd_*_1m_depth_8'`, per second:
+
+| job | b8a1312f | 05d3d492 | ratio of the medians |
+|---|---|---|---|
+| `nbd_read_4k_depth_1` | 5,674, 5,041, 4,907 | 5,169, 6,805, 5,583 | 1.11 |
+| `nbd_read_4k_depth_32` | 48,951, 47,074, 45,756 | 50,471, 51,535, 43,686 | 1.07 |
+| `nbd_read_1m_depth_8` | 1,305, 1,600, 1,228 | 1,477, 1,735, 1,729 | 1.32 |
+| `nbd_write_4k_depth_1` | 2,505, 2,122, 2,276 | 2,525, 2,485, 2,383 | 1.09 |
+| `nbd_write_4k_depth_32` | 33,613, 30,065, 32,827 | 30,287, 37,216, 34,169 | 1.04 |
+| `nbd_write_1m_depth_8` | 922, 848, 1,030 | 982, 1,190, 893 | 1.06 |
+
+The ranges of every job overlap. The slower 1 MiB reads did not recur, but that shows no fix: the new version's rate is about that of 88af8fcd above, and it is b8a1312f that fell, from between 1,708 and 1,991.
+One binary thus varies more between two series than the versions did within the first. The timeout left no time for the reads of 4 s on 3 GiB, and the mount and S3 were not repeated.
