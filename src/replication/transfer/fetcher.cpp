@@ -99,7 +99,8 @@ std::shared_ptr<Fetcher::Fetch> Fetcher::choose_fetch() const {
   const bool has_space = window_.get_request_size() > 0;
   const auto is_eligible = [&](const Fetch& fetch) {
     const std::size_t reserved_bytes = fetch.flow->reserved_bytes;
-    return fetch.path.overdue_count == 0 && (has_space || (reserved_bytes > 0 && window_.get_request_size(reserved_bytes) > 0));
+    return fetch.path.overdue_count == 0 &&
+           (has_space || (reserved_bytes > 0 && window_.get_request_size(reserved_bytes) > 0));
   };
   const auto count_tickets = [&](const Fetch& fetch) {
     if (!is_eligible(fetch)) return 0.0;

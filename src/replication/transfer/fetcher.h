@@ -13,8 +13,8 @@ namespace fhv {
 
 // One volume's transfer from one source.
 struct Flow {
-  std::atomic<double> weight = 1;    // Its claim on the window, relative to the node's other flows.
-  std::atomic<int> fetch_count = 0;  // Those with bytes left to request.
+  std::atomic<double> weight = 1;               // Its claim on the window, relative to the node's other flows.
+  std::atomic<int> fetch_count = 0;             // Those with bytes left to request.
   std::atomic<std::size_t> reserved_bytes = 0;  // See PullWindow::get_request_size.
 };
 
