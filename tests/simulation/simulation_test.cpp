@@ -2,6 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include <array>
+#include <set>
+
 #include "io/threads.h"
 #include "simulation/campaign.h"
 
@@ -13,93 +16,105 @@ class Simulation : public testing::Test {
   Simulation() { set_log_level(LogLevel::off); }
 };
 
+// Without these, the seeds would pass without having tested the protocol.
+constexpr std::array kRequiredCounters{
+    "interrupted_moves.at_seed_or_detach",
+    "interrupted_moves.at_prepare",
+    "interrupted_moves.at_release",
+    "interrupted_moves.at_fence",
+    "interrupted_moves.at_activate",
+    "generation.rollback",
+    "generation.failover",
+    "base_merges",
+    "resynchronizations",
+    "disk_loss.old_disk",
+    "fault.reverted_proposer",
+    "losses_shown_by_position_files",
+    "exchanges_of_old_disks",
+    "disk_loss.empty_disk",
+    "disk_loss.corruption",
+    "write.ok",
+    "write.unknown",
+    "write.wrong_state",
+    "write.conflict",
+    "write.fenced",
+    "compared_copies",
+    "compared_shard_blobs",
+    "sweeps.during_faults",
+    "ranges.split",
+    "ranges.merged",
+    "frozen_retirements.survivor_serves",
+    "plain_retirements.accepted",
+    "plain_retirements.refused",
+    "partial_partitions",
+    "growths.ok",
+    "snapshots.created",
+    "snapshots.deleted",
+    "snapshots.read",
+    "snapshots.compared",
+    "disk_loss.corruption_of_a_snapshot",
+    "requests_across_shards",
+    "trees.offloaded_bytes",
+    "trees.reads",
+    "trees.restores",
+    "trees.sharded_clones",
+    "bucket_snapshots.created",
+    "bucket_snapshots.evacuated_ranges",
+    "bucket_snapshots.reads",
+    "bucket_snapshots.restores",
+    "bucket_backups.full_imports",
+    "bucket_backups.sharded_increments",
+    "bucket_backups.increments_without_effect",
+    "bucket_backups.killed_commands",
+    "bucket_backups.deleted_noncurrent_versions",
+    "tree_backups.sharded_increments",
+    "tree_backups.increments_without_effect",
+    "restores.restores",
+    "restores.increments",
+    "restores.increments_without_effect",
+    "restores.full_imports",
+    "restores.killed_commands",
+    "restores.refusals_in_use",
+    "restores.refusals_by_lease",
+    "sessions.locked_writes",
+    "sessions.fenced_requests",
+    "sessions.recalls",
+    "sessions.reads_of_unlinked_files",
+    "sessions.nfs_resends",
+    "names.creations_with_dead_hosts",
+    "names.forced_rebuilds",
+    "names.listings",
+    "space.refused_writes",
+    "space.restores",
+    "space.refused_restores",
+    "slow_host_marked",
+    "skip.resumed",
+    "drains.erasures_by_command",
+    "drains.erasures_by_api",
+    "drains.erased_running_nodes",
+    "drains.erased_nodes_without_roles",
+    "drains.erased_stopped_nodes",
+    "drains.erased_deletion_records",
+    "upgrades",
+};
+
+// Any change of the code alters the seeds' runs, and the rarest counter takes about 130 seeds. So further batches run
+// until every counter has occurred.
 TEST_F(Simulation, FixedSeedsKeepEveryPromise) {
-  const CampaignResult result =
-      run_campaign({.seed_count = 400, .job_count = static_cast<unsigned>(count_available_cpus())});
-  for (const auto& [seed, violation] : result.violations) {
-    ADD_FAILURE() << violation << "; replay with: build/simulate --replay " << seed;
+  constexpr std::uint64_t kBatchSize = 100, kMinSeedCount = 400, kMaxSeedCount = 1200;
+  std::set<std::string> missing_counters(kRequiredCounters.begin(), kRequiredCounters.end());
+  for (std::uint64_t seed_count = 0; seed_count < kMaxSeedCount && !missing_counters.empty();) {
+    const CampaignOptions options{.first_seed = seed_count + 1,
+                                  .seed_count = seed_count == 0 ? kMinSeedCount : kBatchSize,
+                                  .job_count = static_cast<unsigned>(count_available_cpus())};
+    const CampaignResult result = run_campaign(options);
+    for (const auto& [seed, violation] : result.violations) {
+      ADD_FAILURE() << violation << "; replay with: build/simulate --replay " << seed;
+    }
+    std::erase_if(missing_counters, [&](const std::string& counter) { return result.counters.contains(counter); });
+    seed_count += options.seed_count;
   }
-  // Without these, the seeds would pass without having tested the protocol.
-  for (const char* counter : {"interrupted_moves.at_seed_or_detach",
-                              "interrupted_moves.at_prepare",
-                              "interrupted_moves.at_release",
-                              "interrupted_moves.at_fence",
-                              "interrupted_moves.at_activate",
-                              "generation.rollback",
-                              "generation.failover",
-                              "base_merges",
-                              "resynchronizations",
-                              "disk_loss.old_disk",
-                              "fault.reverted_proposer",
-                              "losses_shown_by_position_files",
-                              "exchanges_of_old_disks",
-                              "disk_loss.empty_disk",
-                              "disk_loss.corruption",
-                              "write.ok",
-                              "write.unknown",
-                              "write.wrong_state",
-                              "write.conflict",
-                              "write.fenced",
-                              "compared_copies",
-                              "compared_shard_blobs",
-                              "sweeps.during_faults",
-                              "ranges.split",
-                              "ranges.merged",
-                              "frozen_retirements.survivor_serves",
-                              "plain_retirements.accepted",
-                              "plain_retirements.refused",
-                              "partial_partitions",
-                              "growths.ok",
-                              "snapshots.created",
-                              "snapshots.deleted",
-                              "snapshots.read",
-                              "snapshots.compared",
-                              "disk_loss.corruption_of_a_snapshot",
-                              "requests_across_shards",
-                              "trees.offloaded_bytes",
-                              "trees.reads",
-                              "trees.restores",
-                              "trees.sharded_clones",
-                              "bucket_snapshots.created",
-                              "bucket_snapshots.evacuated_ranges",
-                              "bucket_snapshots.reads",
-                              "bucket_snapshots.restores",
-                              "bucket_backups.full_imports",
-                              "bucket_backups.sharded_increments",
-                              "bucket_backups.increments_without_effect",
-                              "bucket_backups.killed_commands",
-                              "bucket_backups.deleted_noncurrent_versions",
-                              "tree_backups.sharded_increments",
-                              "tree_backups.increments_without_effect",
-                              "restores.restores",
-                              "restores.increments",
-                              "restores.increments_without_effect",
-                              "restores.full_imports",
-                              "restores.killed_commands",
-                              "restores.refusals_in_use",
-                              "restores.refusals_by_lease",
-                              "sessions.locked_writes",
-                              "sessions.fenced_requests",
-                              "sessions.recalls",
-                              "sessions.reads_of_unlinked_files",
-                              "sessions.nfs_resends",
-                              "names.creations_with_dead_hosts",
-                              "names.forced_rebuilds",
-                              "names.listings",
-                              "space.refused_writes",
-                              "space.restores",
-                              "space.refused_restores",
-                              "slow_host_marked",
-                              "skip.resumed",
-                              "drains.erasures_by_command",
-                              "drains.erasures_by_api",
-                              "drains.erased_running_nodes",
-                              "drains.erased_nodes_without_roles",
-                              "drains.erased_stopped_nodes",
-                              "drains.erased_deletion_records",
-                              "upgrades"}) {
-    EXPECT_TRUE(result.counters.contains(counter)) << counter;
-  }
+  EXPECT_EQ(missing_counters, std::set<std::string>());
 }
 
 TEST_F(Simulation, SeedDeterminesTheRun) {
