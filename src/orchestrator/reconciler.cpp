@@ -23,7 +23,8 @@ namespace {
 constexpr Duration kUrgentScanInterval = 1s;
 constexpr Duration kActiveScanInterval = 5s;
 constexpr Duration kIdleScanInterval = 30s;
-// The archived records are read this often, and while a restarted node may lack some.
+// The archived records are read this often, while a restarted node may lack some, and after the return of a node that
+// the last audit missed.
 constexpr Duration kFullAuditInterval = 1h;
 // No audit confirms a restarted node while a member of some volume is unresponsive, so its retries back off up to this.
 constexpr Duration kMaxAuditBackoff = 5min;
@@ -138,6 +139,8 @@ void count_action(const PlannedAction& action, bool is_accepted) {
                format_metric_label("action", kNames[action.request.index()]) + "," +
                    format_metric_label("result", is_accepted ? "accepted" : "failed"));
 }
+
+bool can_store_deletions(const NodeStatus& status) { return !status.intent.is_draining && !has_hung_disk(status); }
 
 }  // namespace
 
@@ -295,8 +298,10 @@ Task<> Reconciler::run_scan(std::set<std::string> returned_names) {
   std::vector<Member> running_boots;
   for (const auto& [name, health] : monitor_.get_nodes()) {
     if (health.last_status) running_boots.push_back(health.last_status->node);
-    if (health.last_status && health.last_status->may_lack_records && !health.unresponsive_since && may_retry_audit)
-      scan_options.includes_archived = true;
+    if (health.last_status && !health.unresponsive_since && may_retry_audit) {
+      scan_options.includes_archived |= health.last_status->may_lack_records ||
+                                        (unaudited_names_.contains(name) && can_store_deletions(*health.last_status));
+    }
     if (health.unresponsive_since && !returned_names.contains(name)) scan_options.skipped_nodes.insert(name);
   }
   // The view must show why no node answers, which can be a refused credential.
@@ -315,6 +320,10 @@ Task<> Reconciler::run_scan(std::set<std::string> returned_names) {
     if (view_.includes_archived) {
       full_audit_time_ = get_time() + (audit.deletion_copies.empty() ? kFullAuditInterval : 0s);
       audit_retry_time_ = get_time() + std::min(start_time - node_return_time_, kMaxAuditBackoff);
+      unaudited_names_.clear();
+      for (const NodeView& node : view_.nodes) {
+        if (!node.status || !can_store_deletions(*node.status)) unaudited_names_.insert(node.entry.name);
+      }
     }
     if (!is_updating_name_index_) actions_.spawn(maintain_name_index());
     actions_.spawn(record_node_level(transport_, view_.nodes));

@@ -133,6 +133,7 @@ class Reconciler {
   PendingShards pending_shards_;
   Instant full_audit_time_ = Instant::min();
   Instant audit_retry_time_;  // Until then, a node that may lack records causes no read of the archived records.
+  std::set<std::string> unaudited_names_;      // The nodes whose records the last audit could not read or add to.
   Instant name_index_scan_time_ = get_time();  // When the name index was last compared with a scan.
   bool is_updating_name_index_ = false;
   Instant node_return_time_;                      // When answering_boots_ last gained an element.

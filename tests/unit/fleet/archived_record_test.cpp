@@ -41,6 +41,23 @@ TEST_F(ArchivedRecord, DeletionLeavesScansAlthoughAnOrchestratorKeepsScanning) {
   EXPECT_TRUE(has_redundant_deletion(scan_archived().volumes.at(configuration.volume)));
 }
 
+TEST_F(ArchivedRecord, LastHolderOfADeletionIsAuditedWhenItsPartitionEnds) {
+  delete_and_archive();
+  const std::vector<RecordSummary> records = scan_archived().volumes.at(configuration.volume).records;
+  const std::string holder_name = records.front().node.name;
+  cluster->network.block_link("orchestrator", holder_name);
+  for (const RecordSummary& record : std::span(records).subspan(1))
+    restart_with_disk(record.node, initial_disks.at(record.node.name));
+  const std::unique_ptr<SimulatedCaller> orchestrator = start_orchestrator("orchestrator");
+  cluster->simulator.run_for(1min);
+  ASSERT_FALSE(has_redundant_deletion(scan_archived().volumes.at(configuration.volume)));
+
+  cluster->network.unblock_link("orchestrator", holder_name);
+  cluster->simulator.run_for(1min);
+
+  EXPECT_TRUE(has_redundant_deletion(scan_archived().volumes.at(configuration.volume)));
+}
+
 TEST_F(ArchivedRecord, IsNotLoadedByARestartOrByQueriesButByALookup) {
   ASSERT_TRUE(caller->run_task(delete_volume(get_transport(), "v0", "test")));
   const std::string& name = configuration.owner.name;
