@@ -57,7 +57,7 @@ Status check_no_replaced_edit(const std::filesystem::path& cluster_directory, st
   const std::filesystem::path path = cluster_directory / kUnpublishedInventoryFileName;
   if (!std::filesystem::exists(path)) return {};
   return make_error(ErrorCode::stale_generation,
-                    "a later version has replaced an edit of this {0}, which is kept as '{1}': repeat the edit in the "
+                    "a later version has replaced this {0}, which is kept as '{1}': repeat any edit of it in the "
                     "{0} of version {2}, delete that copy, and publish again",
                     kInventoryFileName, path.string(), published_version);
 }

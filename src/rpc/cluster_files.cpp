@@ -151,7 +151,9 @@ void ClusterFiles::save_published_nodes() {
   is_save_due_ = false;
   Result<Inventory> stored = load_inventory(directory_);
   if (!stored || stored->is_pinned || stored->published_version >= unsaved_inventory_->version) return;
-  Status saved = save_unpublished_edit(directory_, stored->nodes, unsaved_inventory_->nodes, has_seen_edit_);
+  // Nothing tells an edit of a published file without a digest from the later version's change.
+  const bool is_edited_by_default = has_seen_edit_ || stored->published_version != 0;
+  Status saved = save_unpublished_edit(directory_, stored->nodes, unsaved_inventory_->nodes, is_edited_by_default);
   stored->nodes = unsaved_inventory_->nodes;
   stored->published_version = unsaved_inventory_->version;
   if (saved) saved = save_inventory(directory_, *stored);

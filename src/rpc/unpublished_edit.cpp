@@ -48,7 +48,7 @@ Status save_unpublished_edit(const std::filesystem::path& cluster_directory, con
   if (text.contains(kDigestPrefix) ? text.contains(digest) : !is_edited_by_default) return {};
   const std::filesystem::path path = cluster_directory / kUnpublishedInventoryFileName;
   FHV_TRY(return, write_file_atomically(path, text, kInventoryMode));
-  log_message(LogLevel::warning, "a later published version replaces the edited {}, which is kept as '{}'",
+  log_message(LogLevel::warning, "a later published version replaces {}, which may have an edit and is kept as '{}'",
               kInventoryFileName, path.string());
   return {};
 }

@@ -250,6 +250,19 @@ def test_file_without_a_digest_gets_one_and_keeps_its_edit(fleet, edit_time):
     assert ['rack = "e"' in text for text in kept_texts] == ([] if edit_time == "never" else [True])
 
 
+def test_edit_is_kept_if_a_later_version_precedes_the_first_digest(fleet):
+    cluster, hosts = fleet
+    cluster.run("cluster", "publish")
+    path = cluster.directory / "cluster.toml"
+    lines = [line for line in path.read_text().splitlines() if not line.startswith("#")]
+    edited_text = "\n".join(lines).replace('rack = "c"', 'rack = "e"')
+    path.write_text(edited_text)
+    cluster.run("cluster", "publish", "--cluster", hosts["b1"].directory)
+    cluster.run("node", "list")
+    cluster.run("cluster", "publish", expected_status=3)
+    assert [kept_path.read_text() for kept_path in cluster.root.glob("*/*.unpublished")] == [edited_text]
+
+
 def test_uncordon_stops_a_running_removal(fleet):
     cluster, hosts = fleet
     cluster.run("cluster", "publish")

@@ -1,6 +1,6 @@
 # An edit of a cluster.toml that 0.5 had written was lost
 
-**Status:** fixed once a command or a node has started on the file's version.
+**Status:** fixed.
 
 **Found by:** model-run testing of the operator's commands, with the program of 0.5.0.
 
@@ -10,9 +10,9 @@
 
 **Fix:** A command or a starting node that finds no digest appends that of the published nodes, if the file has the latest version. An edit that is already in the file then differs from it.
 
-**What remains:** If the next version precedes every such start, nothing can tell an edit from that version's change, since no node keeps earlier versions. Treating every such file as
-edited would refuse a publication on each host whose file is merely outdated.
+If the next version precedes every such start, nothing can tell an edit from that version's change, since no node keeps earlier versions. The file then counts as edited. The first fix
+dropped it instead, to spare an outdated host a refusal, which traded a message for a lost edit.
 
-**Cost:** One download of the inventory per directory.
+**Cost:** One download of the inventory per directory. A host whose file of 0.5 is merely outdated must delete one copy before it can publish.
 
-**Test:** `test_file_without_a_digest_gets_one_and_keeps_its_edit`.
+**Test:** `test_file_without_a_digest_gets_one_and_keeps_its_edit`, `test_edit_is_kept_if_a_later_version_precedes_the_first_digest`.
