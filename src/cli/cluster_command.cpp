@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 #include <thread>
 
+#include "base/log.h"
 #include "cli/local/local_cluster.h"
 #include "cli/node_command.h"
 #include "cli/output.h"
@@ -150,6 +151,8 @@ Status start_cluster(const Arguments& arguments) {
   if (arguments.has_value("--no-orchestrator")) std::erase(names, kOrchestratorName);
   const Result<std::size_t> started_count = start_and_wait(*locked, names, is_new);
   if (!started_count) return std::unexpected(started_count.error());
+  if (const Status chosen = is_new ? cluster.wait_for_keepers() : Status(); !chosen)
+    log_message(LogLevel::warning, "the cluster may not survive a fault yet: {}", chosen.error().message);
   return print_outcome(
       arguments, cluster,
       fmt::format("Started {} of {} processes in {}{}", *started_count, names.size(), cluster.directory.string(),

@@ -33,6 +33,8 @@ struct AnnounceKeeperRequest {
   static constexpr Method kMethod = Method::announce_keeper;
   using Reply = EmptyReply;
   NodeId keeper;
+  // Instead, the receiver looks for missing keepers, and answers once it no longer depends on the previous ones.
+  bool awaits_review = false;
 };
 
 }  // namespace fhv

@@ -1,6 +1,7 @@
 """`fhv cluster` and `fhv node run`."""
 
 import os
+import re
 import shutil
 import signal
 import socket
@@ -77,6 +78,15 @@ def test_node_survives_the_signals_for_an_orphaned_process_group(cluster):
     os.killpg(pids[0], signal.SIGCONT)
     assert cluster.scan()["unreachable"] == []
     assert list_pids(cluster) == pids
+
+
+def test_up_returns_after_every_node_has_all_its_keepers(create_cluster):
+    names = [f"n{index}" for index in range(8)]
+    cluster = create_cluster(len(names))
+    logs = {name: cluster.read_log(name) for name in names}
+    for name, log in logs.items():
+        keeper_lists = re.findall(r"the keepers change from \[.*\] to \[(.*)\]", log)
+        assert keeper_lists[-1:] == [", ".join(other for other in names if other != name)]
 
 
 def test_down_keeps_the_data_and_up_resumes(cluster):

@@ -7,11 +7,14 @@
 #include <set>
 
 #include "base/json_input.h"
+#include "base/try.h"
 #include "cli/command.h"
 #include "io/file.h"
 #include "io/socket_address.h"
 #include "io/stream.h"
+#include "io/task_pool.h"
 #include "protocol/admin_messages.h"
+#include "protocol/keeper_messages.h"
 
 namespace fhv {
 
@@ -79,6 +82,12 @@ Task<> probe_pending(const LocalCluster& cluster, Transport& transport, StartPro
       co_await sleep_for(delay);
     }
   }
+}
+
+Task<Status> await_keeper_review(Transport& transport, std::string node_name) {
+  FHV_TRY(co_return,
+          co_await transport.call(node_name, AnnounceKeeperRequest{.awaits_review = true}, {.timeout = 15s}));
+  co_return Status();
 }
 
 }  // namespace
@@ -251,6 +260,14 @@ Status LocalCluster::wait_until_serving(const std::vector<std::string>& names) c
   }
   loop.run(scope.join());
   return progress.result;
+}
+
+Status LocalCluster::wait_for_keepers() const {
+  EventLoop loop;
+  FHV_TRY_VALUE(return, transport, open_transport(directory));
+  std::vector<Task<Status>> reviews;
+  for (const NodeEntry& node : transport->list_nodes()) reviews.push_back(await_keeper_review(*transport, node.name));
+  return loop.run(await_first_failure(std::move(reviews), kProbeConcurrency));
 }
 
 Status LocalCluster::stop_all() const {

@@ -57,6 +57,8 @@ struct LocalCluster {
   Result<std::vector<std::string>> start_processes(const std::vector<std::string>& names);
   // Fails if a process exits first, or if none becomes ready for a minute.
   Status wait_until_serving(const std::vector<std::string>& names) const;
+  // Makes every node choose its keepers among all nodes. Until then, an early one can depend on a single other node.
+  Status wait_for_keepers() const;
   // Stops every process and removes the network.
   Status stop_all() const;
 

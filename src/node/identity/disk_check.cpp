@@ -22,6 +22,7 @@ constexpr Duration kFurtherReceiverDelay = 200ms;  // A ballot then asks the oth
 constexpr Duration kRelayDelay = 1s;
 constexpr Duration kSlowPublicationTime = 3s;
 constexpr Duration kConfirmationTimeout = 5min;
+constexpr Duration kReviewTimeout = 10s;
 constexpr Duration kReplacementDelay = 10s;  // From a keeper's first failed request.
 
 }  // namespace
@@ -38,8 +39,9 @@ void DiskCheck::start(Dispatcher& dispatcher, DiskRecord record, std::shared_ptr
   save_record();
   node_.store.set_sync_observer([this](std::uint64_t log_offset) { handle_sync(log_offset); });
   dispatcher.add_handler<AnnounceKeeperRequest>(
-      Identity::Role::administrator,
-      [this](AnnounceKeeperRequest request, const Identity&) { return handle_announcement(request.keeper); });
+      Identity::Role::administrator, [this](AnnounceKeeperRequest request, const Identity&) {
+        return request.awaits_review ? await_review() : handle_announcement(request.keeper);
+      });
   update_links();
   scope_.spawn(run_initial_check());
   scope_.spawn(run_periodic_publications());
@@ -147,6 +149,12 @@ Task<Result<EmptyReply>> DiskCheck::handle_announcement(NodeId keeper) {
     schedule_review();
   }
   co_return EmptyReply{};
+}
+
+Task<Result<EmptyReply>> DiskCheck::await_review() {
+  schedule_review();
+  if (co_await review_ended_.wait_for(kReviewTimeout)) co_return EmptyReply{};
+  co_return make_error(ErrorCode::busy, "node {} is still changing its keepers", node_.self.name);
 }
 
 void DiskCheck::schedule_review() {
@@ -304,7 +312,9 @@ Task<> DiskCheck::run_keeper_reviews() {
   for (Backoff backoff(kMinRetryDelay, kReviewInterval); !node_.is_self_banned();) {
     if (record_.previous_keepers.keepers.empty()) co_await review_keepers();
     if (record_.previous_keepers.keepers.empty()) {
-      if (!is_review_due_) co_await review_due_.wait_for(backoff.draw_delay());
+      if (is_review_due_) continue;
+      review_ended_.notify_all();
+      co_await review_due_.wait_for(backoff.draw_delay());
       continue;
     }
     co_await publish_position({});

@@ -83,6 +83,7 @@ class DiskCheck {
   void check_position(LogPosition position, std::string_view source_name);
   void save_record();
   Task<Result<EmptyReply>> handle_announcement(NodeId keeper);
+  Task<Result<EmptyReply>> await_review();
   void update_links();
   Task<> run_link(Link& link);
   Task<bool> send_position(Link& link, std::string relay_name = {});
@@ -118,6 +119,7 @@ class DiskCheck {
   Signal synced_;
   Signal answered_;
   Signal review_due_;
+  Signal review_ended_;           // And no further one is due.
   std::map<NodeId, Link> links_;  // For both sets of the record.
   TaskScope scope_;
 };
