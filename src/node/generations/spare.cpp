@@ -103,7 +103,14 @@ Task<std::optional<Member>> query_sample(NodeContext& node, const Configuration&
       deadline = std::min(deadline, get_time() + kAlternativeWaitLimit);
     }
   }
-  co_return spare;
+  if (spare || !may_use_headroom) co_return spare;
+  // Without a mirror the volume serves nothing, which is worse than a slow one.
+  for (NodeView& candidate : nodes) {
+    if (candidate.status) candidate.status->intent.slowness = {};
+  }
+  Placement placement(nodes);
+  const Candidate* slow_spare = choose_spare(placement, request, current.witness);
+  co_return slow_spare != nullptr ? std::optional(slow_spare->node->status->node) : std::nullopt;
 }
 
 }  // namespace

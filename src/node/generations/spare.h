@@ -6,8 +6,8 @@ namespace fhv {
 
 // Yields a node outside `current`, and on another host than this one, that can take a copy. It is chosen among a few
 // random ones, from the farthest racks. It may be on the witness's host if no other qualifies. With `may_use_headroom`,
-// for a volume that cannot serve otherwise, the copy only has to fit. `witness_drains` are the drains that the witness
-// reports, which this node and a candidate can both have missed.
+// for a volume that cannot serve otherwise, the copy only has to fit, and a slow node is the last choice.
+// `witness_drains` are the drains that the witness reports, which this node and a candidate can both have missed.
 Task<std::optional<Member>> find_spare(NodeContext& node, Configuration current, bool may_use_headroom = false,
                                        std::vector<PeerDrain> witness_drains = {});
 

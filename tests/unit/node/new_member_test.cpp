@@ -38,6 +38,18 @@ class NewMember : public VolumeFixture {
   Result<VolumeStatus> witness_result;
 };
 
+TEST_F(NewMember, LastMemberTakesASlowSpareIfNoOtherExists) {
+  for (const char* name : {"n3", "n4", "n5"}) set_node_intent(name, {.slow_cause = SlowCause::cpu});
+  for (const char* name : {"n1", "n2"}) stop_node(name);
+  const Retirement retirement =
+      caller->run_task(prepare_retirement(get_transport(), {"n1", "n2"}, false, {.are_nodes_powered_off = true}))
+          .value();
+  ASSERT_TRUE(caller->run_task(commit_retirement(get_transport(), retirement)));
+  run_for(10s);
+  EXPECT_TRUE(has_expected_data());
+  EXPECT_TRUE(write_data());
+}
+
 TEST_F(NewMember, DrainOfASpareWaitsForADelayedVote) {
   cordon_nodes({"n2", "n4", "n5"});
   filter.is_rejected = [](const ReceivedCall& call) {
