@@ -91,7 +91,7 @@ std::string describe_pending_work(SimulatedCluster& cluster, Oracle& oracle, con
   for (const auto& [id, history] : oracle.get_volumes()) {
     if (is_unadopted_shard(oracle.get_volumes(), history))
       return "an orphan remains: " + format_configuration(history.get_latest());
-    if (history.get_latest().is_deleted && oracle.count_deletion_records(id) < 3)
+    if (history.get_latest().is_deleted && !history.has_lost_deletion && oracle.count_deletion_records(id) < 3)
       return "a deletion lacks records: " + format_configuration(history.get_latest());
   }
   return disk_loss.has_corruption() ? "corruption remains: the scrub did not repair it" : "";

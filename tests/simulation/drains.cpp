@@ -206,6 +206,7 @@ Task<bool> DrainOperator::drain_and_erase(Transport& transport, std::vector<Node
     for (const VolumeId id : deleted_ids) {
       if (!check_deletion_hosts(id, names, answering_names, lost_names.size())) return;
     }
+    mark_lost_deletions(names);
     log_message(LogLevel::info, "ERASURE of {}", fmt::join(names, " "));
     for (const std::string& name : names) {
       SimulatedHost& host = cluster_.get_host(name);
@@ -254,6 +255,18 @@ bool DrainOperator::check_no_roles(const std::set<std::string>& node_names) {
     }
   }
   return true;
+}
+
+void DrainOperator::mark_lost_deletions(const std::set<std::string>& erased_names) {
+  for (auto& [id, history] : oracle_.get_volumes()) {
+    const auto is_unreadable_holder = [&](const SimulatedHost& host) {
+      const auto record = oracle_.find_durable_record(host, id);
+      return record && record->configuration.is_deleted && erased_names.contains(host.get_name()) &&
+             stopped_names_.contains(host.get_name()) && !host.is_running();
+    };
+    const std::size_t lost_count = std::ranges::count_if(cluster_.hosts, is_unreadable_holder);
+    history.has_lost_deletion |= lost_count > 0 && lost_count == oracle_.count_deletion_records(id);
+  }
 }
 
 bool DrainOperator::check_deletion_hosts(VolumeId id, const std::set<std::string>& node_names,

@@ -34,6 +34,8 @@ class DrainOperator {
   // Runs `step` outside of any process.
   Task<> run_on_hosts(std::function<void()> step);
   void start_stopped_hosts();
+  // No drain can copy a deletion whose holders had all stopped before it began.
+  void mark_lost_deletions(const std::set<std::string>& erased_names);
   // Both return false if the nodes must not be erased.
   bool check_no_roles(const std::set<std::string>& node_names);
   bool check_deletion_hosts(VolumeId id, const std::set<std::string>& node_names,

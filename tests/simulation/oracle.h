@@ -26,8 +26,9 @@ struct VolumeHistory {
   std::map<Generation, std::optional<DetachingMove>> offline_moves;  // The last that each owner admitted.
   std::set<MoveId> aborted_moves;                                    // Named by a successful abort verb.
   bool is_loss_accepted = false;                                     // The copies then no longer match the history.
-  bool is_unobserved = false;                                        // See Oracle::exempt_volumes_of_pair.
-  bool may_branch = false;  // Sequences can be reused, so the copies are only compared with each other.
+  bool has_lost_deletion = false;  // Each holder of its deletion stopped before a drain, and was then erased.
+  bool is_unobserved = false;      // See Oracle::exempt_volumes_of_pair.
+  bool may_branch = false;         // Sequences can be reused, so the copies are only compared with each other.
 
   const Configuration& get_latest() const { return configurations.rbegin()->second; }
   bool is_live() const { return get_latest().generation > 0 && !get_latest().is_deleted; }

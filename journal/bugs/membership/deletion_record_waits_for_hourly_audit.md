@@ -14,3 +14,6 @@ nodes for the copies, was not repeated when a partition, a hung disk or a drain 
 **Cost:** One more scan of the archived records after the return of a node that was away during an audit.
 
 **Test:** `ArchivedRecord.LastHolderOfADeletionIsAuditedWhenItsPartitionEnds`.
+
+**A wrong expectation beside it:** One further seed of 1,200 stopped all three holders of a cancelled claim, then drained and erased them. The check of the drains
+accepts that, since no record is readable, but the check of convergence still demanded three. It now skips exactly the deletions whose holders had all stopped before the drain.
