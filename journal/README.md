@@ -199,6 +199,7 @@ Some entries name commits that followed b8a1312f (0.5.0) and are not in the hist
 - [How the simulation checks the promises](decisions/simulation-design.md)
 - [What the simulation found](decisions/simulation-findings.md)
 - [Checking the promises on real processes](decisions/fault-checking.md)
+- [Checks that 0.5.0 had relaxed](decisions/restored-checks.md)
 - [The audit of 0.5.0](decisions/audit-0.5.md)
 - [Verdicts on the limits that 0.5.0 admitted](decisions/admitted-limits.md)
 - [Closing the losses of 0.4.0 by their own scripts](decisions/reproduction-scripts.md)

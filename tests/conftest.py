@@ -4,6 +4,7 @@ import contextlib
 import faulthandler
 import functools
 import os
+import random
 import shutil
 import subprocess
 import sys
@@ -58,6 +59,14 @@ def pytest_runtest_protocol(item):
         faulthandler.dump_traceback_later(TEST_TIMEOUT_SECONDS, exit=True, file=item.config.stash[UNCAPTURED_STDERR])
     yield
     faulthandler.cancel_dump_traceback_later()
+
+
+@pytest.fixture(autouse=True)
+def seed_random():
+    """A failing test's output names the seed, which FHV_TEST_SEED sets."""
+    seed = os.environ.get("FHV_TEST_SEED") or os.urandom(4).hex()
+    print(f"FHV_TEST_SEED={seed}")
+    random.seed(seed)
 
 
 @contextlib.contextmanager

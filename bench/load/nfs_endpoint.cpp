@@ -14,6 +14,7 @@ constexpr std::uint32_t kNfsProgram = 100003, kMountProgram = 100005, kProgramVe
 constexpr std::uint32_t kMount = 1, kLookup = 3, kRead = 6, kWrite = 7, kCreate = 8;
 constexpr std::uint32_t kCall = 0, kRpcVersion = 2, kAuthNone = 0, kAuthSys = 1, kLastFragment = 1U << 31;
 constexpr std::uint32_t kFileSync = 2, kGuarded = 1, kFileMode = 0644, kUserId = 1000;
+constexpr Duration kMinIdleTime = 5min;  // The gateway closes no connection sooner.
 constexpr std::size_t kAttributesSize = 84, kMaxTransferSize = 512 * kKiB;
 
 std::string pack_opaque(std::string_view bytes) {
@@ -67,6 +68,7 @@ class NfsEndpoint final : public PipelinedEndpoint {
   Task<Status> connect_gateway() {
     const Status status = co_await open_connection(volume_.address);
     if (status) start_receiver();
+    has_reported_close_ &= !status;
     co_return status;
   }
 
@@ -82,10 +84,13 @@ class NfsEndpoint final : public PipelinedEndpoint {
     co_return handles_[segment] = pack_opaque(fields.read_string());
   }
 
-  // Yields the results that follow the status. Like Linux, it reconnects after the gateway has closed an idle
-  // connection.
+  // Yields the results that follow the status. Like Linux, it reconnects after the gateway has closed the connection.
+  // Unless that was idle, one request fails first.
   Task<Result<Bytes>> call_procedure(std::uint32_t program, std::uint32_t procedure, std::string arguments,
                                      Bytes data = {}) {
+    const bool was_idle = get_time() - std::exchange(last_call_time_, get_time()) >= kMinIdleTime;
+    if (is_closed() && !was_idle && !std::exchange(has_reported_close_, true))
+      co_return make_error(ErrorCode::unreachable, "the gateway has closed a connection that was in use");
     if (is_closed()) {
       if (reconnection_.is_ready()) reconnection_ = start_task(scope_, connect_gateway());
       const Future<Status> reconnection = reconnection_;
@@ -127,6 +132,8 @@ class NfsEndpoint final : public PipelinedEndpoint {
   const VolumeSpecification& volume_;
   std::string root_handle_;
   std::map<std::size_t, std::string> handles_;
+  Instant last_call_time_ = get_time();
+  bool has_reported_close_ = false;
   Future<Status> reconnection_ = Future<Status>::make_ready({});
   TaskScope scope_;
 };

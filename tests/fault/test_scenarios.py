@@ -74,7 +74,7 @@ def test_campaign_with_sharded_trees(run_scenario, arguments):
                  marks=pytest.mark.large)])
 def test_campaign_with_splitting_buckets(run_scenario, arguments):
     report = run_scenario(f"campaign --nodes 5 --volumes 3 --split-buckets 2 {arguments}")
-    assert report["shard_counts"]["bucket"] > 6
+    assert report["shard_counts"]["bucket"] > 6 and report["emptied_split_buckets"] == 2
 
 
 @pytest.mark.large

@@ -11,7 +11,7 @@ from fault_suite.abandoning_tenant import AbandoningBlockTenant
 from fault_suite.audited_commands import AuditedCommands
 from fault_suite.bucket_imports import BucketImportCycle
 from fault_suite.bucket_snapshots import BucketSnapshotCycle
-from fault_suite.bucket_space import check_bucket_space
+from fault_suite.bucket_space import check_bucket_space, check_split_bucket_space
 from fault_suite.clients import BlockClient, FileClient, get_offset, get_size
 from fault_suite.clone_load import start_clone_load
 from fault_suite.csi_load import CsiLoad
@@ -242,5 +242,7 @@ def start_load(workload, options, operator_count, defers_snapshots=False, erase_
                 workload.start_thread(AbandoningBlockTenant(workload, name).run_writes)
     if options.bucket_shard_size:  # It deletes objects, so it follows the other tenants' final reads.
         workload.final_steps.append(lambda: check_bucket_space(workload))
+    if workload.split_names and not options.snapshots:
+        workload.final_steps.append(lambda: check_split_bucket_space(workload))
     if options.tree_shard_size:
         workload.final_steps.append(lambda: check_tree_space(workload))

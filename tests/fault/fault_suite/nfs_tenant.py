@@ -95,6 +95,7 @@ class NfsTenant(Client):
 
     def call(self, *fields):
         status, result = self.exchange(self.create_xid(), *fields)
+        assert status != nfs.JUKEBOX or fields[0] in (nfs.LOOKUP, nfs.READ), f"procedure {fields[0]} got JUKEBOX"
         if status != nfs.OK:
             raise NfsError(status)
         return result

@@ -55,6 +55,17 @@ TEST_F(PeerMonitorTest, WitnessWithLossyPathPostponesTheVerdictWithinABound) {
   EXPECT_GT(get_configuration("n2").generation, 1);
 }
 
+TEST_F(PeerMonitorTest, PeerWithACpuBacklogMayMissEchoesForLonger) {
+  SimulatedProcess& mirror = cluster_.get_host("n1").get_process();
+  cluster_.network.set_cpu_costs("n1", {.message = 2s});
+  cluster_.simulator.run_for(3s);
+  mirror.freeze(false);
+  cluster_.simulator.run_for(3s);
+  mirror.resume();
+  cluster_.network.set_cpu_costs("n1", {});
+  EXPECT_EQ(count_failovers_during({}, 30s), 0);
+}
+
 // The owner is checking the mirror, which answers echoes while every probe of it is lost.
 class LostProbeTest : public PeerMonitorTest, private CallFilter {
  protected:

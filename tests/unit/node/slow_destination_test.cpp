@@ -122,6 +122,14 @@ TEST_F(SlowDestination, HandoffSucceedsWithALongerLimit) {
   EXPECT_EQ(get_configuration().owner.name, "n3");
 }
 
+// Syncs of 2 to 4 s straddle the last handoff's limit, so its commit races with its abort.
+TEST_F(SlowDestination, MoveNearTheLastLimitCommitsOrAborts) {
+  EXPECT_LE(move_under_load(4s), 3);
+  const std::string owner_name = get_configuration().owner.name;
+  EXPECT_TRUE(owner_name == "n0" || owner_name == "n3") << owner_name;
+  expect_redundant_data();
+}
+
 TEST_F(SlowDestination, MoveIsAbortedIfNoLimitSuffices) {
   EXPECT_EQ(move_under_load(6s), 3);
   EXPECT_EQ(get_configuration().owner.name, "n0");
