@@ -151,6 +151,10 @@ Task<Result<std::uint64_t>> measure_bucket(VolumeClient& root) {
   co_return totals.used_bytes;
 }
 
+bucket::HoldId make_restore_hold_id(VolumeId root_id, snapshot::SnapshotId snapshot_id) {
+  return bucket::HoldId{root_id.value ^ snapshot_id.value};
+}
+
 Task<bool> may_have_tenant_quota(VolumeClient& root) {
   const Result<bucket::SettingsPage> page = co_await bucket::run_operation(root, bucket::ReadSettings{});
   co_return !page || page->is_metered;

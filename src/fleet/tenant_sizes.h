@@ -5,6 +5,7 @@
 #include "client/client.h"
 #include "fleet/view.h"
 #include "volume/bucket/tenant_commands.h"
+#include "volume/snapshot/commands.h"
 
 namespace fhv {
 
@@ -38,6 +39,9 @@ Task<Result<std::uint64_t>> recount_tenant_sizes(Transport& transport, VolumeCli
 Task<Result<std::uint64_t>> measure_bucket_cut(VolumeClient& root, std::uint64_t cut, std::uint32_t shard_count);
 // The same for its current content.
 Task<Result<std::uint64_t>> measure_bucket(VolumeClient& root);
+// The hold for what a restore of `snapshot_id` adds to the bucket `root_id`. The request takes it, and the root's owner
+// renews it, so it lasts as long as the restore.
+bucket::HoldId make_restore_hold_id(VolumeId root_id, snapshot::SnapshotId snapshot_id);
 // False if the bucket `root` shows that its tenant has no quota: setting one gives every bucket an allowance.
 Task<bool> may_have_tenant_quota(VolumeClient& root);
 

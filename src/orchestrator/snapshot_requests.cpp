@@ -49,14 +49,15 @@ Task<Status> charge_bucket_cut(Transport& transport, TenantAccount& account, Vol
                        format_snapshot_path(path));
 }
 
-Task<Result<std::uint64_t>> measure_restore_growth(VolumeClient& root, const snapshot::SnapshotPath& path) {
+Task<Result<QuotaDemand>> measure_restore_growth(VolumeClient& root, const snapshot::SnapshotPath& path) {
   FHV_TRY_VALUE(co_return, catalog, co_await snapshot::fetch_catalog(root));
   FHV_TRY_VALUE(co_return, source, snapshot::select_snapshot(catalog, path));
   // Only a restore makes a bucket that is being restored serve again.
-  if (catalog.state.restore || !is_complete(source)) co_return 0;
+  if (catalog.state.restore || !is_complete(source)) co_return QuotaDemand{};
   FHV_TRY_VALUE(co_return, restored_bytes, co_await measure_bucket_cut(root, source.cut, source.shard_count));
   FHV_TRY_VALUE(co_return, current_bytes, co_await measure_bucket(root));
-  co_return restored_bytes - std::min(restored_bytes, current_bytes);
+  co_return QuotaDemand{.object_bytes = restored_bytes - std::min(restored_bytes, current_bytes),
+                        .hold_id = make_restore_hold_id(root.get_configuration().volume, source.id)};
 }
 
 // Yields whether the restore of `root` has ended, and its owner has reported the restored bytes to the key volume.
@@ -102,13 +103,13 @@ Task<Status> run_admitted_restore(Transport& transport, snapshot::SnapshotPath p
   const auto opened = co_await TenantAccount::open_account(transport, properties.tenant);
   if (opened && (*opened)->get_limit() == 0) co_return co_await restore;
   if (!opened && !co_await may_have_tenant_quota(*root)) co_return co_await restore;
-  FHV_TRY_VALUE(co_return, growth_bytes, co_await measure_restore_growth(*root, path));
-  if (growth_bytes == 0) co_return co_await restore;
+  FHV_TRY_VALUE(co_return, growth, co_await measure_restore_growth(*root, path));
+  if (growth.object_bytes == 0) co_return co_await restore;
   if (!opened) co_return std::unexpected(opened.error());
   TenantAccount* const account = opened->get();
-  FHV_TRY(co_return, co_await account->hold_bytes({.object_bytes = growth_bytes}));
+  FHV_TRY(co_return, co_await account->hold_bytes(growth));
   const Status status = co_await restore;
-  // The hold of a restore that may still be running expires instead.
+  // The root's owner renews the hold of a restore that is still running, and it then expires.
   const bool may_have_begun = status || is_outcome_unknown(status.error().code);
   if (may_have_begun && !co_await wait_until_settled(*root)) co_return status;
   co_await account->end_hold(/*is_fully_used=*/false);

@@ -138,8 +138,8 @@ Task<Status> TenantAccount::hold_bytes(QuotaDemand demand) {
   const std::uint64_t byte_count = demand.object_bytes + (quota_.total_quota != 0 ? demand.sized_bytes : 0);
   if (get_limit() == 0 || byte_count == 0) co_return Status();
   demand.volumes.resize(std::min(demand.volumes.size(), bucket::kMaxHeldVolumeCount));
-  const bucket::QuotaHold hold{draw_id<bucket::HoldId>(), byte_count, std::move(demand.volumes),
-                               demand.snapshot_volume};
+  const bucket::QuotaHold hold{demand.hold_id ? demand.hold_id : draw_id<bucket::HoldId>(), byte_count,
+                               std::move(demand.volumes), demand.snapshot_volume};
   const bucket::UpdateTenantQuota command{.hold = hold};
   const Instant deadline = get_time() + kRetryTimeout;
   for (Duration delay{};; delay = kHoldRetryDelay) {

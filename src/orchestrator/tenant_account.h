@@ -11,6 +11,7 @@ struct QuotaDemand {
   std::uint64_t object_bytes = 0;           // That buckets get otherwise than through S3.
   std::vector<bucket::HeldVolume> volumes;  // As in bucket::QuotaHold, like the next.
   VolumeId snapshot_volume;
+  bucket::HoldId hold_id;  // By default, a new one.
 };
 
 // A tenant's key volume, which records its suspension and its quota. `transport` must outlive it.

@@ -4,6 +4,7 @@
 #include "client/bucket_changes.h"
 #include "client/bucket_snapshot.h"
 #include "fleet/reserved_names.h"
+#include "fleet/tenant_sizes.h"
 
 namespace fhv::bucket {
 namespace {
@@ -66,6 +67,18 @@ Task<Result<std::optional<snapshot::Failure>>> find_lock_violation(VolumeClient&
   if (status) co_return std::nullopt;
   if (is_retryable(status.error())) co_return std::unexpected(status.error());
   co_return snapshot::make_stored_failure(status.error());
+}
+
+Task<> renew_restore_hold(Transport& transport, VolumeClient& root, snapshot::SnapshotId snapshot_id) {
+  const UpdateTenantQuota renewal{.hold =
+                                      QuotaHold{make_restore_hold_id(root.get_configuration().volume, snapshot_id)}};
+  const std::unique_ptr<Client> client = create_client(transport, {10s});
+  for (Duration delay = 1s;; delay = std::chrono::milliseconds(kHoldLifetimeMs / 4)) {
+    co_await sleep_for(delay);
+    const auto key_volume =
+        co_await client->open_volume(get_key_volume_name(root.get_configuration().properties.tenant));
+    if (key_volume) std::ignore = co_await execute_operation(**key_volume, renewal);
+  }
 }
 
 Task<Result<bool>> report_restored_usage(Transport& transport, VolumeClient& root) {

@@ -12,6 +12,9 @@ namespace fhv::bucket {
 Task<Result<std::optional<snapshot::Failure>>> find_lock_violation(VolumeClient& root, snapshot::SnapshotInfo source,
                                                                    snapshot::LockCheck check);
 
+// Keeps the hold of the restore of `snapshot_id` from expiring, if it has one. Never ends.
+Task<> renew_restore_hold(Transport& transport, VolumeClient& root, snapshot::SnapshotId snapshot_id);
+
 // Tells the tenant's key volume what the restored bucket uses. Yields false, without an effect, until the bounds are
 // repaired.
 Task<Result<bool>> report_restored_usage(Transport& transport, VolumeClient& root);

@@ -55,6 +55,7 @@ Task<Status> Coordinator::execute_on_shards(Request command, std::uint32_t first
 Task<Result<Progress>> Coordinator::run_step() {
   FHV_TRY_VALUE(co_return, catalog, co_await fetch_catalog(root_));
   restore_failure_ = catalog.state.restore ? catalog.state.restore->failure : std::nullopt;
+  update_hold_renewal(catalog.state);
   if (const auto next = std::ranges::find_if_not(catalog.snapshots, is_complete); next != catalog.snapshots.end()) {
     FHV_TRY(co_return, co_await create_snapshot(catalog, *next));
     co_return Progress::advanced;
@@ -69,6 +70,16 @@ Task<Result<Progress>> Coordinator::run_step() {
   if (!catalog.state.restore && catalog.state.unsettled_restore != 0)
     progress = co_await settle_restore(catalog.state.unsettled_restore);
   co_return progress;
+}
+
+void Coordinator::update_hold_renewal(const CatalogState& state) {
+  const VolumeProperties& properties = root_.get_configuration().properties;
+  if (properties.kind != VolumeKind::bucket || properties.tenant.empty()) return;
+  if (!state.restore && state.unsettled_restore != 0) return;  // The restored bytes do not count yet.
+  const SnapshotId id = state.restore && !state.restore->pending_import ? state.restore->source.id : SnapshotId{};
+  if (std::exchange(held_snapshot_id_, id) == id) return;
+  hold_renewal_.cancel();
+  if (id) hold_renewal_.spawn(bucket::renew_restore_hold(transport_, root_, id));
 }
 
 // No cut is in progress, so each one up to the last number is either in the catalog or never will be.

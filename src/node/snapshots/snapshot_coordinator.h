@@ -34,6 +34,7 @@ class Coordinator {
     Instant next_store_time;  // Of PendingImport::idle_ms.
   };
 
+  void update_hold_renewal(const CatalogState& state);
   Task<Status> synchronize_shards(const Catalog& catalog);
   Task<Status> create_snapshot(const Catalog& catalog, const SnapshotInfo& snapshot);
   Task<Status> attempt_cut(const Catalog& catalog, const SnapshotInfo& snapshot);
@@ -58,6 +59,8 @@ class Coordinator {
   Creation creation_;
   ImportRenewal import_renewal_;
   std::optional<Failure> restore_failure_;
+  SnapshotId held_snapshot_id_;  // Of the restore for which hold_renewal_ runs.
+  TaskScope hold_renewal_;
 };
 
 }  // namespace fhv::snapshot

@@ -67,18 +67,20 @@ TenantQuota describe_quota(Bucket& bucket, const TenantRecord& record) {
   return {record.total_quota, bucket.get_state().tenant_quota, record.provisioned_bytes, record.added_bytes};
 }
 
-// Returns false if `hold` is new and does not fit.
+// Returns false if what `hold` adds does not fit. One without bytes only renews an existing one.
 bool add_hold(Bucket& bucket, TenantRecord& record, const QuotaHold& hold) {
   const std::uint64_t expiry_ms = bucket.get_time_ms() + kHoldLifetimeMs;
-  if (const auto known = std::ranges::find(record.holds, hold.id, &HoldRecord::id); known != record.holds.end()) {
-    known->expiry_ms = expiry_ms;
-    return true;
-  }
+  const auto known = std::ranges::find(record.holds, hold.id, &HoldRecord::id);
+  const bool is_known = known != record.holds.end();
+  if (is_known) known->expiry_ms = expiry_ms;
+  const std::uint64_t added_bytes = hold.byte_count - std::min(hold.byte_count, is_known ? known->byte_count : 0);
+  if (added_bytes == 0) return true;
   const StateRecord& state = bucket.get_state();
   const std::uint64_t quota = record.total_quota != 0 ? record.total_quota : state.tenant_quota;
   const std::uint64_t taken_bytes = state.reserved_bytes + record.count_held_bytes(bucket.get_time_ms()) +
                                     (record.total_quota != 0 ? record.provisioned_bytes : 0);
-  if (quota != 0 && hold.byte_count > quota - std::min(quota, taken_bytes)) return false;
+  if (quota != 0 && added_bytes > quota - std::min(quota, taken_bytes)) return false;
+  if (is_known) record.holds.erase(known);
   record.holds.push_back({hold.id, hold.byte_count, expiry_ms, hold.volumes, hold.snapshot_volume});
   return true;
 }

@@ -2,8 +2,11 @@
 
 #include "client/bucket_snapshot.h"
 #include "client/snapshot_client.h"
+#include "fleet/reserved_names.h"
 #include "fleet/snapshots.h"
 #include "gateway_fixture.h"
+#include "orchestrator/snapshot_requests.h"
+#include "orchestrator/tenant_account.h"
 #include "replication/owner_transaction.h"
 #include "support/bucket_snapshot_reader.h"
 #include "volume/bucket/snapshot_support.h"
@@ -89,6 +92,16 @@ class BucketSnapshot : public SimulatedFleet {
   }
   Status restore_snapshot(std::string name = "s") {
     return caller->run_task(snapshot::restore_snapshot(get_transport(), {"data", std::move(name)}));
+  }
+
+  // Without its cut, shard 1 cannot be restored.
+  Task<Status> begin_blocked_restore(snapshot::SnapshotInfo info) {
+    const std::unique_ptr<Client> client = create_client(get_transport(), {10s});
+    FHV_TRY_VALUE(co_return, volume, co_await client->open_volume("data"));
+    FHV_TRY_VALUE(co_return, shard, co_await open_bucket_shard(*volume, 1));
+    FHV_TRY(co_return, co_await snapshot::execute_command(*shard, snapshot::Synchronize{info.cut}));
+    FHV_TRY(co_return, co_await snapshot::execute_command(*volume, snapshot::Restore{info.name, info.id}));
+    co_return Status();
   }
 
   Contents read_snapshot(const snapshot::SnapshotInfo& info) {
@@ -372,15 +385,33 @@ TEST_F(BucketSnapshot, BucketIsDeletedByForceDuringABlockedRestore) {
   put_small_objects('x');
   cluster->simulator.run_for(2s);
   const snapshot::SnapshotInfo info = create_snapshot();
-  // Without its cut, shard 1 cannot be restored.
-  VolumeClient& shard = *run_task(open_bucket_shard(*root, 1)).value();
-  run_task(snapshot::execute_command(shard, snapshot::Synchronize{info.cut})).value();
-  run_task(snapshot::execute_command(*root, snapshot::Restore{info.name, info.id})).value();
+  ASSERT_TRUE(caller->run_task(begin_blocked_restore(info)));
   cluster->simulator.run_for(5s);
   ASSERT_TRUE(run_task(snapshot::fetch_catalog(*root)).value().state.restore.value().failure);
   EXPECT_EQ(execute(0, PutKey{KeyId{1}, "key", KeyState::revoked}).outcome, Outcome::ok);
   const Status deleted = caller->run_task(delete_volume(get_transport(), "data", "test", {}, DeletionMode::forced));
   EXPECT_TRUE(deleted) << deleted.error().message;
+}
+
+TEST_F(BucketSnapshot, RestoreThatOutlastsItsRequestKeepsItsPartOfTheTenantsQuota) {
+  const std::uint64_t restored_bytes = keys.size() * kSmallSize;
+  put_small_objects('x');
+  cluster->simulator.run_for(2s);
+  const snapshot::SnapshotInfo info = create_snapshot();
+  for (const std::string& key : keys) ASSERT_EQ(execute_on_key(DeleteObjects{{key}}).outcome, Outcome::ok);
+  ASSERT_TRUE(caller->run_task(update_volume(get_transport(), "data", {.tenant = "acme"}, "test")));
+  const auto account = caller->run_task(TenantAccount::create_account(get_transport(), "acme", "test")).value();
+  ASSERT_TRUE(caller->run_task(account->set_total_quota(2 * restored_bytes)));
+  const std::shared_ptr<VolumeClient> key_volume =
+      run_task(process->client->open_volume(get_key_volume_name("acme"))).value();
+
+  ASSERT_TRUE(caller->run_task(run_admitted_restore(get_transport(), {"data", "s"}, begin_blocked_restore(info))));
+  cluster->simulator.run_for(3 * kHoldLifetimeMs * 1ms);
+
+  ASSERT_TRUE(run_task(snapshot::fetch_catalog(*root)).value().state.restore);
+  ASSERT_TRUE(run_task(execute_operation(*key_volume, UpdateTenantQuota{})));  // Ends the expired holds.
+  ASSERT_TRUE(caller->run_task(account->recount_sizes()));
+  EXPECT_LE(account->get_quota().bucket_quota, restored_bytes);
 }
 
 TEST_F(BucketSnapshot, BucketWithASnapshotCannotBeClosedAndAClosedOneGetsNone) {
