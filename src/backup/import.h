@@ -13,6 +13,8 @@ class ImportAdmission {
  public:
   virtual ~ImportAdmission() = default;
 
+  // Precedes the other calls. The import applies what this leaves in `header`.
+  virtual Task<Status> admit_header(StreamHeader& header, VolumeSpec spec) = 0;
   // Precedes any change. `properties` are those that the volume will have, and a new one gets what this sets in them.
   // `current_size` is absent for a new volume.
   virtual Task<Status> admit_volume(VolumeProperties& properties, std::optional<std::uint64_t> current_size) = 0;

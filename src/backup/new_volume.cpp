@@ -114,6 +114,7 @@ Task<Result<StreamHeader>> import_stream(Transport& transport, StreamInput& inpu
   FHV_TRY_VALUE(co_return, header, co_await input.read_header());
   remove_foreign_policy(header, spec.properties.name);
   co_await limit_shard_count(transport, header);
+  if (options.admission != nullptr) FHV_TRY(co_return, co_await options.admission->admit_header(header, spec));
   if (header.base) {
     FHV_TRY(co_return, co_await import_increment(transport, input, header, spec.properties.name, options));
   } else {

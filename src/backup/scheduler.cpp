@@ -1,10 +1,14 @@
 #include "backup/scheduler.h"
 
+#include <fmt/ranges.h>
+
 #include "base/log.h"
 #include "base/try.h"
 #include "fleet/reserved_names.h"
+#include "fleet/scan.h"
 #include "fleet/volumes.h"
 #include "ownership/bucket_names.h"
+#include "ownership/shards.h"
 
 namespace fhv::backup {
 namespace {
@@ -14,6 +18,17 @@ constexpr std::size_t kMaxCheckCount = 64;
 constexpr std::size_t kMaxTransferCount = 4;
 constexpr Duration kMetricInterval = 1s;
 constexpr Duration kPollInterval = 20ms;
+
+// An outdated record of a deleted volume can share the name of a live one. It is then `unknown`, and comes later.
+std::vector<Configuration> list_root_configurations(const FleetView& view) {
+  std::vector<const VolumeView*> volumes = list_live_volumes(view);
+  std::ranges::partition(volumes, [](const VolumeView* volume) { return volume->state != VolumeState::unknown; });
+  std::vector<Configuration> configurations;
+  for (const VolumeView* volume : volumes) {
+    if (!has_parent(volume->configuration.properties)) configurations.push_back(volume->configuration);
+  }
+  return configurations;
+}
 
 }  // namespace
 
@@ -26,20 +41,30 @@ BackupScheduler::BackupScheduler(BackupSite source, BackupSite standby, BackupPo
 Task<Status> BackupScheduler::start_pass() {
   if (!std::exchange(is_copying_revocations_, true)) scope_.spawn(run_revocation_copy());
   std::vector<Configuration> configurations;
+  bool is_complete = true;
   if (names_.empty()) {
-    FHV_TRY_VALUE(co_return, listed, co_await list_volumes(source_.transport));
-    configurations = std::move(listed);
-    for (auto& [name, state] : volumes_) state.is_listed = false;
+    const FleetView view = co_await scan_fleet(source_.transport);
+    FHV_TRY(co_return, view.nodes.require_any_answer());
+    configurations = list_root_configurations(view);
+    is_complete = view.nodes.can_prove_absence();
+    if (is_complete) {
+      for (auto& [name, state] : volumes_) state.is_listed = false;
+    } else {
+      record_failure(std::string(kUnlistedVolumesName),
+                     {ErrorCode::unreachable, fmt::format("volumes may exist on the unreachable nodes {}",
+                                                          fmt::join(view.nodes.list_unreachable(), ", "))});
+    }
   }
   for (const std::string& name : names_) {
     const Result<LocatedVolume> located = co_await find_unique_volume(source_.transport, name);
     if (!located) {
       record_failure(name, located.error());
+      is_complete = false;
     } else {
       configurations.push_back(located->get_configuration());
     }
   }
-  if (names_.empty() || configurations.size() == names_.size()) listing_time_ = get_time();
+  if (is_complete) listing_time_ = get_time();
   for (Configuration& configuration : configurations) {
     const bool is_displaced = is_displaced_name(configuration.properties.name);
     VolumeState& state = volumes_[configuration.properties.name];

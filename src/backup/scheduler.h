@@ -8,13 +8,14 @@
 
 namespace fhv::backup {
 
-// No volume can have this name.
+// No volume can have these names.
 inline constexpr std::string_view kRevocationsName = "the revocations";
+inline constexpr std::string_view kUnlistedVolumesName = "the unlisted volumes";
 
 struct BackupSummary {
   std::size_t copied_count = 0;
   std::size_t unchanged_count = 0;
-  std::map<std::string, Error> failures;  // By volume name, or kRevocationsName.
+  std::map<std::string, Error> failures;  // By volume name, or one of the above.
 };
 
 // Backs up many volumes, and publishes their lags. No transfer delays a pass, so lags and revocations stay current.
@@ -23,7 +24,8 @@ class BackupScheduler {
   // Without `names`, each pass takes all volumes and all access keys.
   BackupScheduler(BackupSite source, BackupSite standby, BackupPolicy policy, std::vector<std::string> names);
 
-  // Lists the source's volumes, and queues those that are not queued or in progress.
+  // Lists the source's volumes, and queues those that are not queued or in progress. If unreachable nodes may hide
+  // volumes, that is one failure, and the pass takes the others.
   Task<Status> start_pass();
   Task<> wait_until_idle();
   // Returns the outcomes since the last call.

@@ -5,11 +5,14 @@
 #include <ranges>
 
 #include "backup/lifecycle_pause.h"
+#include "backup/snapshot_names.h"
 #include "base/log.h"
 #include "client/bucket_changes.h"
 #include "client/snapshot_client.h"
 #include "fleet/names.h"
+#include "fleet/reserved_names.h"
 #include "fleet/snapshots.h"
+#include "fleet/tenant_scope.h"
 #include "fleet/usage.h"
 #include "fleet/volumes.h"
 #include "ownership/bucket_names.h"
@@ -30,6 +33,15 @@ constexpr std::string_view kInitiator = "backup run";
 std::string format_snapshot_name(const std::string& prefix, std::uint64_t unix_ms) {
   return fmt::format("{}{:%Y%m%dT%H%M%S}.{:03}Z", prefix, fmt::gmtime(static_cast<std::time_t>(unix_ms / 1000)),
                      unix_ms % 1000);
+}
+
+// As the key volume of `tenant` records it.
+Task<Result<bool>> fetch_suspension(Transport& transport, std::string tenant) {
+  if (!validate_tenant_name(tenant)) co_return false;
+  const Result<LocatedVolume> key_volume = co_await find_volume(transport, get_key_volume_name(tenant));
+  if (key_volume) co_return key_volume->get_configuration().properties.is_suspended;
+  if (key_volume.error().code == ErrorCode::not_found) co_return false;
+  co_return std::unexpected(key_volume.error());
 }
 
 Task<Result<bool>> find_tree_change(VolumeClient& root, CutNumber cut) {
@@ -79,7 +91,8 @@ Task<> delete_unused_snapshot(Transport& transport, SnapshotPath path) {
 }  // namespace
 
 bool VolumeBackup::is_own_snapshot(const SnapshotInfo& snapshot) const {
-  return is_complete(snapshot) && snapshot.name.starts_with(policy_.snapshot_prefix);
+  return is_complete(snapshot) && snapshot.name.starts_with(policy_.snapshot_prefix) &&
+         is_backup_snapshot_name(snapshot.name);
 }
 
 Task<Result<bool>> VolumeBackup::check_standby() {
@@ -242,6 +255,10 @@ Task<Status> VolumeBackup::copy_properties() {
                          get_standby_name(), actual.tenant, expected.tenant);
   }
   if (expected.tenant != actual.tenant && !is_tenant_fixed) change.tenant = expected.tenant;
+  if (change.tenant) {
+    FHV_TRY_VALUE(co_return, is_suspended, co_await fetch_suspension(standby_.transport, *change.tenant));
+    change.is_suspended = is_suspended;
+  }
   if (change.tenant && is_bucket) {
     Configuration adopted = standby;
     adopted.properties.tenant = expected.tenant;

@@ -4,7 +4,6 @@
 #include "cli/output.h"
 #include "gateway/s3/key_management.h"
 #include "gateway/s3/key_replication.h"
-#include "gateway/s3/key_secrets.h"
 #include "gateway/s3/s3_error.h"
 #include "orchestrator/key_json.h"
 #include "orchestrator/tenant_requests.h"
@@ -30,7 +29,9 @@ Result<AccessKey> parse_scope(const Arguments& arguments) {
 Result<AccessKey> parse_key_argument(const Arguments& arguments, const std::string& access_key) {
   if (std::optional<AccessKey> key = s3::parse_access_key(access_key)) return std::move(*key);
   if (const Result<ClusterSecret> secret = load_cluster_secret(arguments.cluster_directory)) {
-    if (std::optional<s3::KeySecrets> imported = s3::find_key_secrets(*secret, access_key)) return imported->key;
+    if (const auto imported = secret->imported_keys.find(access_key); imported != secret->imported_keys.end()) {
+      if (std::optional<AccessKey> key = s3::parse_access_key(imported->second.own_access_key)) return std::move(*key);
+    }
   }
   return make_error(ErrorCode::invalid_argument, "'{}' is not an access key; see fhv key list", access_key);
 }
@@ -84,8 +85,20 @@ Task<Status> revoke_key(const Arguments& arguments, Transport& transport) {
   const std::unique_ptr<Client> client = create_client(transport, kClientOptions);
   const bool is_imported = !s3::parse_access_key(access_key);
   const Status revoked = co_await s3::revoke_key_at_all_sites(transport, *client, key);
-  // An imported key outlasts the deletion of its bucket or its key volume.
-  if (!revoked && !(is_imported && revoked.error().code == ErrorCode::not_found)) co_return revoked;
+  if (!revoked) {
+    if (revoked.error().code != ErrorCode::not_found) co_return revoked;
+    // A standby or a stream can have the key of a deleted bucket.
+    const bool is_bucket_key = key.scope == AccessKey::Scope::bucket;
+    if (is_bucket_key) FHV_TRY(co_return, co_await s3::record_key_revocation(transport, *client, key));
+    // An imported key outlasts the deletion of its bucket or its key volume.
+    if (!is_imported && !is_bucket_key) co_return revoked;
+    if (!is_imported) {
+      co_return make_error(ErrorCode::unknown,
+                           "{}; it is now revoked for backups and later imports, but check its spelling, and repeat "
+                           "the command after an import that is running",
+                           revoked.error().message);
+    }
+  }
   if (is_imported) {
     FHV_TRY_VALUE(co_return, lock, lock_cluster_directory(arguments.cluster_directory));
     FHV_TRY_VALUE(co_return, secret, load_cluster_secret(arguments.cluster_directory));

@@ -5,6 +5,7 @@
 #include <regex>
 
 #include "base/json_input.h"
+#include "base/log.h"
 #include "base/try.h"
 #include "cli/command.h"
 #include "cli/output.h"
@@ -25,7 +26,8 @@ struct KeyImport {
 
 // No message quotes the line, since it has a secret.
 Result<KeyImport> parse_key_import(std::string_view line) {
-  static const std::regex kAccessKeyPattern("[A-Za-z0-9._@-]{3,128}"), kSecretKeyPattern("[!-~]{8,128}");
+  static const std::regex kAccessKeyPattern("[A-Za-z0-9._@-]{3,128}"),
+      kSecretKeyPattern(fmt::format("[!-~]{{8,{}}}", kMaxImportedSecretLength));
   FHV_TRY_VALUE(return, object, parse_json_object<Json>("it", line));
   for (const auto& [name, value] : object.items()) {
     const bool is_text = name == "access_key" || name == "secret_key" || name == "tenant" || name == "volume";
@@ -52,13 +54,15 @@ Result<KeyImport> parse_key_import(std::string_view line) {
   return entry;
 }
 
-// Succeeds if the key is new, or was imported with the same secret and scope.
+// Succeeds if the key is new, or was imported with the same scope, and with the same secret or a retired one.
 Status check_repetition(const KeyImport& entry, const ImportedKeys& imported_keys) {
   const auto found = imported_keys.find(entry.access_key);
   if (found == imported_keys.end()) return {};
   AccessKey expected = entry.scope;
   expected.id = s3::parse_access_key(found->second.own_access_key).value_or(AccessKey()).id;
-  if (found->second.secret_key == entry.secret_key && found->second.own_access_key == s3::format_access_key(expected))
+  const ImportedKey& earlier = found->second;
+  if ((earlier.secret_key == entry.secret_key || earlier.is_retired()) &&
+      earlier.own_access_key == s3::format_access_key(expected))
     return {};
   return make_error(ErrorCode::exists, "access key {} was imported with another secret or scope; revoke it first",
                     entry.access_key);
@@ -85,7 +89,8 @@ Result<std::map<std::string, KeyImport>> read_key_imports(const std::string& pat
 // Fails if an entry was imported earlier, and its key has since been deleted with its volume. A revoked one stays so.
 Task<Status> check_earlier_imports(Client& client, const std::map<std::string, KeyImport>& entries,
                                    const ImportedKeys& imported_keys) {
-  std::set<std::string> listed_volumes, listed_keys;
+  std::set<std::string> listed_volumes;
+  std::map<std::string, bucket::KeyState> listed_keys;
   for (const auto& [access_key, entry] : entries) {
     const auto found = imported_keys.find(access_key);
     if (found == imported_keys.end()) continue;
@@ -94,9 +99,16 @@ Task<Status> check_earlier_imports(Client& client, const std::map<std::string, K
       if (!stored_keys && stored_keys.error().code != ErrorCode::not_found)
         co_return std::unexpected(stored_keys.error());
       for (const bucket::KeyEntry& key : stored_keys.value_or(std::vector<bucket::KeyEntry>()))
-        listed_keys.insert(key.access_key);
+        listed_keys.emplace(key.access_key, key.state);
     }
-    if (listed_keys.contains(found->second.own_access_key)) continue;
+    if (const auto listed = listed_keys.find(found->second.own_access_key); listed != listed_keys.end()) {
+      if (listed->second == bucket::KeyState::revoking || listed->second == bucket::KeyState::revoked) {
+        log_message(LogLevel::warning,
+                    "access key {0} stays revoked; to import it as a new key, run `fhv key revoke {0}` first",
+                    access_key);
+      }
+      continue;
+    }
     co_return make_error(ErrorCode::exists,
                          "access key {0} was imported as {1}, which no longer exists; run `fhv key revoke {0}` first",
                          access_key, found->second.own_access_key);
@@ -109,7 +121,8 @@ Task<Status> import_keys(const Arguments& arguments, Transport& transport) {
   Result<ClusterSecret> secret = load_cluster_secret(arguments.cluster_directory);
   if (!secret) co_return make_failure(secret.error());
   if (secret->secrets.size() > 1)
-    co_return make_error(ErrorCode::wrong_state, "finish `fhv credential rotate-secret` first; it drops imported keys");
+    co_return make_error(ErrorCode::wrong_state,
+                         "finish `fhv credential rotate-secret` first; it retires imported keys");
   ImportedKeys& imported_keys = secret->imported_keys;
   FHV_TRY_VALUE(co_return, entries, read_key_imports(arguments.get_text("--from"), imported_keys));
   const auto is_new = [&](const auto& entry) { return !imported_keys.contains(entry.first); };
@@ -131,8 +144,9 @@ Task<Status> import_keys(const Arguments& arguments, Transport& transport) {
                             key.error().message);
         break;
       }
-      imported_keys[access_key] = {s3::format_access_key(*key), entry.secret_key};
+      imported_keys[access_key].own_access_key = s3::format_access_key(*key);
     }
+    imported_keys[access_key].secret_key = entry.secret_key;
     const std::string& own_access_key = imported_keys[access_key].own_access_key;
     keys.push_back({{"access_key", access_key}, {"listed_as", own_access_key}});
     rows.push_back({access_key, own_access_key});

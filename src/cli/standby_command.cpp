@@ -33,6 +33,14 @@ std::vector<std::string> read_revoked_token_names(const Arguments& arguments) {
   return load_cluster_secret(arguments.cluster_directory).value_or(ClusterSecret{}).revoked_token_names;
 }
 
+Task<Status> copy_all_revocations(const Arguments& arguments, backup::BackupSite source, backup::BackupSite standby) {
+  const Status status = co_await s3::copy_revocations(source.transport, standby.transport, standby.client,
+                                                      read_revoked_token_names(arguments));
+  FHV_TRY(co_return, co_await s3::copy_tenant_revocations(source.client, standby.transport, standby.client,
+                                                          arguments.get_list("NAME")));
+  co_return status;
+}
+
 std::string format_summary(const backup::BackupSummary& summary) {
   return fmt::format("{} copied, {} unchanged, {} failed", summary.copied_count, summary.unchanged_count,
                      summary.failures.size());
@@ -80,7 +88,7 @@ Task<Status> run_backups(const Arguments& arguments, Transport& source) {
   policy.copy_access_keys =
       std::bind_front(s3::copy_access_keys, std::ref(*source_client), std::ref(**standby), std::ref(*standby_client));
   policy.copy_revocations = [&] {
-    return s3::copy_revocations(source, **standby, *standby_client, read_revoked_token_names(arguments));
+    return copy_all_revocations(arguments, {source, *source_client}, {**standby, *standby_client});
   };
   backup::BackupScheduler scheduler({source, *source_client}, {**standby, *standby_client}, std::move(policy),
                                     arguments.get_list("NAME"));

@@ -17,7 +17,7 @@ Task<Result<RevocationReport>> spread_revocations(Transport& transport, Revocati
 Task<Result<Revocations>> fetch_revocations(Transport& transport);
 
 // Precedes an S3 access key in Revocations::token_names, which nodes of release 0.5 store and pass on too. No token
-// has such a name. Only backups read these entries; the buckets enforce the revocation.
+// has such a name. Only backups and imports read these entries; the buckets enforce the revocation.
 inline constexpr std::string_view kAccessKeyPrefix = "s3:";
 
 // The revocations that the nodes have, for a process that enforces them too. `transport` must outlive it.

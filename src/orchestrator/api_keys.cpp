@@ -96,7 +96,7 @@ ApiHandler::Response ApiHandler::delete_key(ApiRequest& request) {
   const std::optional<AccessKey> key = s3::parse_access_key(access_key);
   if (!key || key->scope != scope.key.scope || key->name != scope.key.name)
     co_return make_error(ErrorCode::not_found, "{:?} is no access key of {:?}", access_key, request.parameters[0]);
-  FHV_TRY(co_return, co_await s3::revoke_key_at_all_sites(transport_, *client, *key));
+  FHV_TRY(co_return, co_await s3::revoke_key_at_all_sites(transport_, *client, *key, request.caller.tenant));
   co_return ApiReply{dump_json({{"access_key", access_key}, {"state", "revoked"}})};
 }
 

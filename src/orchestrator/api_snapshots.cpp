@@ -1,5 +1,6 @@
 // The routes under /api/v1/volumes/NAME/snapshots.
 
+#include "backup/snapshot_names.h"
 #include "base/try.h"
 #include "orchestrator/api.h"
 #include "orchestrator/snapshot_json.h"
@@ -11,6 +12,12 @@ namespace {
 Task<Status> start_restore(Transport& transport, snapshot::SnapshotPath path) {
   FHV_TRY(co_return, co_await snapshot::begin_restore(transport, std::move(path)));
   co_return Status();
+}
+
+// A tenant's token is valid on the standby too. There, a pass would count its snapshot among the backups that it keeps.
+Status check_unreserved_snapshot(const ApiCaller& caller, const std::string& name) {
+  if (caller.tenant.empty() || !backup::is_backup_snapshot_name(name)) return {};
+  return make_tenant_refusal(caller, fmt::format("the creation or deletion of the backup {:?}", name));
 }
 
 }  // namespace
@@ -25,6 +32,7 @@ ApiHandler::Response ApiHandler::post_snapshot(ApiRequest& request) {
   FieldReader body = FieldReader::from_body(request.body);
   const snapshot::SnapshotPath path{request.parameters[0], body.read_text("name"), request.volume_id};
   FHV_TRY(co_return, body.finish());
+  FHV_TRY(co_return, check_unreserved_snapshot(request.caller, path.snapshot_name));
   const CreationTag tag = request.compute_creation_tag();
   const snapshot::SnapshotId id = apply_creation_tag(draw_id<snapshot::SnapshotId>(), tag);
   Task<Result<snapshot::SnapshotInfo>> creation = request.caller.tenant.empty()
@@ -48,6 +56,7 @@ ApiHandler::Response ApiHandler::delete_snapshot(ApiRequest& request) {
   const bool is_forced = request.query.read_flag("force").value_or(false);
   FHV_TRY(co_return, request.query.finish());
   const snapshot::SnapshotPath path{request.parameters[0], request.parameters[1], request.volume_id};
+  FHV_TRY(co_return, check_unreserved_snapshot(request.caller, path.snapshot_name));
   FHV_TRY(co_return, co_await snapshot::delete_snapshot(transport_, path, is_forced));
   co_return ApiReply{dump_json({{"deleted", Json::array({format_snapshot_path(path)})}})};
 }

@@ -1,8 +1,10 @@
 // The routes under /api/v1/volumes.
 
+#include "backup/snapshot_names.h"
 #include "base/try.h"
 #include "fleet/move.h"
 #include "fleet/scan.h"
+#include "fleet/snapshots.h"
 #include "fleet/tenant_scan.h"
 #include "fleet/tenant_scope.h"
 #include "orchestrator/api.h"
@@ -50,6 +52,21 @@ Task<Status> confine_creation(Transport& transport, const ApiCaller& caller, Cre
   if (!creation.source) co_return Status();
   FHV_TRY_VALUE(co_return, source, co_await find_tenant_volume(transport, caller.tenant, creation.source->volume_name));
   creation.source->volume_id = source.id;
+  co_return Status();
+}
+
+// A tenant's token is valid on the standby too. The source's base is no backup, and is deleted with its volume.
+Task<Status> check_no_backup(Transport& transport, const ApiRequest& request) {
+  const auto catalog = co_await snapshot::list_snapshots(transport, request.parameters[0], request.volume_id);
+  if (!catalog) {
+    const Error& error = catalog.error();
+    co_return make_error(is_outcome_unknown(error.code) ? ErrorCode::unreachable : error.code,
+                         "cannot check whether the volume holds a backup: {}", error.message);
+  }
+  for (const snapshot::SnapshotInfo& info : catalog->snapshots) {
+    if (backup::is_backup_snapshot_name(info.name) && !info.is_backup_base)
+      co_return make_tenant_refusal(request.caller, fmt::format("the deletion of the backup {:?}", info.name));
+  }
   co_return Status();
 }
 
@@ -144,6 +161,8 @@ ApiHandler::Response ApiHandler::delete_volume(ApiRequest& request) {
   DeletionMode mode = request.query.read_flag("force").value_or(false) ? DeletionMode::forced : DeletionMode::plain;
   if (request.query.read_flag("ignore_compliance_locks").value_or(false)) mode = DeletionMode::unconditional;
   FHV_TRY(co_return, request.query.finish());
+  if (!request.caller.tenant.empty() && mode != DeletionMode::plain)
+    FHV_TRY(co_return, co_await check_no_backup(transport_, request));
   FHV_TRY(co_return,
           co_await delete_user_volume(transport_, request.parameters[0], mode, request.initiator, request.volume_id));
   co_return ApiReply{dump_json({{"deleted", request.parameters}})};

@@ -3,12 +3,15 @@
 #include "base/try.h"
 #include "fleet/tenant_scan.h"
 #include "fleet/tenant_scope.h"
+#include "gateway/s3/key_replication.h"
 #include "orchestrator/tenant_account.h"
 
 namespace fhv {
 namespace {
 
 using backup::StreamHeader;
+
+constexpr ClientOptions kClientOptions{.retry_timeout = 10s};
 
 class TenantImport final : public backup::ImportAdmission {
  public:
@@ -21,6 +24,17 @@ class TenantImport final : public backup::ImportAdmission {
     std::vector<std::string> bucket_names(properties_.kind == VolumeKind::bucket && header ? 1 : 0, properties_.name);
     co_await account_->complete_growth(/*is_fully_used=*/false, std::move(bucket_names), options.initiator);
     co_return header;
+  }
+
+  // A stream has the keys as of its export.
+  Task<Status> admit_header(StreamHeader& header, VolumeSpec spec) override {
+    const std::unique_ptr<Client> client = create_client(transport_, kClientOptions);
+    const std::set<std::string> tenants{header.tenant, spec.properties.tenant};
+    const Status status = co_await s3::mark_revoked_keys(transport_, *client, spec.properties.name,
+                                                         header.base.has_value(), tenants, header.bucket_settings.keys);
+    if (status) co_return status;
+    co_return make_error(ErrorCode::unreachable, "cannot check whether the stream's access keys are revoked: {}",
+                         status.error().message);
   }
 
   Task<Status> admit_volume(VolumeProperties& properties, std::optional<std::uint64_t> current_size) override {
@@ -87,7 +101,7 @@ class TenantImport final : public backup::ImportAdmission {
   // Without the key volume, an increment is refused only if it adds to what a quota may count.
   Task<Status> prepare_unchecked_increment(Error account_error) {
     if (properties_.kind == VolumeKind::bucket) {
-      const std::unique_ptr<Client> client = create_client(transport_, {.retry_timeout = 10s});
+      const std::unique_ptr<Client> client = create_client(transport_, kClientOptions);
       FHV_TRY_VALUE(co_return, root, co_await client->open_volume(properties_.name));
       if (co_await may_have_tenant_quota(*root)) growth_refusal_ = std::unexpected(std::move(account_error));
       co_return Status();

@@ -1,7 +1,7 @@
 #pragma once
 
 // Like backup::import_stream, under the rules of the volume's tenant: a new volume inherits a suspension, and what the
-// stream adds counts towards the quota.
+// stream adds counts towards the quota. An access key that this cluster has revoked stays revoked.
 
 #include "backup/import.h"
 

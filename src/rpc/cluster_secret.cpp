@@ -77,7 +77,9 @@ Status rotate_cluster_secret(const std::filesystem::path& cluster_directory, Rot
   if (step == RotationStep::add) secret.secrets.push_back(draw_cluster_secret());
   if (step == RotationStep::retire) {
     secret.secrets.erase(secret.secrets.begin());
-    secret.imported_keys.clear();
+    // Release 0.5 takes any text for a secret, so this one is random.
+    for (auto& [access_key, key] : secret.imported_keys)
+      key.secret_key = std::string(kMaxImportedSecretLength, '-') + format_secret(draw_secret());
   }
   secret.active_index = step == RotationStep::activate ? 1 : 0;
   return save_cluster_secret(cluster_directory, secret);

@@ -13,9 +13,14 @@
 
 namespace fhv {
 
+inline constexpr std::size_t kMaxImportedSecretLength = 128;
+
 struct ImportedKey {
   std::string own_access_key;  // It has the scope, and its revocation applies.
   std::string secret_key;
+
+  // True once a rotation has dropped the secret. The entry stays, so that a new import finds own_access_key.
+  bool is_retired() const { return secret_key.size() > kMaxImportedSecretLength; }
 };
 // By the access key of the other system. No text has a space.
 using ImportedKeys = std::map<std::string, ImportedKey, std::less<>>;
@@ -29,7 +34,7 @@ struct ClusterSecret {
   // The first secret of the cluster. Mounted clients hold file handles, so their tags outlast a rotation.
   std::string nfs_secret;
   std::vector<std::string> revoked_token_names;
-  ImportedKeys imported_keys;  // They leak with the file, so the end of a rotation drops them.
+  ImportedKeys imported_keys;  // Their secrets leak with the file, so the end of a rotation retires them.
 
   const std::string& get_active() const { return secrets[active_index]; }
 };

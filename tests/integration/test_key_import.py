@@ -43,6 +43,24 @@ def test_imported_keys_have_their_scope_and_can_be_revoked(create_cluster):
         S3Endpoint(cluster).create_client(READER_KEY).list_objects_v2(Bucket="shared")
 
 
+def test_import_after_a_rotation_keeps_the_created_keys_and_their_revocations(create_cluster):
+    cluster = create_cluster(3)
+    cluster.create_volume("shared", kind="bucket")
+    import_keys(cluster, READER_KEY, TENANT_KEY)
+    cluster.run("key", "revoke", cluster.run_json("key", "list", "--tenant", "acme")["keys"][0]["access_key"])
+    listed_keys = cluster.run_json("key", "list")
+    for step in "add", "activate", "retire":
+        cluster.run("credential", "rotate-secret", step)
+    assert READER_KEY["secret_key"] not in (cluster.directory / "cluster.secret").read_text()
+    warnings = import_keys(cluster, READER_KEY, TENANT_KEY).stderr
+    endpoint = S3Endpoint(cluster)
+    with pytest.raises(ClientError, match="InvalidAccessKeyId"):
+        endpoint.create_client(TENANT_KEY).list_buckets()
+    assert f"{TENANT_KEY['access_key']} stays revoked" in warnings and "reader" not in warnings
+    assert endpoint.create_client(READER_KEY).list_objects_v2(Bucket="shared")["KeyCount"] == 0
+    assert cluster.run_json("key", "list") == listed_keys
+
+
 def test_key_that_no_longer_works_is_not_reported_as_imported(create_cluster):
     cluster = create_cluster(3)
     cluster.create_volume("shared", kind="bucket")

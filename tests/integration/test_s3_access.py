@@ -50,7 +50,8 @@ def test_key_commands_reject_bad_input(endpoint):
     endpoint.cluster.create_volume("disk")
     for arguments, status in [(["create"], 2), (["create", "--volume", "disk"], 2), (["create", "--volume", "none"], 3),
                               (["create", "--tenant", "a/b"], 2), (["create", "--volume", "tenant_keys.a"], 2),
-                              (["revoke", "text"], 2), (["revoke", "FHVB0000000000000001-none"], 3)]:
+                              (["revoke", "text"], 2), (["revoke", "FHVT0000000000000001-none"], 3),
+                              (["revoke", "FHVB0000000000000001-none"], 1)]:
         endpoint.cluster.run("key", *arguments, expected_status=status)
     with expect_s3_error("AccessDenied"):
         create_tenant(endpoint, "disk-reader")[1].get_object(Bucket="disk", Key="a")

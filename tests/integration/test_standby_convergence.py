@@ -59,6 +59,18 @@ def test_bucket_that_gets_its_tenant_later_is_listed_and_gets_revocations(create
         list_keys(client, "photos")
 
 
+def test_disk_that_changes_its_tenant_gets_the_suspension_of_the_new_one(create_cluster):
+    primary, standby = create_sites(create_cluster)
+    primary.run("volume", "create", "disk", "--kind", "block", "--size", "1M", "--tenant", "former")
+    run_backup(primary, standby)
+    standby.run("tenant", "suspend", "former")
+    for tenant in "acme", "former":
+        primary.run("volume", "set-tenant", "disk", tenant)
+        run_backup(primary, standby)
+        summary = standby.run_json("tenant", "show", tenant)
+        assert (summary["volume_counts"]["block"], summary["suspended"]) == (1, tenant == "former")
+
+
 def test_pass_neither_clears_nor_replaces_the_tenant_of_a_bucket(create_cluster):
     primary, standby = create_sites(create_cluster)
     primary.create_volume("photos", kind="bucket")
@@ -156,3 +168,18 @@ def test_running_command_follows_a_name_from_a_disk_to_a_bucket(create_cluster):
     client.put_object(Bucket="data", Key="later", Body=os.urandom(100))
     wait_until(lambda: len(list_snapshot_names(standby, "data")) > 1, "the increment", 60)
     wait_until(lambda: list_keys(standby_client, "data") == ["later"], "the later object", 60)
+
+
+def test_volume_on_unreachable_nodes_does_not_hold_up_the_others(create_cluster):
+    primary, standby = create_cluster(6), create_cluster(3)
+    witness = primary.create_volume("hidden", owner="n0", mirror="n1")["witness"]
+    hiding_nodes = {"n0", "n1", witness}
+    owner, mirror, _ = (f"n{index}" for index in range(6) if f"n{index}" not in hiding_nodes)
+    for name in hiding_nodes:
+        primary.run("node", "cordon", name)
+    assert primary.create_volume("served", owner=owner, mirror=mirror)["witness"] not in hiding_nodes
+    for name in hiding_nodes:
+        primary.kill(name)
+    error = run_backup(primary, standby, expected_status=1).stderr
+    assert "volumes may exist on the unreachable nodes" in error
+    assert [volume["name"] for volume in standby.scan()["volumes"]] == ["served"], error

@@ -206,6 +206,21 @@ Task<Result<std::vector<KeyEntry>>> read_scope_keys(Transport& transport, Client
   co_return co_await merge_recorded_keys(client, std::move(recorded));
 }
 
+// Creates the key volume of `tenant` if there is none.
+Task<Status> set_key_volume_state(Transport& transport, Client& client, std::string tenant, AccessKey key,
+                                  KeyState state) {
+  const VolumeSpec key_volume{{.name = get_key_volume_name(tenant), .kind = VolumeKind::bucket}};
+  const BucketAddress address{key_volume.properties.name};
+  auto stored = co_await set_key_state(client, address, key, state);
+  if (!stored && stored.error().code == ErrorCode::not_found) {
+    const Status created = co_await create_volume(transport, key_volume, "key create");
+    if (!created && created.error().code != ErrorCode::exists) co_return created;
+    stored = co_await set_key_state(client, address, key, state);
+  }
+  FHV_TRY(co_return, stored);
+  co_return Status();
+}
+
 Task<Status> revoke_in_tenant_buckets(Transport& transport, Client& client, const AccessKey& key) {
   auto revoked = co_await visit_buckets<bucket::NoReply>(transport, key.name, [&](const BucketAddress& address) {
     return set_key_state(client, address, key, KeyState::revoked);
@@ -244,24 +259,23 @@ Task<Result<std::uint64_t>> collect_bucket_usage(Client& client, VolumeClient& k
 
 Task<Result<AccessKey>> create_access_key(Transport& transport, Client& client, AccessKey key) {
   if (key.scope == AccessKey::Scope::bucket) key.name = std::string(get_original_name(key.name));
-  const VolumeSpec home{{.name = get_home_volume(key), .kind = VolumeKind::bucket}};
   FHV_TRY(co_return, validate_properties({.name = key.name, .kind = VolumeKind::bucket}));
   FHV_TRY(co_return, check_unreserved_name(key.name));
-  const BucketAddress home_address{home.properties.name};
   if (!key.id) key.id = draw_id<bucket::KeyId>();
-  if (key.scope == AccessKey::Scope::bucket) {
-    FHV_TRY_VALUE(co_return, volume, co_await open_bucket(client, home_address));
-    FHV_TRY(co_return, co_await publish_unused_bucket(transport, *volume));
-    FHV_TRY(co_return, co_await apply_tenant_quota(client, *volume));
+  if (key.scope == AccessKey::Scope::tenant) {
+    FHV_TRY(co_return, co_await set_key_volume_state(transport, client, key.name, key, KeyState::active));
+    co_return key;
   }
-  auto added = co_await set_key_state(client, home_address, key, KeyState::active);
-  if (!added && added.error().code == ErrorCode::not_found && key.scope == AccessKey::Scope::tenant) {
-    const Status created = co_await create_volume(transport, home, "key create");
-    if (!created && created.error().code != ErrorCode::exists) co_return std::unexpected(created.error());
-    added = co_await set_key_state(client, home_address, key, KeyState::active);
-  }
-  if (!added) co_return std::unexpected(std::move(added.error()));
+  const BucketAddress home{key.name};
+  FHV_TRY_VALUE(co_return, volume, co_await open_bucket(client, home));
+  FHV_TRY(co_return, co_await publish_unused_bucket(transport, *volume));
+  FHV_TRY(co_return, co_await apply_tenant_quota(client, *volume));
+  FHV_TRY(co_return, co_await set_key_state(client, home, key, KeyState::active));
   co_return key;
+}
+
+Task<Status> store_tenant_revocation(Transport& transport, Client& client, std::string tenant, AccessKey key) {
+  return set_key_volume_state(transport, client, std::move(tenant), std::move(key), KeyState::revoked);
 }
 
 Task<Result<std::vector<KeyEntry>>> list_access_keys(Transport& transport, Client& client, AccessKey scope) {

@@ -20,6 +20,9 @@ Task<Result<std::vector<bucket::KeyEntry>>> list_stored_keys(Client& client, std
 
 // After success, no request with `key` succeeds on any gateway. After a failure, call it again.
 Task<Status> revoke_access_key(Transport& transport, Client& client, AccessKey key);
+// Lists the bucket's key `key` as revoked in the key volume of `tenant`, which it creates if needed. Only backups and
+// imports read such an entry.
+Task<Status> store_tenant_revocation(Transport& transport, Client& client, std::string tenant, AccessKey key);
 // Ends the suspension of a key after an accepted loss. It never undoes a recorded revocation, so a tenant key needs
 // every bucket of its tenant.
 Task<Status> resume_access_key(Transport& transport, Client& client, AccessKey key);

@@ -4,8 +4,10 @@
 #include "client/snapshot_client.h"
 #include "fleet/names.h"
 #include "fleet/revocations.h"
+#include "fleet/tenant_scope.h"
 #include "gateway/s3/bucket_lookup.h"
 #include "gateway/s3/key_management.h"
+#include "io/partial_effect.h"
 #include "ownership/bucket_names.h"
 
 namespace fhv::s3 {
@@ -15,10 +17,10 @@ using bucket::KeyState;
 
 namespace {
 
-Task<Status> spread_key_revocation(Transport& transport, const AccessKey& key) {
-  const Revocations revocations{.token_names = {std::string(kAccessKeyPrefix) + format_access_key(key)}};
-  FHV_TRY(co_return, co_await spread_revocations(transport, revocations));
-  co_return Status();
+using KeysByHomeVolume = std::map<std::string, std::vector<AccessKey>>;
+
+std::string make_revocation_name(std::string_view access_key) {
+  return std::string(kAccessKeyPrefix).append(access_key);
 }
 
 // True if a standby can have `key`, and a pass may not find its home volume. A backup creates its snapshot before it
@@ -31,10 +33,10 @@ Task<bool> can_outlive_home_volume(Client& client, const AccessKey& key) {
   co_return !catalog || catalog->state.last_number != 0;
 }
 
-// Yields the states by access key. It is empty if the standby has no bucket or key volume `name`.
-Task<Result<std::map<std::string, KeyState>>> fetch_key_states(Client& standby, std::string name) {
-  const Result<std::vector<KeyEntry>> keys = co_await list_stored_keys(standby, name);
-  // With `invalid_argument`, the standby's volume of that name is no bucket.
+// Yields the states by access key. It is empty if there is no bucket or key volume `name`.
+Task<Result<std::map<std::string, KeyState>>> fetch_key_states(Client& client, std::string name) {
+  const Result<std::vector<KeyEntry>> keys = co_await list_stored_keys(client, name);
+  // With `invalid_argument`, the volume of that name is no bucket.
   if (!keys && keys.error().code != ErrorCode::not_found && keys.error().code != ErrorCode::invalid_argument)
     co_return std::unexpected(keys.error());
   std::map<std::string, KeyState> states;
@@ -53,22 +55,88 @@ Task<Status> revoke_learned_key(Transport& transport, Client& client, std::strin
 
 // A key that the standby lacks stays pending, since an import that is running can still add it.
 Task<Status> revoke_stored_keys(Transport& transport, Client& client, std::string home_name,
-                                std::vector<AccessKey> keys) {
+                                std::vector<AccessKey> keys, std::string requesting_tenant) {
   FHV_TRY_VALUE(co_return, states, co_await fetch_key_states(client, home_name));
   for (const AccessKey& key : keys) {
     if (!states.contains(format_access_key(key))) continue;
     FHV_TRY(co_return, co_await revoke_access_key(transport, client, key));
-    FHV_TRY(co_return, co_await spread_key_revocation(transport, key));
+    FHV_TRY(co_return, co_await record_key_revocation(transport, client, key, requesting_tenant));
   }
   co_return Status();
 }
 
+// One volume that fails does not hold up the others.
+Task<Status> revoke_in_home_volumes(Transport& transport, Client& client, KeysByHomeVolume keys,
+                                    std::string requesting_tenant) {
+  Status result;
+  for (auto& [home_name, home_keys] : keys) {
+    const Status revoked =
+        co_await revoke_stored_keys(transport, client, home_name, std::move(home_keys), requesting_tenant);
+    if (!revoked) result = revoked;
+  }
+  co_return result;
+}
+
+Task<Status> copy_bucket_revocations(Client& source, Transport& standby_transport, Client& standby, std::string name) {
+  const std::string bucket_name(get_original_name(name));
+  std::set<std::string> displaced_names;
+  const auto copy = co_await open_bucket_volume(standby, bucket_name, displaced_names);
+  if (!copy) co_return copy.error().code == ErrorCode::not_found ? Status() : std::unexpected(copy.error());
+  const std::string tenant = (*copy)->get_configuration().properties.tenant;
+  if (!is_bucket(**copy) || !validate_tenant_name(tenant)) co_return Status();
+  FHV_TRY_VALUE(co_return, source_states, co_await fetch_key_states(source, get_key_volume_name(tenant)));
+  FHV_TRY_VALUE(co_return, standby_states, co_await fetch_key_states(standby, get_key_volume_name(tenant)));
+  std::vector<AccessKey> keys;
+  for (const auto& [access_key, state] : source_states) {
+    const std::optional<AccessKey> key = parse_access_key(access_key);
+    if (key && get_home_volume(*key) == bucket_name && !standby_states.contains(access_key)) keys.push_back(*key);
+  }
+  co_return co_await revoke_stored_keys(standby_transport, standby, bucket_name, std::move(keys), tenant);
+}
+
 }  // namespace
 
-Task<Status> revoke_key_at_all_sites(Transport& transport, Client& client, AccessKey key) {
+Task<Status> revoke_key_at_all_sites(Transport& transport, Client& client, AccessKey key,
+                                     std::string requesting_tenant) {
   FHV_TRY(co_return, co_await revoke_access_key(transport, client, key));
   if (!co_await can_outlive_home_volume(client, key)) co_return Status();
-  co_return co_await spread_key_revocation(transport, key);
+  const Status recorded = co_await record_key_revocation(transport, client, key, std::move(requesting_tenant));
+  if (recorded) co_return recorded;
+  co_return make_partial_failure(recorded.error(),
+                                 "the key is revoked, but not yet for backups, so repeat the request");
+}
+
+Task<Status> record_key_revocation(Transport& transport, Client& client, AccessKey key, std::string requesting_tenant) {
+  // Earlier releases accepted names of tenants that no key volume can have.
+  if (key.scope == AccessKey::Scope::bucket && validate_tenant_name(requesting_tenant))
+    co_return co_await store_tenant_revocation(transport, client, std::move(requesting_tenant), std::move(key));
+  const Revocations revocations{.token_names = {make_revocation_name(format_access_key(key))}};
+  FHV_TRY(co_return, co_await spread_revocations(transport, revocations));
+  co_return Status();
+}
+
+Task<Status> mark_revoked_keys(Transport& transport, Client& client, std::string name, bool is_increment,
+                               std::set<std::string> tenants, std::vector<bucket::ImportSettings::Key>& keys) {
+  const std::string bucket_name(get_original_name(name));
+  std::map<std::string, bool*> added_keys;  // The value is `is_revoked`.
+  for (bucket::ImportSettings::Key& entry : keys) {
+    const std::optional<AccessKey> key = parse_access_key(entry.access_key);
+    if (key && key->name == bucket_name && !entry.is_revoked) added_keys.emplace(entry.access_key, &entry.is_revoked);
+  }
+  if (is_increment && !added_keys.empty()) {
+    FHV_TRY_VALUE(co_return, states, co_await fetch_key_states(client, bucket_name));
+    std::erase_if(added_keys, [&](const auto& entry) { return states.contains(entry.first); });
+  }
+  if (added_keys.empty()) co_return Status();
+  FHV_TRY_VALUE(co_return, revocations, co_await fetch_revocations(transport));
+  for (const auto& [access_key, is_revoked] : added_keys)
+    *is_revoked = std::ranges::binary_search(revocations.token_names, make_revocation_name(access_key));
+  for (const std::string& tenant : tenants) {
+    if (!validate_tenant_name(tenant)) continue;
+    FHV_TRY_VALUE(co_return, states, co_await fetch_key_states(client, get_key_volume_name(tenant)));
+    for (const auto& [access_key, is_revoked] : added_keys) *is_revoked |= states.contains(access_key);
+  }
+  co_return Status();
 }
 
 Task<Status> copy_access_keys(Client& source, Transport& standby_transport, Client& standby, Configuration volume) {
@@ -81,11 +149,14 @@ Task<Status> copy_access_keys(Client& source, Transport& standby_transport, Clie
   if (source_keys.empty()) co_return Status();
   FHV_TRY_VALUE(co_return, standby_states, co_await fetch_key_states(standby, name));
   Status result;  // One key that fails must not hold up the revocation of another.
+  KeysByHomeVolume bucket_keys;
   for (const KeyEntry& entry : source_keys) {
     const AccessKey key = *parse_access_key(entry.access_key);
     const auto found = standby_states.find(entry.access_key);
     const bool is_revoked = entry.state == KeyState::revoking || entry.state == KeyState::revoked;
-    if (entry.state == KeyState::active && found == standby_states.end()) {
+    if (is_key_volume && key.scope == AccessKey::Scope::bucket) {
+      if (found == standby_states.end()) bucket_keys[key.name].push_back(key);
+    } else if (entry.state == KeyState::active && found == standby_states.end()) {
       const Result<AccessKey> created = co_await create_access_key(standby_transport, standby, key);
       if (!created) result = std::unexpected(created.error());
     } else if (is_revoked && found != standby_states.end() && found->second != KeyState::revoked) {
@@ -96,6 +167,19 @@ Task<Status> copy_access_keys(Client& source, Transport& standby_transport, Clie
       if (!revoked) result = revoked;
     }
   }
+  if (bucket_keys.empty()) co_return result;
+  FHV_TRY(co_return, co_await revoke_in_home_volumes(standby_transport, standby, std::move(bucket_keys),
+                                                     name.substr(kKeyVolumePrefix.size())));
+  co_return result;
+}
+
+Task<Status> copy_tenant_revocations(Client& source, Transport& standby_transport, Client& standby,
+                                     std::vector<std::string> names) {
+  Status result;
+  for (const std::string& name : names) {
+    const Status copied = co_await copy_bucket_revocations(source, standby_transport, standby, name);
+    if (!copied) result = copied;
+  }
   co_return result;
 }
 
@@ -105,7 +189,7 @@ Task<Status> copy_revocations(Transport& source, Transport& standby_transport, C
   FHV_TRY_VALUE(co_return, actual, co_await fetch_revocations(standby_transport));
   std::ranges::move(expected.token_names, std::back_inserter(token_names));
   Revocations tokens;
-  std::map<std::string, std::vector<AccessKey>> keys;  // By home volume.
+  KeysByHomeVolume keys;
   for (const std::string& name : token_names) {
     if (std::ranges::binary_search(actual.token_names, name)) continue;
     if (!name.starts_with(kAccessKeyPrefix)) {
@@ -119,10 +203,7 @@ Task<Status> copy_revocations(Transport& source, Transport& standby_transport, C
     const Result<RevocationReport> report = co_await spread_revocations(standby_transport, std::move(tokens));
     if (!report) result = std::unexpected(report.error());
   }
-  for (auto& [home_name, home_keys] : keys) {
-    const Status revoked = co_await revoke_stored_keys(standby_transport, standby, home_name, std::move(home_keys));
-    if (!revoked) result = revoked;
-  }
+  FHV_TRY(co_return, co_await revoke_in_home_volumes(standby_transport, standby, std::move(keys), ""));
   co_return result;
 }
 
