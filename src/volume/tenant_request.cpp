@@ -159,8 +159,10 @@ TenantRequest inspect_command(const VolumeProperties& properties, const Bytes& e
 
 TenantRequest inspect_snapshot_read(const VolumeProperties& properties, const Bytes& encoded, bool is_operator) {
   const Result<snapshot::Command> command = snapshot::decode_command(encoded);
-  // The root has counted the request whose remote data ReadBlobRanges reads.
-  TenantRequest request{false, accept_result, {command && holds_any<file::ReadBlobRanges>(*command) ? 0U : 1U}};
+  // The root has counted the request whose remote data ReadBlobRanges reads. An operator's other commands only list
+  // changes, as each backup pass does on both sites.
+  const bool is_counted = !is_operator && !(command && holds_any<file::ReadBlobRanges>(*command));
+  TenantRequest request{false, accept_result, {is_counted ? 1U : 0U}};
   if (const auto* read = command ? std::get_if<snapshot::ReadAt>(&*command) : nullptr)
     request = inspect_command(properties, read->command, 0, is_operator);
   request.is_refused_if_suspended = !is_operator;

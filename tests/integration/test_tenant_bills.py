@@ -10,6 +10,7 @@ import nbd
 import pytest
 
 from harness import nfs_client, wait_until
+from harness.backup import create_sites, run_backup
 from harness.block_writer import connect_nbd
 from harness.nfs_client import FILE_SYNC, GUARDED, NO_ATTRIBUTES, OK, NfsClient
 from harness.s3 import S3Endpoint, expect_s3_error
@@ -81,6 +82,17 @@ def test_disk(cluster, is_sharded):
     with bill.expect_increase("write beyond the end", 0), pytest.raises(nbd.Error):
         handle.pwrite(bytes(8 * KIB), 600 * MIB)
     bill.verify_increases()
+
+
+@pytest.mark.parametrize("kind", ["block", "file", "bucket"])
+def test_backup_pass_without_changes(create_cluster, kind):
+    primary, standby = create_sites(create_cluster)
+    bills = create_volume(primary, kind, 2 * MIB, "--size", 8 * MIB), Bill(standby)
+    run_backup(primary, standby)
+    with bills[0].expect_increase("source", 0), bills[1].expect_increase("standby", 0):
+        run_backup(primary, standby)
+    for bill in bills:
+        bill.verify_increases()
 
 
 def create_tree(cluster, is_sharded):
