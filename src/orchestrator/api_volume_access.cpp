@@ -12,6 +12,17 @@
 #include "rpc/credential.h"
 
 namespace fhv {
+namespace {
+
+// No revocation applies to the administrator's own credential, and the audit log must tell it from an issued one.
+Status check_issued_name(const std::string& name) {
+  if (name != "administrator") return {};
+  return make_error(
+      ErrorCode::invalid_argument,
+      "'administrator' names the administrator's credential, which only 'fhv credential rotate' replaces");
+}
+
+}  // namespace
 
 ApiHandler::Response ApiHandler::get_attachment(ApiRequest& request) {
   const std::unique_ptr<Client> client = create_caller_client(request);
@@ -61,6 +72,7 @@ ApiHandler::Response ApiHandler::post_credential(ApiRequest& request) {
   FHV_TRY(co_return, body.finish());
   if (name.empty() || volumes.empty())
     co_return make_error(ErrorCode::invalid_argument, "the keys name and volumes are required");
+  FHV_TRY(co_return, check_issued_name(name));
   if (!load_administrator_credential(cluster_directory_)) {
     co_return make_error(ErrorCode::unsupported,
                          "this orchestrator issues no credentials, since it does not run with the administrator's");
@@ -81,6 +93,7 @@ ApiHandler::Response ApiHandler::delete_credential(ApiRequest& request) {
   FHV_TRY(co_return, request.query.finish());
   const std::string& name = request.parameters[0];
   FHV_TRY(co_return, validate_visible_text("credential name", name));
+  FHV_TRY(co_return, check_issued_name(name));
   const Revocations revocations{.credential_names = {name}};
   FHV_TRY_VALUE(co_return, report, co_await spread_revocations(transport_, revocations));
   revocations_.add_revocations(revocations);

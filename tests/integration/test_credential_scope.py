@@ -3,6 +3,7 @@
 import nbd
 
 from harness import wait_until
+from harness.api import DescribedApi
 from harness.block_writer import connect_nbd
 
 REFUSED = 3
@@ -74,3 +75,11 @@ def test_credential_is_not_bound_to_the_outdated_record_of_a_deleted_volume(crea
         cluster.kill(f"n{index}")
     cluster.start("n0")
     assert "may belong to a later volume" in cluster.run(*command, expected_status=1).stderr
+
+
+def test_api_does_not_report_the_administrator_as_revoked(create_cluster):
+    api = DescribedApi(create_cluster(3, orchestrator=True))
+    api.cluster.create_volume("disk")
+    api.call("post", "/credentials", {"name": "administrator", "volumes": ["disk"]}, expected_status=400)
+    error = api.call("delete", "/credentials/{name}", expected_status=400, name="administrator")
+    assert "fhv credential rotate" in error["message"]
