@@ -42,6 +42,7 @@ void RoleReturn::reset() {
 
 // The return of a volume that has two complete copies is no reason to use the headroom.
 void RoleReturn::check_space(TransferJob& job) {
+  job.min_free_bytes.reset();
   if (!is_displaced(volume_.get_configuration(), node_.self.id)) return;
   const std::uint64_t growth_bytes = job.total_bytes - std::min(job.total_bytes, volume_.get_copy().allocated_bytes);
   const StoreUsage usage = node_.store.get_usage(volume_.get_configuration().volume);
@@ -53,6 +54,13 @@ void RoleReturn::check_space(TransferJob& job) {
   // A job is also deferred behind other jobs, which is no reason to give up the role.
   deferral_time_ = job.is_deferred && lacks_space ? std::optional(deferral_time_.value_or(get_time())) : std::nullopt;
   has_failed_ |= deferral_time_ && get_time() > *deferral_time_ + kReturnSpaceTimeout;
+}
+
+// A failover to a spare ends the displacement but not its return, which would delay that of the next displaced node.
+bool RoleReturn::has_failed() const {
+  const std::optional<MovePlan>& plan = volume_.get_record().incoming_move;
+  const bool is_returning = plan && plan->is_repair && plan->initiator == node_.self.name;
+  return has_failed_ || (is_returning && !is_displaced(volume_.get_configuration(), node_.self.id));
 }
 
 void RoleReturn::record_transfer_failure(const Error& error, Duration idle_time) {

@@ -264,6 +264,26 @@ TEST_F(Rebuild, ReturnDoesNotFillANodeThatLacksRoom) {
   expect_redundant_data();
 }
 
+TEST_F(Rebuild, ReturnThatWaitsForSpaceEndsWithItsDisplacement) {
+  stop_node("n1");
+  data_size = 8 * kMiB;
+  ASSERT_TRUE(write_data());
+  run_for(10s);
+  cluster->get_host("n1").store_options.capacity_bytes = 6 * kMiB;
+  start_node("n1");
+  run_for(10s);
+  ASSERT_TRUE(get_view().move);
+  // A spare replaces n0, since the copy does not fit on the witness.
+  set_node_intent("n0", {.is_in_maintenance = true});
+  run_for(3s);
+  ASSERT_EQ(get_configuration().witness.name, "n1");
+  set_node_intent("n0", {.is_in_maintenance = false});
+  run_for(20s);
+  EXPECT_FALSE(get_view().move);
+  EXPECT_EQ(format_members(), "n0 n2 n1");
+  expect_redundant_data();
+}
+
 TEST_F(Rebuild, DoesNotFillAWitnessThatLacksRoom) {
   data_size = 8 * kMiB;
   ASSERT_TRUE(write_data());
