@@ -273,11 +273,11 @@ Task<Status> complete_handover(Transport& transport, const FleetView& view, cons
   FHV_TRY_VALUE(co_return, handover, co_await plan_handover(transport, view, request));
   if (handover.registrar_loss == RegistrarLoss::quorum || request.is_removal) {
     FHV_TRY(co_return, co_await release_registrars(transport, request.node_names, view.nodes));
-  } else if (handover.registrar_loss == RegistrarLoss::rack_tolerance) {
+  } else if (handover.registrar_loss == RegistrarLoss::tolerance) {
     // No name depends on it, so a failure does not keep the nodes from being erased.
     if (const Status status = co_await release_registrars(transport, request.node_names, view.nodes); !status) {
       log_message(LogLevel::warning,
-                  "until an orchestrator rebuilds the name index, a rack's outage can block creations: {}",
+                  "until an orchestrator rebuilds the name index, a host's or a rack's outage can block creations: {}",
                   status.error().message);
     }
   }

@@ -286,9 +286,11 @@ Task<Result<RegistrarLoss>> assess_registrar_loss(Transport& transport, std::set
   if (!has_registrar(roster, node_names) || rebuilt.empty()) co_return RegistrarLoss::none;
   const std::vector<Member> remaining = list_remaining_registrars(roster, node_names, nodes);
   if (!is_quorum_after_restarts(roster, remaining.size())) co_return RegistrarLoss::quorum;
-  const bool loses_tolerance = !tolerates_rack_outage(remaining, roster.registrars.size(), nodes) &&
-                               tolerates_rack_outage(rebuilt, rebuilt.size(), nodes);
-  co_return loses_tolerance ? RegistrarLoss::rack_tolerance : RegistrarLoss::none;
+  const bool loses_rack_tolerance = !tolerates_rack_outage(remaining, roster.registrars.size(), nodes) &&
+                                    tolerates_rack_outage(rebuilt, rebuilt.size(), nodes);
+  const bool loses_host_tolerance = !is_quorum_after_restarts(roster, remaining.size() - 1) &&
+                                    is_quorum_after_restarts({.registrars = rebuilt}, rebuilt.size() - 1);
+  co_return loses_rack_tolerance || loses_host_tolerance ? RegistrarLoss::tolerance : RegistrarLoss::none;
 }
 
 Task<Status> release_registrars(Transport& transport, std::set<std::string> node_names, NodeTable nodes) {
@@ -302,6 +304,16 @@ Task<Status> release_registrars(Transport& transport, std::set<std::string> node
     co_await sleep_for(draw_jitter(kMaxBackoff));
     nodes = co_await query_nodes(transport, transport.list_nodes());
   }
+}
+
+Task<Status> restore_registrars(Transport& transport, NodeTable nodes) {
+  const NameRoster roster = co_await fetch_roster(transport, nodes);
+  const std::size_t offered_count = choose_registrars({nodes.begin(), nodes.end()}, roster.registrars).size();
+  if (roster.epoch == 0 || offered_count <= roster.registrars.size()) co_return Status();
+  const Result<NameRoster> updated = co_await update_name_index(transport, std::move(nodes));
+  // With `busy`, an orchestrator is doing the same.
+  if (updated || updated.error().code == ErrorCode::busy) co_return Status();
+  co_return std::unexpected(updated.error());
 }
 
 Task<Status> replace_retired_registrars(Transport& transport) {

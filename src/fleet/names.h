@@ -48,8 +48,8 @@ Task<Result<bool>> release_lost_name(Transport& transport, std::string name);
 // What the name index would lose without some nodes and all draining ones, and keep if it were rebuilt.
 enum class RegistrarLoss : std::uint8_t {
   none,
-  rack_tolerance,  // A majority during the outage of any one rack.
-  quorum,          // A quorum after a restart.
+  tolerance,  // A majority during the outage of any one rack, or a quorum after a restart during that of any one host.
+  quorum,     // A quorum after a restart.
 };
 // Yields `none` unless one of `node_names` is a registrar. Fails like fetch_latest_roster.
 Task<Result<RegistrarLoss>> assess_registrar_loss(Transport& transport, std::set<std::string> node_names,
@@ -57,6 +57,9 @@ Task<Result<RegistrarLoss>> assess_registrar_loss(Transport& transport, std::set
 
 // Moves the name index off `node_names`, which have no role, so that they can be switched off.
 Task<Status> release_registrars(Transport& transport, std::set<std::string> node_names, NodeTable nodes);
+
+// Rebuilds the name index if `nodes` offer more registrars than it has, as after the end of a drain.
+Task<Status> restore_registrars(Transport& transport, NodeTable nodes);
 
 // Rebuilds the name index without its retired registrars, which count as failed ones until then. It does nothing if
 // fewer than three hosts remain, and otherwise fails if one stays a registrar.

@@ -5,6 +5,7 @@
 #include "fleet/drain_spread.h"
 #include "fleet/intent.h"
 #include "fleet/inventory_editor.h"
+#include "fleet/names.h"
 #include "fleet/reachability.h"
 #include "fleet/scan.h"
 #include "io/partial_effect.h"
@@ -105,8 +106,10 @@ Task<Status> remove_draining_peers(Transport& transport, NodeTable nodes, std::s
 }
 
 Task<Status> confirm_return_to_service(Transport& transport, std::set<std::string> node_names) {
-  if (transport.get_inventory_version() == 0) co_return Status();
   NodeTable nodes = co_await query_nodes(transport, transport.list_nodes());
+  if (const Status status = co_await restore_registrars(transport, nodes); !status)
+    log_message(LogLevel::warning, "{}", status.error().message);
+  if (transport.get_inventory_version() == 0) co_return Status();
   if (const Status status = co_await complete_pending_edit(transport, nodes, std::move(node_names)); !status)
     co_return make_partial_failure(status.error(), "the cordon has ended");
   if (const Status status = co_await update_voters(transport, std::move(nodes)); !status)

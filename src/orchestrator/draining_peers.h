@@ -20,7 +20,8 @@ Task<> add_draining_peers(Transport& transport, const NodeTable& nodes, std::set
 Task<Status> remove_draining_peers(Transport& transport, NodeTable nodes, std::set<std::string> node_names);
 
 // Follows the end of the cordon or drain of `node_names`, and fails like complete_pending_edit. It also makes them
-// voters of a published inventory again. They serve without that, so such a failure is only logged.
+// voters of a published inventory again, and registrars if the name index has too few. They serve without that, so such
+// a failure is only logged.
 Task<Status> confirm_return_to_service(Transport& transport, std::set<std::string> node_names);
 
 // Stores the intent on those of `node_names` whose drain other nodes store. Fails with `busy` unless each confirms it.

@@ -4,6 +4,7 @@
 #include "fleet/move.h"
 #include "fleet/name_index_builder.h"
 #include "orchestrator/drain_confirmations.h"
+#include "orchestrator/drain_control.h"
 #include "support/function_filter.h"
 
 namespace fhv {
@@ -298,6 +299,38 @@ TEST_F(Erasure, SeparateDrainsLeaveAMajorityOfTheRegistrarsOutsideEachRack) {
     stop_node(node);
   }
   stop_node(nodes.back());
+  const auto created = caller->run_task(create_volume(get_transport(), make_spec("later"), "test"));
+  EXPECT_TRUE(created) << created.error().message;
+}
+
+// Five nodes in one rack, all of which are registrars.
+class SmallFleetErasure : public Erasure {
+ protected:
+  void SetUp() override {
+    start_cluster(5, 1, 1);
+    configuration = scan().volumes.begin()->second.configuration;
+    cluster->simulator.run_for(10s);
+  }
+};
+
+TEST_F(SmallFleetErasure, DrainLeavesRegistrarsThatTolerateARestartAndAFailure) {
+  const std::vector<Member> others = list_other_nodes();
+  stop_node(others[0]);
+  EXPECT_EQ(run_drain({others[0]}), "");
+  stop_node(configuration.witness);
+  start_node(configuration.witness);
+  cluster->simulator.run_for(10s);
+  stop_node(others[1]);
+  const auto created = caller->run_task(create_volume(get_transport(), make_spec("later"), "test"));
+  EXPECT_TRUE(created) << created.error().message;
+  EXPECT_EQ(run_drain({others[1]}), "");
+}
+
+TEST_F(SmallFleetErasure, NodeIsARegistrarAgainAfterItsDrainIsCancelled) {
+  const std::vector<Member> others = list_other_nodes();
+  EXPECT_EQ(run_drain({others[0]}), "");
+  EXPECT_TRUE(caller->run_task(cancel_existing_drain(get_transport(), get_entries({others[0]}), "a node")));
+  stop_nodes({others[1], configuration.witness});
   const auto created = caller->run_task(create_volume(get_transport(), make_spec("later"), "test"));
   EXPECT_TRUE(created) << created.error().message;
 }
