@@ -53,7 +53,8 @@ std::vector<std::string> EntryWriter::list_candidates(EntryGroup group, bool inc
   return names;
 }
 
-Task<> EntryWriter::call_holder(std::string name, Write& write) {
+Task<> EntryWriter::call_holder(std::string name, std::shared_ptr<Write> shared_write) {
+  Write& write = *shared_write;
   Result<EntriesReply> reply = co_await Transport::decode_reply<EntriesReply>(
       transport_.start_call(name, std::to_underlying(write.method), write.body, kStoreCall));
   write.pending_names.erase(name);
@@ -70,7 +71,9 @@ Task<> EntryWriter::call_holder(std::string name, Write& write) {
 }
 
 Task<Result<std::vector<AdminEntry>>> EntryWriter::send_body(EntryGroup group, Method method, ByteChain body) {
-  Write write{method, std::move(body)};
+  const auto shared_write = std::make_shared<Write>(method, std::move(body));
+  Write& write = *shared_write;
+  const auto has_failed = [this](const std::string& name) { return failed_names_.contains(name); };
   TaskScope calls;
   std::vector<std::string> names = list_candidates(group, false);
   std::size_t next_index = 0;
@@ -90,8 +93,9 @@ Task<Result<std::vector<AdminEntry>>> EntryWriter::send_body(EntryGroup group, M
       const std::string& name = names[next_index++];
       write.asked_names.insert(name);
       write.pending_names.insert(name);
-      calls.spawn(call_holder(name, write));
-    } else if (write.pending_names.empty()) {
+      (has_failed(name) ? unawaited_calls_ : calls).spawn(call_holder(name, shared_write));
+    } else if (write.pending_names.empty() ||
+               (write.stored_count > 0 && std::ranges::all_of(write.pending_names, has_failed))) {
       break;
     } else if (!co_await write.answered.wait_until(hedge_time)) {
       if (overdue_count > 0 || next_index == names.size())

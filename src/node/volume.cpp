@@ -153,6 +153,7 @@ void Volume::start_generation() {
   if (owner_) owner_->start();
   if (mirror_) mirror_->start();
   if (record_.incoming_move) node_.seeded_volumes.insert(configuration.volume);
+  if (is_copy(role)) destination_->forget_seed();
   if (!is_copy(role) && !configuration.is_deleted) destination_->start();
   spawn(run_maintenance(*this));
   interruption_log_.start_measurement(*this);

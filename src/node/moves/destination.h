@@ -21,6 +21,8 @@ class Destination {
   // owner has just accepted a subscription of the move.
   void start(bool is_subscribed = false);
   void stop();
+  // For each generation in which the node is a copy.
+  void forget_seed() { superseded_copy_.forget_move(); }
   // Logs the steps of the incoming move, if `next` completes it.
   void log_completed_move(const Configuration& next);
   void notify_intent_change() { changed_.notify_all(); }

@@ -11,6 +11,8 @@ class SupersededCopy {
 
   // The data is a seed of `plan` from now on.
   void record_move(const MovePlan& plan);
+  // The data is a current copy from now on, and so no seed once it is superseded.
+  void forget_move() { replaced_node_.reset(); }
   // An install or a new move must cancel the task.
   Task<> run_deletion();
 

@@ -2,6 +2,7 @@
 
 #include "fleet/audit_log.h"
 #include "fleet/inventory_editor.h"
+#include "fleet/move.h"
 #include "fleet/retirement.h"
 #include "io/timeouts.h"
 #include "node/metadata.h"
@@ -176,6 +177,31 @@ TEST_F(DrainedDuties, DrainOfADeadNodeEndsOnlyAfterTheEntriesAreCopied) {
   filter.is_rejected = nullptr;
   run_for(2min);
   run_drain({"n0"});
+}
+
+TEST_F(DrainedDuties, CopyingManyEntriesDoesNotWaitForSilentNodes) {
+  constexpr std::size_t kEventCount = 900;  // Nearly every group then has one.
+  start_fleet(5);
+  for (std::size_t count = 0; count < kEventCount; ++count) ASSERT_TRUE(caller->run_task(record_event()));
+  run_drain({"n4"});
+  stop_nodes({"n3", "n4"});
+  run_drain({"n3"});
+  // Each of the remaining nodes has every event.
+  for (const char* name : {"n0", "n1", "n2"}) {
+    MemoryStore store({}, cluster->get_host(name).get_image());
+    EXPECT_GE(load_node_metadata(store).value().entry_slots.size(), kEventCount) << name;
+  }
+}
+
+TEST_F(DrainedDuties, DestinationFreesACopyThatIsMovedBackToTheDrainedNode) {
+  start_fleet(5);
+  create_disk("n0", "n1");
+  run_drain({"n1"});
+  cancel_drain_of({"n1"});
+  const Configuration drained = list_live_volumes(scan()).front()->configuration;
+  ASSERT_TRUE(caller->run_task(move_volume(get_transport(), {"v0", "n1", drained.mirror.name})));
+  run_for(10s);
+  EXPECT_EQ(cluster->get_host(drained.mirror.name).get_store().get_copy(drained.volume).allocated_bytes, 0);
 }
 
 TEST_F(DrainedDuties, FailoverNeedsNoDeadKeeperAfterItsDrain) {
