@@ -12,6 +12,6 @@ although the standby and the streams had it. A leaked key can delete its bucket,
 **Fix:** An import, full or incremental, compares the keys that it would add with the recorded revocations, and stores those as revoked. `key revoke` records the revocation of a key that no bucket lists, and exits 1.
 
 **Cost:** An import that adds a key asks two nodes and the tenant's key volume, and fails without them. Revocations that 0.5 made are not recorded. One by a tenant's token is found only if the stream or the
-import names that tenant.
+import names that tenant. The import of an empty bucket with one key takes 37 to 39 ms, against 33 to 43 ms (three alternating medians of 15, on a loaded machine).
 
 **Test:** `test_import_revives_no_revoked_key` in `tests/integration/test_backup_access.py`.
