@@ -379,6 +379,21 @@ def test_export_rules_apply_to_every_call(shared_cluster, gateway, tree):
     assert clients[0].call(nfs.GETATTR, root)[0] == nfs.ACCES
 
 
+def test_squashed_root_mounts_a_tree_whose_root_it_cannot_search(shared_cluster, gateway, tree):
+    """`mount` runs as root, whoever owns the tree."""
+    shared_cluster.run("export", "set", tree, "127.0.0.1,no_root_squash", "127.0.0.2")
+    administrator = NfsClient(gateway, 0)
+    root = administrator.mount(tree)
+    assert administrator.call(nfs.MKDIR, root, b"directory", *nfs.NO_ATTRIBUTES)[0] == nfs.OK
+    mode_and_owner = (1, 0o750, 1, 1001, 1, 1001, 0, 0, 0)
+    assert administrator.call(nfs.SETATTR, root, *mode_and_owner, 0)[0] == nfs.OK
+
+    squashed_root, user = (NfsClient(gateway, uid, "127.0.0.2") for uid in (0, 1001))
+    assert squashed_root.mount(tree) == root
+    assert [client.call(nfs.LOOKUP, root, b"directory")[0] for client in (squashed_root, user)] == [nfs.ACCES, nfs.OK]
+    assert squashed_root.try_mount(f"/{tree}/directory")[0] == nfs.ACCES
+
+
 def test_connection_without_a_call_is_closed(gateway):
     with socket.create_connection((gateway.host, gateway.port), 60) as connection:
         assert connection.recv(1) == b""

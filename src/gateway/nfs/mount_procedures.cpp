@@ -29,6 +29,16 @@ std::vector<std::string> split_mount_path(const std::string& path) {
   return names;
 }
 
+template <typename Request>
+Task<FileResult<typename Request::Reply>> execute_when_attached(NfsCall& call, const FileClient& tree, Request command,
+                                                                Instant deadline) {
+  while (true) {
+    FileResult<typename Request::Reply> reply = co_await call.execute(command);
+    if (reply || reply.error() != kRefused) co_return reply;
+    if (!co_await tree.get_volume().wait_until_attached(deadline - get_time())) co_return reply;
+  }
+}
+
 // Resolves the components of /NAME or /NAME/DIRECTORY..., if the tree admits the client.
 Task<Result<MountedDirectory>> resolve_mount_path(NfsCall& call, std::vector<std::string> names) {
   if (names.empty()) co_return make_error(ErrorCode::not_found, "the path names no file tree");
@@ -43,15 +53,17 @@ Task<Result<MountedDirectory>> resolve_mount_path(NfsCall& call, std::vector<std
   FHV_CO_RETURN_IF_ERROR(tree);
   call.volume = tree->get_volume().get_configuration().volume;
 
-  InodeNumber inode = kRootInode;
-  const std::string volume_name = std::exchange(names.front(), ".");
+  const std::string& volume_name = names.front();
   const Instant deadline = get_time() + kAttachTimeout;
-  for (const std::string& name : names) {
-    FileResult<EntryReply> entry = co_await call.execute(Lookup{{inode, name}});
-    while (!entry && entry.error() == kRefused &&
-           co_await tree->get_volume().wait_until_attached(deadline - get_time())) {
-      entry = co_await call.execute(Lookup{{inode, name}});
-    }
+  // This applies the export rules, and needs no permission on the directory, which a squashed root can lack.
+  const GetAttributes root_query{kRootInode};
+  if (const auto root = co_await execute_when_attached(call, *tree, root_query, deadline); !root)
+    co_return describe_failure(volume_name, root.error());
+
+  InodeNumber inode = kRootInode;
+  for (const std::string& name : std::span(names).subspan(1)) {
+    const Lookup lookup{{inode, name}};
+    FileResult<EntryReply> entry = co_await execute_when_attached(call, *tree, lookup, deadline);
     if (entry && !S_ISDIR(entry->attributes.mode)) entry = std::unexpected(ENOTDIR);
     if (!entry) co_return describe_failure(volume_name, entry.error());
     inode = entry->attributes.inode;
