@@ -288,6 +288,17 @@ def test_read_only_publication_keeps_the_flags_of_the_staged_mount(cluster, driv
     assert {"ro", "nosuid", "nodev", "noexec"} <= set(find_mount(str(target))["options"].split(","))
 
 
+@pytest.mark.parametrize("mount_flags", [["ro"], ["noatime,ro"]])
+def test_publication_with_the_mount_flag_ro_is_repeatable(cluster, driver, mount_flags):
+    tree = driver.create_volume("pvc-1", SHARED, 8 * MIB)
+    (cluster.root / "staging").mkdir()
+    target = publish_volume(driver, driver, tree, {**SHARED, "mount": {"mount_flags": mount_flags}}, cluster.root)
+    assert os.statvfs(target).f_flag & os.ST_RDONLY
+    assert driver.get_failure("NodePublishVolume", volume_id=tree, volume_capability=SHARED, target_path=target,
+                              staging_target_path=f"{cluster.root}/staging") == "ALREADY_EXISTS"
+    unpublish_volume(driver, driver, tree, cluster.root)
+
+
 def test_frozen_host_cannot_write_once_its_disk_is_published_elsewhere(cluster, driver):
     disk = driver.create_volume("pvc-1", RAW, 16 * MIB)
     write_block = "printf {} | dd of=/run/disk/target bs=4k conv=sync oflag=direct status=none"
@@ -338,6 +349,30 @@ def test_publication_after_a_forced_detachment_replaces_the_fenced_mount(cluster
         assert host.run(f"echo new | dd of={target}/other conv=fsync status=none; cat {target}/file") == "old"
         unpublish_volume(driver, host.csi, disk, "/run/disk")
         assert host.run("grep /run/disk /proc/mounts", expected_status=1) == ""
+
+
+def test_xfs_grows_after_a_forced_detachment(cluster, driver):
+    """The mount table then has the fenced device first for the staging path."""
+    disk = driver.create_volume("pvc-1", XFS, 320 * MIB)
+    common = {"volume_id": disk, "staging_target_path": "/run/staging", "volume_capability": XFS}
+    size = {"required_bytes": 640 * MIB}
+    with start_host(cluster, "host") as host:
+        host.run("mkdir /run/staging")
+        for _ in range(2):
+            driver.call("ControllerUnpublishVolume", volume_id=disk, node_id="csi/host")
+            reply = driver.call("ControllerPublishVolume", volume_id=disk, node_id="csi/host", volume_capability=XFS)
+            host.csi.call("NodeStageVolume", publish_context=reply.publish_context, **common)
+        host.csi.call("NodePublishVolume", publish_context=reply.publish_context, target_path="/run/target",
+                      readonly=True, **common)
+        driver.call("ControllerExpandVolume", volume_id=disk, capacity_range=size)
+        host.csi.call("NodeExpandVolume", volume_id=disk, volume_path="/run/target", capacity_range=size,
+                      staging_target_path="/run/staging")
+        usage = host.csi.call("NodeGetVolumeStats", volume_id=disk, volume_path="/run/staging").usage[0]
+        assert usage.total > 512 * MIB
+
+        host.run("mount -o remount,ro /run/staging")
+        assert host.csi.get_failure("NodeExpandVolume", volume_id=disk, volume_path="/run/staging",
+                                    capacity_range=size) == "FAILED_PRECONDITION"
 
 
 def test_raw_targets_of_a_host_share_one_verified_device(cluster, driver):

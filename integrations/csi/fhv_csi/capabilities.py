@@ -10,6 +10,12 @@ def is_read_only(capability: Message) -> bool:
     return capability.access_mode.mode in (AccessMode.SINGLE_NODE_READER_ONLY, AccessMode.MULTI_NODE_READER_ONLY)
 
 
+def has_read_only_flag(capability: Message) -> bool:
+    """As in mount(8), an entry can be a list, and the last of `ro` and `rw` applies."""
+    flags = [flag for flag in ",".join(capability.mount.mount_flags).split(",") if flag in ("ro", "rw")]
+    return flags[-1:] == ["ro"]
+
+
 def is_shared_writable(capability: Message) -> bool:
     return capability.access_mode.mode in (AccessMode.MULTI_NODE_SINGLE_WRITER, AccessMode.MULTI_NODE_MULTI_WRITER)
 

@@ -12,12 +12,12 @@ SECTOR_SIZE = 512
 
 
 def find_mount(path: str) -> Any:
-    """Returns `source`, `fstype`, `options` and `vfs-options` of the topmost mount at `path`, or None. It reads only
-    the kernel's table, so a file system that hangs cannot block it."""
+    """Returns `source`, `fstype`, `options`, `vfs-options` and `fs-options` of the topmost mount at `path`, or None.
+    It reads only the kernel's table, so a file system that hangs cannot block it."""
     directory, name = os.path.split(path.rstrip("/"))
     resolved_path = os.path.join(os.path.realpath(directory), name)
     output = run_program("findmnt", "--json", "--list", "--nocanonicalize", "--nofsroot", "--output",
-                         "SOURCE,FSTYPE,OPTIONS,VFS-OPTIONS", "--mountpoint", resolved_path,
+                         "SOURCE,FSTYPE,OPTIONS,VFS-OPTIONS,FS-OPTIONS", "--mountpoint", resolved_path,
                          allowed_statuses=(0, 1)).stdout
     return json.loads(output)["filesystems"][-1] if output.strip() else None
 
@@ -84,8 +84,10 @@ def prepare_file_system(device_path: str, file_system: str, is_read_only: bool) 
 
 
 def grow_file_system(path: str) -> None:
+    """Both tools use the first mount of their argument. That of a device is the staged one, whereas that of `path` can
+    be covered, or a read-only bind mount."""
     mount = find_mount(path)
-    if mount["fstype"] == "xfs":
-        run_program("xfs_growfs", path)
-    else:
-        run_program("resize2fs", mount["source"])
+    if "ro" in mount["fs-options"].split(","):
+        # CSI defines this status for a volume that cannot grow while it is staged.
+        raise CsiError(StatusCode.FAILED_PRECONDITION, f"the file system at {path!r} is read-only, so it cannot grow")
+    run_program("xfs_growfs" if mount["fstype"] == "xfs" else "resize2fs", mount["source"])

@@ -9,7 +9,7 @@ from pathlib import Path
 from typing import Any
 
 from fhv_csi import mounts, reservations
-from fhv_csi.capabilities import DEFAULT_FILE_SYSTEM, check_capability, is_read_only
+from fhv_csi.capabilities import DEFAULT_FILE_SYSTEM, check_capability, has_read_only_flag, is_read_only
 from fhv_csi.commands import Fhv, check_volume_id, parse_reply, run_program
 from fhv_csi.protocol import CsiError, Message, Reply, StatusCode, format_capabilities, parse_map
 from fhv_csi.read_only_nodes import bind_read_only_node
@@ -149,7 +149,7 @@ class Node:
         capability, staging_path, target = request.volume_capability, request.staging_target_path, request.target_path
         if not staging_path:
             raise CsiError(StatusCode.FAILED_PRECONDITION, "NodePublishVolume requires staging_target_path")
-        is_target_read_only = request.readonly or is_read_only(capability)
+        is_target_read_only = request.readonly or is_read_only(capability) or has_read_only_flag(capability)
         if mounts.find_mount(target) and is_disconnected(target):
             mounts.unmount_path(target)
         mount = mounts.find_mount(target)
@@ -230,6 +230,5 @@ class Node:
                 raise CsiError(StatusCode.UNAVAILABLE, f"the device has {size} bytes; expected {required}")
             time.sleep(0.1)
         if not is_device:
-            # `path` can be a read-only bind mount, through which the file system cannot grow.
-            mounts.grow_file_system(request.staging_target_path or path)
+            mounts.grow_file_system(path)
         return {"capacity_bytes": size}
