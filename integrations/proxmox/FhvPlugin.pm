@@ -75,6 +75,13 @@ sub list_devices ($scfg, $disk_name) {
     return map { $_->{device} =~ m{\A(/dev/nbd\d+)\z} } @devices;
 }
 
+# Deactivates an image whose cached writes do not matter. The kernel reports a failed writeback once, to the first unmap.
+sub discard_device ($class, $storeid, $scfg, $image, $snapshot = undef) {
+    my $disk_name = format_disk_name($scfg, $image, $snapshot);
+    run_fhv_ignoring('io_error', $scfg, 'unmap', $_) for list_devices($scfg, $disk_name);
+    return $class->deactivate_volume($storeid, $scfg, $image, $snapshot);
+}
+
 sub list_snapshot_names ($scfg, $image) {
     my $snapshots = run_fhv($scfg, 'snapshot', 'list', format_disk_name($scfg, $image))->{snapshots};
     return map { $_->{name} =~ /\A([A-Za-z0-9._:-]+)\z/ } $snapshots->@*;
@@ -199,7 +206,8 @@ sub alloc_image ($class, $storeid, $scfg, $vmid, $format, $image, $size_kib, @) 
 }
 
 sub free_image ($class, $storeid, $scfg, $image, @) {
-    $class->deactivate_volume($storeid, $scfg, $image, $_) for undef, list_snapshot_names($scfg, $image);
+    $class->discard_device($storeid, $scfg, $image);
+    $class->deactivate_volume($storeid, $scfg, $image, $_) for list_snapshot_names($scfg, $image);
     run_fhv($scfg, 'volume', 'delete', format_disk_name($scfg, $image), '--with-snapshots');
     return;
 }
@@ -266,7 +274,7 @@ sub activate_volume ($class, $storeid, $scfg, $image, $snapshot = undef, @) {
     my $reply;
     while (1) {
         $reply = run_fhv_ignoring('fenced', $scfg, @command) // do {
-            $class->deactivate_volume($storeid, $scfg, $image, $snapshot);
+            $class->discard_device($storeid, $scfg, $image, $snapshot);
             run_fhv($scfg, @command);
         };
         last if $reply->{is_verified} // 1;
@@ -300,7 +308,7 @@ sub volume_snapshot ($class, $scfg, $storeid, $image, $snapshot, @) {
 }
 
 sub volume_snapshot_rollback ($class, $scfg, $storeid, $image, $snapshot, @) {
-    $class->deactivate_volume($storeid, $scfg, $image);
+    $class->discard_device($storeid, $scfg, $image);
     run_fhv($scfg, 'snapshot', 'restore', format_disk_name($scfg, $image, $snapshot));
     return;
 }

@@ -74,6 +74,18 @@ def test_activation_replaces_a_fenced_device(cluster):
         assert host.run(READ_BLOCK) == "content"
 
 
+def test_failed_writeback_of_a_fenced_device_stops_no_activation(cluster):
+    cluster.create_volume("pve.vm-103-disk-0", size="1M")
+    with ClientHost(cluster) as host:
+        call_plugin(host, "activate_volume")
+        write_block(host, "old")
+        cluster.run("attachment", "reset", "pve.vm-103-disk-0")
+        host.run(f"printf bad | dd of={DEVICE} status=none")  # The close ignores the error of its writeback.
+        call_plugin(host, "activate_volume")
+        assert host.run(READ_BLOCK) == "old"
+        write_block(host, "new")
+
+
 def test_activation_of_an_unavailable_image_does_not_trust_its_device(cluster):
     volume = cluster.create_volume("pve.vm-103-disk-0", size="1M")
     with ClientHost(cluster) as host:
