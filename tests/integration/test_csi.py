@@ -375,6 +375,27 @@ def test_xfs_grows_after_a_forced_detachment(cluster, driver):
                                     capacity_range=size) == "FAILED_PRECONDITION"
 
 
+@pytest.mark.parametrize("capability", [RAW, EXT4], ids=["raw", "ext4"])
+def test_disk_whose_server_and_supervisor_were_killed_is_unstaged(cluster, driver, capability):
+    disk = driver.create_volume("pvc-1", capability, 32 * MIB)
+    common = {"volume_id": disk, "staging_target_path": "/run/staging"}
+    reply = driver.call("ControllerPublishVolume", volume_id=disk, node_id="csi/host", volume_capability=capability)
+    with start_host(cluster, "host") as host:
+        def list_devices():
+            return json.loads(host.run("fhv device list --json"))["devices"]
+
+        host.run("mkdir /run/staging")
+        host.csi.call("NodeStageVolume", publish_context=reply.publish_context, volume_capability=capability, **common)
+        host.run("echo cached > /run/staging/file")
+        server_pid = list_devices()[0]["server_pid"]
+        host.run(f"kill -KILL $(cut -d ' ' -f 4 /proc/{server_pid}/stat) {server_pid}")
+        wait_until(lambda: list_devices()[0]["server_pid"] is None, "the server to end")
+        host.csi.call("NodeUnstageVolume", **common)
+        assert list_devices() == []
+        if capability is EXT4:
+            assert host.run(f"mount $(fhv map {disk} --read-only) /mnt 2>/dev/null; cat /mnt/file") == "cached"
+
+
 def test_raw_targets_of_a_host_share_one_verified_device(cluster, driver):
     def check_reader(content):
         host.run(f"printf {content} | dd of=/run/writer conv=fsync status=none")

@@ -137,10 +137,23 @@ class Node:
         if not mounts.is_mount_read_only(mounts.find_mount(path)):
             mounts.grow_file_system(path)  # A clone can be larger than its source.
 
+    def restart_server(self, device: Any) -> None:
+        """`fhv map` refuses a fenced device, but leaves it a server."""
+        options = ["--read-only"] if device["is_read_only"] else []
+        if device["holder"]:
+            options.append(f"--exclusive={device['holder']}")
+        self.fhv.run_command("map", device["name"], self.retry_option, *options,
+                             ignored_status=StatusCode.FAILED_PRECONDITION)
+
     def node_unstage_volume(self, request: Message) -> Reply:
+        devices = self.list_devices(request.volume_id)
+        # The unmounting and the unmapping both write the page cache back.
+        for device in devices:
+            if device["server_pid"] is None:
+                self.restart_server(device)
         mounts.unmount_path(request.staging_target_path)
         reservations.release_unbound_numbers()
-        for device in self.list_devices(request.volume_id):
+        for device in devices:
             self.fhv.run_command("unmap", device["device"])
         return {}
 
