@@ -74,10 +74,16 @@ The file stays on its host, so the destination of a migration without a source g
 | Derive the id from the guest's memory | Equal guests have equal ring addresses, and the indexes wrap. A false match would drop an ordinary write |
 | Fail the write unless the disk has its data | A guest that has the disk to itself would get I/O errors for writes that never ran |
 | Do so only if the disk records a third writer | One that has written and closed leaves no record |
-| Store a tag as the write's result, and search the stored results for it | Chosen. The tag is a hash of the ring's address, the head, the range and the first 64 KiB of the data |
+| Store a tag as the write's result, and search the stored results for it | Chosen. The tag is a hash of the ring's address, the head and the range, plus what tells the write from the head's earlier ones |
 
-A write whose tag is found is a possible resend ([nbd-resends.md](nbd-resends.md)), since an earlier equal write has that tag too. So a false match can fail a
-write, but never drops one. Each command adds its end offset to the tag, so the destination learns how far the write has run in each shard, and executes the rest. If its gateway crashes during that, the next one has
+| what tells it | outcome |
+|---|---|
+| The first 64 KiB of the data | The first version. A write whose buffer the guest had changed ran twice |
+| Seven varying bits in the status byte | Each shard keeps the head's last result, which then matches one write in 127 |
+| The request's index in the available ring | Chosen. It has 16 bits, and needs no store. Once later requests have overwritten that entry, the search accepts any index |
+
+A write whose tag is found is a possible resend ([nbd-resends.md](nbd-resends.md)), whose precedent is the sequence in that result. So a false match can fail a
+write that would overwrite another writer's, but never drops one. A later part of a request keeps the sequence of the first, since it replaces that result. Each command adds its end offset to the tag, so the destination learns how far the write has run in each shard, and executes the rest. If its gateway crashes during that, the next one has
 a record, does not search, and can repeat a later shard's part. Each write carries 8 more bytes, and so does its stored result. An owner
 of 0.5 ignores the tag and refuses the search, and the write then runs again.
 
@@ -91,7 +97,3 @@ exceeds the differences.
 | 4 KiB writes at depth 32, per second | 13,100 (7,400 to 16,300) | 11,000 (7,300 to 21,500) |
 | 4 KiB reads at depth 32, per second | 17,700 (8,300 to 30,300) | 18,600 (13,400 to 33,700) |
 | 8 MiB writes, in MiB/s | 238 (195 to 317) | 234 (192 to 272) |
-
-The tag costs the gateway about 2 µs of CPU time for a write of 4 KiB. In three alternating runs of 2,400 writes at depth 16, with a load average above 100, it used
-15.3, 18.1 and 15.6 µs before and 17.3, 20.8 and 16.8 µs after. For 64 KiB, it used 43.6, 44.6 and 46.6 µs before and 51.2, 54.7 and 41.6 µs after. The two programs
-also differed by other changes.

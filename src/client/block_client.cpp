@@ -74,9 +74,17 @@ WriteTag get_part_tag(const std::optional<ModificationId>& id, std::uint64_t end
   return id && id->tag ? WriteTag{id->tag.value + end_offset} : WriteTag();
 }
 
+ClientId get_part_client(ClientId client, std::size_t part_index) { return {client.value + 2 * part_index}; }
+
 std::optional<ModificationId> get_part_id(std::optional<ModificationId> id, std::size_t part_index) {
-  if (id) id->first_request.client.value += 2 * part_index;
+  if (id) id->first_request.client = get_part_client(id->first_request.client, part_index);
   return id;
+}
+
+std::optional<Precedents> get_part_precedents(std::optional<Precedents> precedents, std::size_t part_index) {
+  if (!precedents) return std::nullopt;
+  for (AttemptRange& attempts : precedents->attempts) attempts.client = get_part_client(attempts.client, part_index);
+  return precedents;
 }
 
 Task<Status> fence_shard(VolumeClient& root, VolumeId id, const Attachment& attachment) {
@@ -378,6 +386,7 @@ Task<Status> DiskClient::execute_modification(std::uint32_t index, Modification 
                                               std::optional<ModificationId> id) {
   FHV_TRY(co_return, co_await open_shard(index));
   Shard& shard = shards_[index];
+  command.writer = identity_.writer;
   for (std::uint64_t attempt_index = 0;; ++attempt_index) {
     while (is_attaching_) co_await attach_finished_.wait();
     if (!is_writable()) co_return make_fenced_error();
@@ -423,14 +432,17 @@ Task<Status> DiskClient::execute_modification(std::uint32_t index, Modification 
   }
 }
 
-Task<Status> DiskClient::write_range(std::uint64_t offset, Bytes data, std::optional<ModificationId> id) {
+Task<Status> DiskClient::write_range(std::uint64_t offset, Bytes data, std::optional<ModificationId> id,
+                                     std::optional<Precedents> precedents) {
   std::vector<Task<Status>> writes;
   std::uint64_t position = 0;
   do {
     FHV_TRY_VALUE(co_return, range, find_range(offset + position, data.size() - position));
     const Write command{.offset = range.offset,
                         .is_continued = position + range.length < data.size(),
-                        .tag = get_part_tag(id, offset + position + range.length)};
+                        .tag = get_part_tag(id, offset + position + range.length),
+                        .precedents = get_part_precedents(precedents, writes.size()),
+                        .previous_part = id ? id->previous_part : std::nullopt};
     writes.push_back(
         execute_modification(range.index, command, data.slice(position, range.length), get_part_id(id, writes.size())));
     position += range.length;
@@ -439,14 +451,16 @@ Task<Status> DiskClient::write_range(std::uint64_t offset, Bytes data, std::opti
 }
 
 // The parts run concurrently, so that they share the few probes that a connection has for one request.
-Task<Status> DiskClient::zero_range(std::uint64_t offset, std::uint64_t length, std::optional<ModificationId> id) {
+Task<Status> DiskClient::zero_range(std::uint64_t offset, std::uint64_t length, std::optional<ModificationId> id,
+                                    std::optional<Precedents> precedents) {
   std::vector<Task<Status>> parts;
   do {
     FHV_TRY_VALUE(co_return, range, find_range(offset, std::min(length, kMaxZeroLength)));
     const Zero command{.offset = range.offset,
                        .length = range.length,
                        .is_continued = range.length < length,
-                       .tag = get_part_tag(id, offset + range.length)};
+                       .tag = get_part_tag(id, offset + range.length),
+                       .precedents = get_part_precedents(precedents, parts.size())};
     parts.push_back(execute_modification(range.index, command, {}, get_part_id(id, parts.size())));
     offset += range.length;
     length -= range.length;
@@ -454,21 +468,25 @@ Task<Status> DiskClient::zero_range(std::uint64_t offset, std::uint64_t length, 
   co_return co_await await_parts(std::move(parts));
 }
 
-Task<Result<std::vector<DiskRange>>> DiskClient::find_tag(std::uint64_t offset, std::uint64_t length, WriteTag tag) {
+Task<Result<std::vector<DiskRange>>> DiskClient::find_tag(std::uint64_t offset, std::uint64_t length, WriteTag tag,
+                                                          std::uint64_t ignored_bits) {
   std::vector<DiskRange> executed_ranges;
   for (std::uint64_t position = 0; position < length;) {
     FHV_TRY_VALUE(co_return, range, find_range(offset + position, length - position));
     FHV_TRY(co_return, co_await open_shard(range.index));
     std::uint64_t executed_length = 0;
-    FindTag command{{tag.value + offset + position}, length - position};
+    Sequence sequence = 0;
+    FindTag command{{tag.value + offset + position}, length - position, {}, ignored_bits};
     do {
       Result<TagSearch> search = co_await execute_command<TagSearch>(*shards_[range.index].volume, command);
       if (!search && search.error().code == ErrorCode::invalid_argument) break;
       if (!search) co_return std::unexpected(std::move(search.error()));
       executed_length = std::clamp(search->length, executed_length, range.length);
+      if (search->length != 0 && (sequence == 0 || search->sequence < sequence)) sequence = search->sequence;
       command.cursor = std::move(search->cursor);
-    } while (!command.cursor.empty() && executed_length < range.length);
-    if (executed_length != 0) executed_ranges.push_back({offset + position, offset + position + executed_length});
+    } while (!command.cursor.empty());
+    if (executed_length != 0)
+      executed_ranges.push_back({offset + position, offset + position + executed_length, sequence});
     position += range.length;
   }
   co_return executed_ranges;

@@ -22,18 +22,20 @@ struct WriterIdentity {
 // Identifies a modification across the processes that execute it in turn, so that it takes effect at most once (R10).
 struct ModificationId {
   // The numbers that one modification may use. An attempt whose epoch was rejected has used one.
-  static constexpr std::uint64_t kNumberCount = 1 << 20;
+  static constexpr std::uint64_t kNumberCount = AttemptRange::kNumberCount;
 
   RequestId first_request;  // Of the first attempt of the first part. Each further part has the next odd client id.
   // The highest number that any part has sent. It starts at that of `first_request`, and must outlast the process.
   std::uint64_t* last_number = nullptr;
-  WriteTag tag;               // For DiskClient::find_tag.
-  bool* is_repeat = nullptr;  // If not null, it is set when a part succeeds with IoReply::is_repeat.
+  WriteTag tag;                               // For DiskClient::find_tag.
+  bool* is_repeat = nullptr;                  // If not null, it is set when a part succeeds with IoReply::is_repeat.
+  std::optional<AttemptRange> previous_part;  // As in Write.
 };
 
 struct DiskRange {
   std::uint64_t start = 0;
   std::uint64_t end = 0;
+  Sequence sequence = 0;  // As in TagSearch.
 };
 
 // One writer's access to a block volume, such as one NBD connection. Any number of calls may be in progress. Errors are
@@ -106,12 +108,16 @@ class DiskClient {
   Task<Status> share_volume();
 
   Task<Result<Bytes>> read_range(std::uint64_t offset, std::uint64_t length);
-  Task<Status> write_range(std::uint64_t offset, Bytes data, std::optional<ModificationId> id = {});
+  // The attempts of `precedents` are those of a first part. Its sequence requires a range within one shard.
+  Task<Status> write_range(std::uint64_t offset, Bytes data, std::optional<ModificationId> id = {},
+                           std::optional<Precedents> precedents = {});
   // A long range is zeroed in parts, so a failure can leave some of them zeroed.
-  Task<Status> zero_range(std::uint64_t offset, std::uint64_t length, std::optional<ModificationId> id = {});
+  Task<Status> zero_range(std::uint64_t offset, std::uint64_t length, std::optional<ModificationId> id = {},
+                          std::optional<Precedents> precedents = {});
   // Yields where the modification of the range with `tag` has run, in ascending order. Precondition: it has written
   // each shard in that order. An owner of 0.5 finds nothing.
-  Task<Result<std::vector<DiskRange>>> find_tag(std::uint64_t offset, std::uint64_t length, WriteTag tag);
+  Task<Result<std::vector<DiskRange>>> find_tag(std::uint64_t offset, std::uint64_t length, WriteTag tag,
+                                                std::uint64_t ignored_bits);
   Task<Result<std::vector<Extent>>> map_extents(MapExtents command);
   // Like map_extents, for what was written or discarded since the snapshot `earlier`.
   Task<Result<std::vector<snapshot::ChangedExtent>>> map_changes(snapshot::SnapshotInfo earlier, MapExtents command);

@@ -19,13 +19,6 @@ struct EvictionRecord {
   std::optional<HistoryPosition> position;
 };
 
-// Short enough for the small-string optimization.
-std::string make_request_key(RequestRecordType type, ClientId client, std::uint32_t slot) {
-  std::string key{kReservedKeyPrefix, std::to_underlying(type)};
-  key.append(reinterpret_cast<const char*>(&client.value), sizeof client.value);
-  return key + static_cast<char>(slot >> 8) + static_cast<char>(slot);
-}
-
 // For the request `number` in the slot of `id`.
 std::string make_eviction_key(const RequestId& id, std::uint64_t number) {
   return make_request_key(RequestRecordType::eviction, {id.client.value ^ number}, id.slot);
@@ -149,10 +142,6 @@ Result<Bytes> run_mutation(OwnerTransaction& transaction, const Configuration& c
 }
 
 }  // namespace
-
-std::string make_slot_key(ClientId client, std::uint32_t slot) {
-  return make_request_key(RequestRecordType::slot, client, slot);
-}
 
 std::string expire_record_page(Transaction& transaction, RequestRecordType type, const std::string& cursor) {
   const std::string start = std::max(cursor, std::string{kReservedKeyPrefix, std::to_underlying(type)});

@@ -8,8 +8,6 @@
 
 namespace fhv {
 
-std::string make_slot_key(ClientId client, std::uint32_t slot);
-
 // Deletes the expired ones among a bounded number of records from `cursor` on, which is empty at first. Returns the
 // next cursor, or an empty one at the end.
 std::string expire_record_page(Transaction& transaction, RequestRecordType type, const std::string& cursor);

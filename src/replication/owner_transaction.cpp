@@ -145,6 +145,21 @@ std::vector<ExtentRange> OwnerTransaction::list_changed_extents(ExtentRange rang
                     [=](Store& store) { return fhv::list_changed_extents(store, view, range, after, max_count); });
 }
 
+bool OwnerTransaction::may_have_changed(ExtentRange range, Sequence after) {
+  const CopyState& copy = store_.get_copy(get_volume_id());
+  const auto overlaps_range = [&](const Operation& operation) {
+    const std::uint64_t length = std::max<std::uint64_t>(operation.length, operation.data.size());
+    return !is_key_operation(operation) && operation.object == range.object &&
+           operation.offset < range.offset + range.length && range.offset < operation.offset + length;
+  };
+  for (const Mutation& mutation : copy.tail)
+    if (mutation.sequence > after && std::ranges::any_of(mutation.operations, overlaps_range)) return true;
+  if (!list_changed_extents(range, after, 1).empty()) return true;
+  if (after >= copy.tombstone_horizon) return false;
+  const std::vector<ExtentRange> extents = list_extents(range, 1);  // A hole can have lost its tombstone.
+  return extents.empty() || extents.front().length != range.length;
+}
+
 ChangeBatch OwnerTransaction::list_changes(Sequence after, Address start, std::size_t max_bytes) {
   const ChangeRange range{.after = after, .through = snapshot_, .start = std::move(start), .is_flattened = true};
   return read_range({range.start, range.end}, [=, volume = get_volume_id()](Store& store) {

@@ -75,6 +75,7 @@ class OwnerTransaction final : public Transaction {
   }
   bool is_snapshot_selected() const override { return is_snapshot_selected_; }
   std::vector<ExtentRange> list_changed_extents(ExtentRange range, Sequence after, std::size_t max_count) override;
+  bool may_have_changed(ExtentRange range, Sequence after) override;
   ChangeBatch list_changes(Sequence after, Address start, std::size_t max_bytes) override;
 
   std::optional<Bytes> get_value(std::string_view key) override;

@@ -3,6 +3,7 @@
 // The stored results of mutations (R10). Each key starts with kReservedKeyPrefix and a RequestRecordType.
 
 #include "protocol/client_messages.h"
+#include "store/store.h"
 
 namespace fhv {
 
@@ -20,5 +21,16 @@ struct SlotValue {
 
 // The values are part of the stored keys.
 enum class RequestRecordType : char { eviction = 'q', slot = 'r' };
+
+// Short enough for the small-string optimization.
+inline std::string make_request_key(RequestRecordType type, ClientId client, std::uint32_t slot) {
+  std::string key{kReservedKeyPrefix, std::to_underlying(type)};
+  key.append(reinterpret_cast<const char*>(&client.value), sizeof client.value);
+  return key + static_cast<char>(slot >> 8) + static_cast<char>(slot);
+}
+
+inline std::string make_slot_key(ClientId client, std::uint32_t slot) {
+  return make_request_key(RequestRecordType::slot, client, slot);
+}
 
 }  // namespace fhv

@@ -42,6 +42,8 @@ class Transaction {
   virtual bool is_snapshot_selected() const { return false; }
   // Like list_extents, for the ranges that were written or punched after the snapshot `after`.
   virtual std::vector<ExtentRange> list_changed_extents(ExtentRange range, Sequence after, std::size_t max_count) = 0;
+  // False only if no mutation above `after`, committed or not, has written or punched any of `range`.
+  virtual bool may_have_changed(ExtentRange /*range*/, Sequence /*after*/) { return true; }
   // Returns a prefix, from `start` on, of the committed keys and extents that are stamped above the snapshot `after`,
   // as Store::list_changes does for a flattened range.
   virtual ChangeBatch list_changes(Sequence after, Address start, std::size_t max_bytes) = 0;

@@ -38,7 +38,7 @@ class Cluster:
         self.log_directory.mkdir(parents=True)
         self.breakpoint_directory.mkdir()
         self.root.chmod(0o755)
-        self.environment = {**os.environ, "FHV_CLUSTER": str(self.directory),
+        self.environment = {**os.environ, "FHV_CLUSTER": str(self.directory), "RUNTIME_DIRECTORY": str(self.root),
                             "FHV_BREAKPOINT_DIRECTORY": str(self.breakpoint_directory)}
         self.credentials = {"user": user, "group": "nogroup", "extra_groups": []} if user else {}
         if user:

@@ -301,7 +301,7 @@ def store_many_results(cluster):
 def test_write_is_not_repeated_on_another_host(cluster, outcome):
     gateway, guest = start_gateway(cluster, "--retry-timeout", "60s")
     other = connect_export(cluster.start_gateway("nbd", "--retry-timeout", "60s"), "disk")
-    guest.submit_request(1, WRITE, 0, b"0" * BLOCK)  # Its stored result differs only by the data.
+    guest.submit_request(1, WRITE, 0, b"0" * BLOCK)  # Its stored result differs only by the submission index.
     guest.wait_for_completions()
     if outcome == "overwritten":
         store_many_results(cluster)
@@ -328,6 +328,34 @@ def test_write_is_not_repeated_on_another_host(cluster, outcome):
     guest.submit_request(1, WRITE, 0, b"a" * BLOCK)
     guest.wait_for_completions()
     assert (guest.get_status(1), other.pread(BLOCK, 0)) == (OK, b"a" * BLOCK)
+
+
+@pytest.mark.parametrize("later_request_count", [0, vhost.QUEUE_SIZE], ids=["recent", "overtaken"])
+@pytest.mark.parametrize("other_offset", [None, BLOCK, 0], ids=["sole_writer", "adjacent_write", "overwritten"])
+def test_changed_write_overwrites_only_its_guest_on_another_host(cluster, other_offset, later_request_count):
+    cluster.run("volume", "create", "disk", "--kind", "block", "--size", "96M", "--shard-size", "32M")
+    gateway = VhostGateway(cluster, "--retry-timeout", "60s").start()
+    guest = FrontEnd(gateway.add_export("disk"))
+    other = connect_export(cluster.start_gateway("nbd", "--retry-timeout", "60s"), "disk")
+    assert guest.execute_request(WRITE, 0, bytes(BLOCK)) == OK
+    shard = cluster.get_volume("disk")["shards"][1]
+    verb_arguments = ["disk", "--shard", 1, "--node", shard["owner"], "--generation", shard["generation"]]
+    cluster.run("verb", "detach", *verb_arguments)
+    offset = 32 * MIB - BLOCK  # The write stays unfinished, since it ends in the second shard.
+    guest.submit_request(1, WRITE, offset // 512, b"a" * 2 * BLOCK)
+    wait_until(lambda: other.pread(BLOCK, offset) == b"a" * BLOCK, "the effect in the first shard")
+    for _ in range(later_request_count):
+        guest.submit_request(2, vhost.GET_ID, 0, bytes(20))
+        guest.wait_for_completions(pending_count=1)
+    gateway.kill()
+    cluster.run("verb", "attach", *verb_arguments)
+    guest.memory[vhost.get_slot(1) + vhost.DATA_OFFSET] = ord("c")
+    if other_offset is not None:
+        other.pwrite(b"b", offset - other_offset)
+    guest.path = VhostGateway(cluster, "--retry-timeout", "60s", name="other").start().add_export("disk")
+    guest.connect()
+    guest.wait_for_completions()
+    assert (guest.get_status(1), other.pread(1, offset)) == ((IO_ERROR, b"b") if other_offset == 0 else (OK, b"c"))
 
 
 @pytest.mark.parametrize("is_overwritten", [False, True], ids=["intact", "overwritten"])

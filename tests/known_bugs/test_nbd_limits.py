@@ -2,10 +2,8 @@
 
 import socket
 
-from harness import wait_until
 from harness.gateway import UnixGateway
-from harness.nbd_client import (connect_export, connect_raw_export, connect_unix_socket, encode_write_request,
-                                run_raw_handshake)
+from harness.nbd_client import connect_export, connect_raw_export, encode_write_request, run_raw_handshake
 from harness.qemu_client import start_qemu_client
 from known_bugs.expectations import expect_equal, parametrize_trigger
 
@@ -59,38 +57,35 @@ def test_late_write_behind_a_proxy_overwrites_nothing(cluster, has_trigger):
     expect_equal(bytes(other.pread(3, 0)), b"new")
 
 
-@parametrize_trigger("a TCP client has no identity by which a gateway could find its earlier writes")
-def test_resend_over_tcp_overwrites_nothing(cluster, has_trigger):
-    def connect_client():
-        if has_trigger:
-            return connect_raw_export(gateway, "disk")
-        return run_raw_handshake(connect_unix_socket(gateway), "disk")
-
+@parametrize_trigger("a gateway cannot tell a resend from a new client's write while the first gateway has an idle one")
+def test_resend_at_another_gateway_overwrites_nothing(cluster, has_trigger):
     cluster.create_volume("disk", size="16M")
-    gateway = cluster.start_gateway("nbd") if has_trigger else UnixGateway(cluster).start()
+    gateway = cluster.start_gateway("nbd")
     other = connect_export(cluster.start_gateway("nbd"), "disk")
-    with connect_client() as client:
+    with connect_raw_export(gateway, "disk") as client:
         client.sendall(encode_write_request(1, 0, b"old"))
         client.recv(1, socket.MSG_PEEK)
         other.pwrite(b"new", 0)
         restart_gateway(gateway)
-    with connect_client() as client:
+    with connect_raw_export(cluster.start_gateway("nbd") if has_trigger else gateway, "disk") as client:
         client.sendall(encode_write_request(1, 0, b"old"))
         client.makefile("rb").read(16)
     expect_equal(bytes(other.pread(3, 0)), b"new")
 
 
-@parametrize_trigger("the gateway cannot tell the client's own overlapping write from another machine's")
-def test_resend_of_an_overlapped_write_overwrites_nothing(cluster, has_trigger):
+@parametrize_trigger("two TCP clients at one address look like one client with two connections")
+def test_resend_overwrites_no_write_from_its_own_address(cluster, has_trigger):
     cluster.create_volume("disk", size="16M")
-    gateway = UnixGateway(cluster).start()
-    other = connect_export(cluster.start_gateway("nbd"), "disk")
-    with run_raw_handshake(connect_unix_socket(gateway), "disk") as client:
-        client.sendall(encode_write_request(1, 0, b"old") + encode_write_request(2, 2 if has_trigger else 3, b"own"))
-        wait_until(lambda: len(client.recv(32, socket.MSG_PEEK)) == 32, "both replies")
-        other.pwrite(b"new", 0)
-        restart_gateway(gateway)
-    with run_raw_handshake(connect_unix_socket(gateway), "disk") as client:
+    gateway = cluster.start_gateway("nbd")
+    with connect_raw_export(gateway, "disk") as client:
         client.sendall(encode_write_request(1, 0, b"old"))
-        client.makefile("rb").read(16)
-    expect_equal(bytes(other.pread(3, 0)), b"new")
+        client.recv(1, socket.MSG_PEEK)
+        restart_gateway(gateway)
+    source_address = ("127.0.0.1" if has_trigger else "127.0.0.2", 0)
+    with run_raw_handshake(socket.create_connection((gateway.host, gateway.port), 60, source_address), "disk") as other:
+        other.sendall(encode_write_request(1, 0, b"new"))
+        other.makefile("rb").read(16)
+        with connect_raw_export(gateway, "disk") as client:
+            client.sendall(encode_write_request(1, 0, b"old"))
+            client.makefile("rb").read(16)
+    expect_equal(bytes(connect_export(gateway, "disk").pread(3, 0)), b"new")

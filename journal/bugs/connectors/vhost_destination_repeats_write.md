@@ -12,6 +12,6 @@ machine's later write.
 **Fix:** The volume stores a tag of the write, which the destination computes from the guest's memory and searches for
 (../../decisions/vhost-restarts.md).
 
-**Cost:** A hash of up to 64 KiB for each write. An overwritten write gets an I/O error.
+**Cost:** A tag in each write. An overwritten write gets an I/O error.
 
 **Test:** `test_write_is_not_repeated_on_another_host` in `tests/integration/test_vhost.py`.

@@ -1,6 +1,6 @@
 # QEMU's resend overwrote another machine's later write
 
-**Status:** fixed on a Unix socket, and open over TCP.
+**Status:** fixed, except at another gateway, after a reboot, and between two TCP clients at one address.
 
 **Found by:** a model's review of the gateway, and then `qemu-io`.
 
@@ -8,8 +8,8 @@
 
 **Cause:** The gateway gave the resend a new request id.
 
-**Fix:** The gateway records the ids of a local process's writes in a file (../../decisions/nbd-resends.md).
+**Fix:** The gateway records the ids of the writes of a process or an address in a file (../../decisions/nbd-resends.md).
 
-**Cost:** A hash of each write. An overwritten resend gets `EIO`.
+**Cost:** A hash of each write. An overwritten resend gets `EIO`, and so can a new write that looks like one.
 
 **Test:** `tests/integration/test_nbd_resends.py`.

@@ -9,7 +9,7 @@ a new write got `EIO` if it equalled one whose reply the client had read, and an
 
 **Cause:** The comparison took the process's own write for another client's. The records of read replies ended only at a poll every 100 ms.
 
-**Fix:** A resend that its own process has overlapped runs as a new write if the comparison fails ([nbd-resends.md](../../decisions/nbd-resends.md)). The gateway polls once more
+**Fix:** A resend that its own process has overlapped runs again if the comparison fails, unless another client has overwritten it ([nbd-resends.md](../../decisions/nbd-resends.md)). The gateway polls once more
 when it ends a connection.
 
 **Cost:** Each write is compared with the ranges of the process's writes in progress.

@@ -85,10 +85,10 @@ Task<Result<Bytes>> DiskAccess::read_range(std::uint64_t offset, std::uint64_t l
 }
 
 Task<Result<std::vector<block::DiskRange>>> DiskAccess::find_tag(std::uint64_t offset, std::uint64_t length,
-                                                                 block::WriteTag tag) {
+                                                                 block::WriteTag tag, std::uint64_t ignored_bits) {
   if (!current_) FHV_TRY(co_return, co_await open_export());
   const std::shared_ptr<Export> source = current_;
-  co_return co_await source->negotiation.disk->find_tag(offset, length, tag);
+  co_return co_await source->negotiation.disk->find_tag(offset, length, tag, ignored_bits);
 }
 
 Task<Status> DiskAccess::modify_range(Modification modification) {

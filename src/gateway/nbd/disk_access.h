@@ -38,7 +38,8 @@ class DiskAccess {
   Task<> follow_growth();
 
   // These open the export if necessary.
-  Task<Result<std::vector<block::DiskRange>>> find_tag(std::uint64_t offset, std::uint64_t length, block::WriteTag tag);
+  Task<Result<std::vector<block::DiskRange>>> find_tag(std::uint64_t offset, std::uint64_t length, block::WriteTag tag,
+                                                       std::uint64_t ignored_bits);
   Task<Result<Bytes>> read_range(std::uint64_t offset, std::uint64_t length);
   // As in execute_modification. After a failure, the write never overwrites a later one.
   Task<Status> modify_range(Modification modification);

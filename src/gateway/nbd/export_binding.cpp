@@ -9,6 +9,8 @@
 #include <sstream>
 
 #include "base/log.h"
+#include "gateway/nbd/resend_journal.h"
+#include "io/timeouts.h"
 
 namespace fhv::nbd {
 namespace {
@@ -24,7 +26,45 @@ void remove_exited_processes(const std::filesystem::path& directory) {
   }
 }
 
+// Returns an empty path if the directory cannot be created, or if another user could change it.
+std::filesystem::path prepare_address_directory() {
+  std::error_code error;
+  const char* const runtime_directory = std::getenv("RUNTIME_DIRECTORY");  // NOLINT(concurrency-mt-unsafe)
+  std::filesystem::path directory =
+      runtime_directory != nullptr ? runtime_directory : std::filesystem::temp_directory_path(error);
+  directory /= fmt::format("fhv-nbd-{}.clients", ::geteuid());
+  if (!error) ::mkdir(directory.c_str(), S_IRWXU);
+  struct stat status{};
+  if (!error && ::lstat(directory.c_str(), &status) == 0 && (status.st_mode & ~S_ISGID) == (S_IFDIR | S_IRWXU) &&
+      status.st_uid == ::geteuid())
+    return directory;
+  log_message(LogLevel::warning,
+              "{} is not a directory of uid {} with mode 0700, so a resend over TCP can repeat a write; set "
+              "RUNTIME_DIRECTORY",
+              directory.string(), ::geteuid());
+  return {};
+}
+
+void remove_expired_journals(const std::filesystem::path& directory) {
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(directory, error), end; entry != end; entry.increment(error)) {
+    // Another gateway may be about to open a younger one.
+    const auto write_time = entry->last_write_time(error);
+    if (!error && write_time + kMutationOutcomeTimeout < std::filesystem::file_time_type::clock::now())
+      ResendJournal::remove_expired_file(entry->path());
+  }
+}
+
 }  // namespace
+
+// After a power loss, a file can lack request numbers that have been used, so each boot has its own.
+std::string make_address_journal_path(const PeerIdentity& peer, ExportId id) {
+  if (peer.boot_hash == 0) return "";
+  const std::filesystem::path directory = prepare_address_directory();
+  if (directory.empty()) return "";
+  if (static bool has_cleaned = false; !std::exchange(has_cleaned, true)) remove_expired_journals(directory);
+  return directory / fmt::format("{:016x}_{:016x}_{:016x}.writes", peer.boot_hash, peer.ids.writer.value, id.value);
+}
 
 std::string make_client_path_prefix(const PeerIdentity& peer) {
   const std::filesystem::path directory = peer.socket_path + ".clients";

@@ -13,6 +13,10 @@ using ExportId = StrongId<struct ExportIdTag>;
 // removed some time after the process has exited.
 std::string make_client_path_prefix(const PeerIdentity& peer);
 
+// Returns the path of the ResendJournal of a TCP client's address. It is empty for another client, and if the gateway
+// has no directory for these files. The first call removes the expired ones. Calls must not overlap.
+std::string make_address_journal_path(const PeerIdentity& peer, ExportId id);
+
 // The export that a local process has open under a name. A reconnection states only the name, which can have
 // passed to another export. The binding is a symbolic link in the directory SOCKET.clients, since it must outlast both
 // the gateway and the volume, but not the machine's processes.

@@ -2,6 +2,7 @@
 
 #include "base/try.h"
 #include "gateway/nbd/proxied_connection.h"
+#include "gateway/nbd/resend_journal.h"
 
 namespace fhv::nbd {
 namespace {
@@ -99,6 +100,13 @@ Task<Status> select_export(SessionContext& context, Stream& stream, PeerIdentity
   auto writer = std::make_unique<WriterConnection>(peer, is_reader ? "" : name, id, disk->get_open_epoch(),
                                                    /*has_record=*/is_reader || !negotiation.is_read_only);
   peer.ids.group = writer->get_group_id();
+  // Every earlier client of an address without a record has closed the disk or is fenced, or was confirmed as stopped.
+  const auto is_own_record = [&](const block::Writer& record) {
+    return record.id == peer.ids.writer && block::prevents_restore(record);
+  };
+  if (!peer.process && !negotiation.is_read_only &&
+      std::ranges::none_of(disk->get_description().writers, is_own_record))
+    writer->get_resend_journal()->discard_records();
   negotiation.is_for_deleted_volume = writer->get_bound_export_id() != id;
   if (peer.is_bound_by_socket && peer.process) {
     disk->inherit_fences(writer->get_bound_open_epoch());

@@ -17,10 +17,13 @@ struct Modification {
   std::optional<Bytes> data;  // Otherwise it writes zeros.
   std::optional<block::ModificationId> id;
   Repetition repetition = Repetition::none;
+  // If set, the client itself can have caused other content: by an overlapping write, or by changing its buffer.
+  std::optional<block::Precedents> precedents;
 };
 
 // If the earlier request has or may have run, executing the modification could repeat it, and skipping it
-// could lose it. It then succeeds if the range has its content, and otherwise fails with `exists`.
+// could lose it. It then succeeds if the range has its content, or is executed if `precedents` show that it
+// overwrites no other client's write. Otherwise it fails with `exists`.
 Task<Status> execute_modification(block::DiskClient& disk, Modification modification);
 
 }  // namespace fhv::nbd

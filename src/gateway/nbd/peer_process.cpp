@@ -57,10 +57,8 @@ Result<PeerIdentity> identify_peer(const Stream& stream) {
   std::string text = stream.get_peer_host();
   constexpr std::string_view kMappedPrefix = "::ffff:";  // Of an IPv4 client at a listener for both families.
   if (text.starts_with(kMappedPrefix)) text.erase(0, kMappedPrefix.size());
-  if (is_peer_local(stream)) {
-    FHV_TRY_VALUE(return, boot_id, read_first_line("/proc/sys/kernel/random/boot_id"));
-    text += boot_id;
-  }
+  FHV_TRY_VALUE(return, boot_id, read_first_line("/proc/sys/kernel/random/boot_id"));
+  if (is_peer_local(stream)) text += boot_id;
   ucred peer{};
   socklen_t size = sizeof peer;
   if (::getsockopt(stream.get_descriptor(), SOL_SOCKET, SO_PEERCRED, &peer, &size) == 0 && peer.pid != 0) {
@@ -74,6 +72,8 @@ Result<PeerIdentity> identify_peer(const Stream& stream) {
   if (own_address.get_pointer()->sa_family == AF_UNIX) {
     const auto& path = reinterpret_cast<const sockaddr_un*>(own_address.get_pointer())->sun_path;
     identity.socket_path.assign(path, ::strnlen(path, sizeof path));
+  } else {
+    identity.boot_hash = derive_id(boot_id);
   }
   identity.ids.peer = {derive_id(text)};
   identity.ids.writer = {

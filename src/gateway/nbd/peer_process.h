@@ -15,6 +15,7 @@ struct PeerIdentity {
   block::WriterIdentity ids;            // Without a group.
   std::optional<LocalProcess> process;  // Set with `ids.process`.
   std::string socket_path;              // Of the gateway's Unix socket.
+  std::uint64_t boot_hash = 0;          // Over TCP, of the boot of the gateway's machine.
   int descriptor = -1;                  // Of the connection, if `process` is set.
   // The client states no export name, and does not notice a reconnection. So it keeps the content and the fences of its
   // first connection to the socket, whichever export that has later.

@@ -1,9 +1,15 @@
 #include "gateway/nbd/resend_journal.h"
 
 #define XXH_INLINE_ALL
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+#include <unistd.h>
 #include <xxhash.h>
 
 #include <array>
+#include <filesystem>
+#include <list>
+#include <ranges>
 
 #include "base/log.h"
 #include "gateway/nbd/journal_file.h"
@@ -12,11 +18,15 @@
 namespace fhv::nbd {
 namespace {
 
-constexpr ResendJournal::Slot kSlotCount = 1024;
-static_assert(kSlotCount <= kMaxSlotCount);
-constexpr std::ptrdiff_t kMaxUnreadReplyCount = 16;  // QEMU's MAX_NBD_REQUESTS.
+constexpr ResendJournal::Slot kSegmentSlotCount = 1024;
+static_assert(kSegmentSlotCount <= kMaxSlotCount);
+// Of ended connections: 16 for each of the default --max-connections. Beyond it, the oldest are dropped.
+constexpr std::ptrdiff_t kMaxEndedRecordCount = 65536;
+constexpr Duration kProofTimeout = 10s;
+constexpr Duration kProofPollInterval = 10ms;
+constexpr Duration kMaxKernelTick = 10ms;
 
-// A later release must still read these and ResendJournal::File.
+// A later release must still read this, Record and Segment.
 struct Fingerprint {
   std::uint64_t offset = 0;
   std::uint64_t data_hash = 0;
@@ -24,114 +34,249 @@ struct Fingerprint {
   CommandType type{};
 
   bool operator==(const Fingerprint&) const = default;
+  bool has_same_range(const Fingerprint& other) const { return offset == other.offset && length == other.length; }
   bool overlaps_range(const Fingerprint& other) const {
     return offset < other.offset + other.length && other.offset < offset + length;
   }
 };
-struct Record {
+
+// Returns a time at which the peer's TCP still had the connection. One that has dropped it sends only resets.
+Instant read_acknowledgement_time(int descriptor) {
+  const Instant now = get_time();
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  if (::getsockopt(descriptor, IPPROTO_TCP, TCP_INFO, &info, &size) != 0 || info.tcpi_state != TCP_ESTABLISHED)
+    return {};
+  return now - std::chrono::milliseconds(info.tcpi_last_ack_recv) - kMaxKernelTick;
+}
+
+void set_keepalive(int descriptor, bool is_enabled) {
+  const int flag = is_enabled ? 1 : 0, seconds = 1;
+  ::setsockopt(descriptor, SOL_SOCKET, SO_KEEPALIVE, &flag, sizeof flag);
+  // Only this order counts the time for which the socket has already been idle.
+  for (const int option : {TCP_KEEPINTVL, TCP_KEEPIDLE})
+    ::setsockopt(descriptor, IPPROTO_TCP, option, &seconds, sizeof seconds);
+}
+
+}  // namespace
+
+struct ResendJournal::Record {
   std::uint64_t first_number = 0;  // As in ModificationId. It is 0 in a free slot.
   std::uint64_t last_number = 0;
   Fingerprint fingerprint;
   std::chrono::system_clock::time_point start_time;
-  bool is_overlapped = false;
+  bool is_overlapped = false;  // By another modification of this client, while both had records.
+
+  // The volume may have dropped its result.
+  bool is_expired() const { return Scheduler::get_current().get_wall_time() - start_time > kMutationOutcomeTimeout; }
 };
 
-}  // namespace
-
-struct ResendJournal::File {
+// The file is an array of these.
+struct ResendJournal::Segment {
   ClientId client;
   std::uint64_t last_first_number = 0;
-  std::array<Record, kSlotCount> records{};
+  std::array<Record, kSegmentSlotCount> records{};
 };
 
-void ResendJournal::open_file() {
-  const Result<std::shared_ptr<void>> mapping = map_journal_file(path_, sizeof(File));
-  if (!mapping) return log_message(LogLevel::warning, "{}; a resend can repeat a write", mapping.error().message);
-  file_ = std::static_pointer_cast<File>(*mapping);
-  if (!file_->client) file_->client = {draw_random() | 1};
-  connections_.resize(kSlotCount);
-  for (Slot slot = kSlotCount; slot-- > 0;)
-    (file_->records[slot].first_number == 0 ? free_slots_ : finished_slots_).push_back(slot);
-}
+// Makes the peer of an idle connection acknowledge or reset it within a second.
+class ResendJournal::KeepaliveProbe {
+ public:
+  KeepaliveProbe(ResendJournal& journal, ConnectionId connection) : journal_(journal), connection_(connection) {
+    set_active(true);
+  }
+  KeepaliveProbe(const KeepaliveProbe&) = delete;
+  ~KeepaliveProbe() { set_active(false); }
+
+ private:
+  void set_active(bool is_active) {
+    const std::lock_guard lock(journal_.mutex_);
+    const auto entry = journal_.connections_.find(connection_);
+    if (entry == journal_.connections_.end()) return;
+    std::size_t& count = entry->second.probe_count;
+    if (is_active ? count++ == 0 : --count == 0) set_keepalive(entry->second.descriptor, is_active);
+  }
+
+  ResendJournal& journal_;
+  const ConnectionId connection_;
+};
 
 template <typename Predicate>
-void ResendJournal::free_finished_slots(const Predicate& is_obsolete) {
-  std::erase_if(finished_slots_, [&](Slot slot) {
-    if (!is_obsolete(slot)) return false;
-    file_->records[slot].first_number = 0;
-    free_slots_.push_back(slot);
+void ResendJournal::free_slots(const Predicate& is_obsolete) {
+  std::erase_if(used_slots_, [&](const UsedSlot& used) {
+    if (!is_obsolete(used)) return false;
+    used.record->first_number = 0;
+    free_slots_.push_back(used.slot);
     return true;
   });
   order_stores();
 }
 
-std::optional<ResendJournal::Entry> ResendJournal::record_request(ConnectionId connection, const Request& request) {
-  if (path_.empty()) return std::nullopt;
-  const Fingerprint fingerprint{request.offset, XXH3_64bits(request.payload.view().data(), request.payload.size()),
-                                request.length, request.type};
-  const auto now = Scheduler::get_current().get_wall_time();
-  const std::lock_guard lock(mutex_);
-  if (!std::exchange(has_opened_, true)) open_file();
-  const auto make_entry = [&](Slot slot, Repetition repetition) {
-    connections_[slot] = connection;
-    Record& record = file_->records[slot];
-    for (const Slot running_slot : running_slots_) {
-      Record& other = file_->records[running_slot];
-      if (other.fingerprint.overlaps_range(fingerprint)) other.is_overlapped = record.is_overlapped = true;
-    }
-    running_slots_.push_back(slot);
-    return Entry{slot, {{file_->client, slot, record.first_number}, &record.last_number}, repetition};
-  };
-  const auto match = std::ranges::find_if(finished_slots_, [&](Slot slot) {
-    return !connections_[slot] && file_->records[slot].fingerprint == fingerprint;
-  });
-  if (match != finished_slots_.end()) {
-    const Slot slot = *match;
-    finished_slots_.erase(match);
-    const bool is_expired = now - file_->records[slot].start_time > kMutationOutcomeTimeout;
-    return make_entry(slot, is_expired ? Repetition::without_id : Repetition::possible);
+bool ResendJournal::add_segment() {
+  if (has_failed_) return false;
+  const std::size_t index = segments_.size();
+  const Result<std::shared_ptr<void>> mapping =
+      map_journal_file(path_, (index + 1) * sizeof(Segment), /*takes_lock=*/index == 0);
+  if (!mapping) {
+    log_message(LogLevel::warning, "{}; a resend can repeat a write", mapping.error().message);
+    has_failed_ = true;
+    return false;
   }
-  // A client that overwrites a range has finished with its earlier writes there.
-  free_finished_slots([&](Slot slot) { return file_->records[slot].fingerprint.overlaps_range(fingerprint); });
-  // A client that never resends would otherwise fill the file with its interrupted connections.
-  if (free_slots_.empty() && !finished_slots_.empty())
-    free_finished_slots([oldest = finished_slots_.front()](Slot slot) { return slot == oldest; });
-  if (free_slots_.empty()) return std::nullopt;
-  const Slot slot = free_slots_.back();
-  free_slots_.pop_back();
-  const std::uint64_t number = file_->last_first_number += block::ModificationId::kNumberCount;
-  file_->records[slot] = {.last_number = number, .fingerprint = fingerprint, .start_time = now};
-  order_stores();
-  file_->records[slot].first_number = number;
-  return make_entry(slot, Repetition::none);
+  Segment& segment = *segments_.emplace_back(*mapping, static_cast<Segment*>(mapping->get()) + index);
+  if (!segment.client) segment.client = {draw_random() | 1};
+  for (Slot position = kSegmentSlotCount; position-- > 0;) {
+    const auto slot = static_cast<Slot>(index * kSegmentSlotCount + position);
+    if (segment.records[position].first_number == 0) {
+      free_slots_.push_back(slot);
+    } else {
+      used_slots_.push_back({&segment.records[position], slot});
+    }
+  }
+  return true;
 }
 
-bool ResendJournal::is_overlapped(Slot slot) {
-  const std::lock_guard lock(mutex_);
-  return file_->records[slot].is_overlapped;
+void ResendJournal::open_file() {
+  std::error_code error;
+  const std::uintmax_t size = std::filesystem::file_size(path_, error);
+  while (!error && segments_.size() < size / sizeof(Segment) && add_segment()) {
+  }
+  std::ranges::sort(used_slots_, {}, [](const UsedSlot& used) { return used.record->start_time; });
 }
 
-void ResendJournal::record_reply(Slot slot) {
-  const std::lock_guard lock(mutex_);
-  std::erase(running_slots_, slot);
-  finished_slots_.push_back(slot);
-  const auto has_same_connection = [&](Slot other) { return connections_[other] == connections_[slot]; };
-  std::ptrdiff_t count = std::ranges::count_if(finished_slots_, has_same_connection);
-  free_finished_slots([&](Slot other) { return has_same_connection(other) && count-- > kMaxUnreadReplyCount; });
+void ResendJournal::close_file() {
+  if (!segments_.empty() && used_slots_.empty()) ::unlink(path_.c_str());
+  segments_.clear();
+  used_slots_.clear();
+  free_slots_.clear();
+  has_failed_ = false;
 }
 
-void ResendJournal::end_answered_records(ConnectionId connection) {
+void ResendJournal::remove_expired_file(std::string path) {
+  ResendJournal journal(std::move(path), /*is_for_address=*/true);
+  journal.open_file();
+  journal.free_slots([](const UsedSlot& used) { return used.record->is_expired(); });
+  journal.close_file();
+}
+
+void ResendJournal::discard_records() {
   const std::lock_guard lock(mutex_);
-  free_finished_slots([&](Slot slot) { return connections_[slot] == connection; });
+  if (!path_.empty() && connections_.empty()) ::unlink(path_.c_str());
+}
+
+void ResendJournal::start_connection(ConnectionId connection, int descriptor) {
+  const std::lock_guard lock(mutex_);
+  if (connections_.empty() && !path_.empty()) open_file();
+  const Instant now = get_time();
+  connections_[connection] = {descriptor, now, now};
+  std::ptrdiff_t ended_count = std::ranges::count(used_slots_, ConnectionId(), &UsedSlot::connection);
+  free_slots([&](const UsedSlot& used) {
+    return !used.connection && (ended_count-- > kMaxEndedRecordCount || (is_for_address_ && used.record->is_expired()));
+  });
 }
 
 void ResendJournal::end_connection(ConnectionId connection) {
   const std::lock_guard lock(mutex_);
-  for (Slot slot = 0; slot < connections_.size(); ++slot) {
-    if (connections_[slot] != connection) continue;
-    connections_[slot] = {};
-    if (std::erase(running_slots_, slot) != 0) finished_slots_.push_back(slot);
+  for (UsedSlot& used : used_slots_)
+    if (used.connection == connection) used.connection = {};
+  connections_.erase(connection);
+  if (connections_.empty()) close_file();
+}
+
+block::AttemptRange ResendJournal::get_attempts(const UsedSlot& used) const {
+  return {segments_[used.slot / kSegmentSlotCount]->client, used.slot % kSegmentSlotCount, used.record->first_number};
+}
+
+// A Unix socket ends on both sides at once. Over TCP, the gateway can miss the end of an earlier connection.
+void ResendJournal::find_precedents(ConnectionId connection, Entry& entry) const {
+  const Record& record = *std::ranges::find(used_slots_, entry.slot, &UsedSlot::slot)->record;
+  const Instant start_time = connections_.at(connection).start_time;
+  block::Precedents precedents;
+  entry.doubtful_connections.clear();
+  for (const UsedSlot& used : std::views::reverse(used_slots_)) {
+    if (used.time >= start_time || !used.record->fingerprint.has_same_range(record.fingerprint)) continue;
+    if (used.connection == connection) {
+      if (used.slot == entry.slot && entry.repetition == Repetition::none) continue;
+    } else if (used.connection) {
+      if (!is_for_address_ || connections_.at(used.connection).proof_time > start_time) continue;
+      entry.doubtful_connections.push_back(used.connection);
+    }
+    precedents.attempts.push_back(get_attempts(used));
+    if (precedents.attempts.size() == block::Precedents::kMaxCount) break;
   }
+  entry.precedents = precedents.attempts.empty() ? std::nullopt : std::optional(std::move(precedents));
+}
+
+std::optional<ResendJournal::Entry> ResendJournal::record_request(ConnectionId connection, const Request& request,
+                                                                  bool may_be_resend) {
+  if (path_.empty()) return std::nullopt;
+  const Fingerprint fingerprint{request.offset, XXH3_64bits(request.payload.view().data(), request.payload.size()),
+                                request.length, request.type};
+  const std::lock_guard lock(mutex_);
+  const auto find_match = [&] {
+    return std::ranges::find_if(used_slots_, [&](const UsedSlot& used) {
+      const Record& record = *used.record;
+      return !used.connection && record.fingerprint == fingerprint && (may_be_resend || !record.is_overlapped) &&
+             !(is_for_address_ && record.is_expired());
+    });
+  };
+  Entry entry;
+  auto own = find_match();
+  if (own != used_slots_.end()) {
+    own->connection = connection;
+    entry.repetition = own->record->is_expired() ? Repetition::without_id : Repetition::possible;
+  } else {
+    // A client that has no more resends has finished with the earlier connections' writes of the range.
+    if (!may_be_resend) {
+      free_slots([&](const UsedSlot& used) {
+        return !used.connection && used.record->fingerprint.overlaps_range(fingerprint);
+      });
+    }
+    while (free_slots_.empty())
+      if (!add_segment()) return std::nullopt;
+    const Slot slot = free_slots_.back();
+    free_slots_.pop_back();
+    Segment& segment = *segments_[slot / kSegmentSlotCount];
+    Record& record = segment.records[slot % kSegmentSlotCount];
+    const std::uint64_t number = segment.last_first_number += block::ModificationId::kNumberCount;
+    record = {
+        .last_number = number, .fingerprint = fingerprint, .start_time = Scheduler::get_current().get_wall_time()};
+    order_stores();
+    record.first_number = number;
+    own = used_slots_.insert(used_slots_.end(), {&record, slot, connection, get_time()});
+  }
+  for (const UsedSlot& used : used_slots_) {
+    if (used.slot != own->slot && used.record->fingerprint.overlaps_range(fingerprint))
+      used.record->is_overlapped = own->record->is_overlapped = true;
+  }
+  const block::AttemptRange attempts = get_attempts(*own);
+  entry.slot = own->slot;
+  entry.id = {{attempts.client, attempts.slot, attempts.first_number}, &own->record->last_number};
+  if (may_be_resend && own->record->is_overlapped) find_precedents(connection, entry);
+  return entry;
+}
+
+bool ResendJournal::has_doubts(ConnectionId connection, const Entry& entry) {
+  const std::lock_guard lock(mutex_);
+  return std::ranges::any_of(entry.doubtful_connections, [&](ConnectionId doubtful_connection) {
+    const auto other = connections_.find(doubtful_connection);
+    if (other == connections_.end()) return false;
+    Instant& proof_time = other->second.proof_time;
+    proof_time = std::max(proof_time, read_acknowledgement_time(other->second.descriptor));
+    return proof_time <= connections_.at(connection).start_time;
+  });
+}
+
+Task<> ResendJournal::resolve_doubts(ConnectionId connection, Entry& entry) {
+  std::list<KeepaliveProbe> probes;
+  for (const ConnectionId other : entry.doubtful_connections) probes.emplace_back(*this, other);
+  const Instant deadline = get_time() + kProofTimeout;
+  while (has_doubts(connection, entry) && get_time() < deadline) co_await sleep_for(kProofPollInterval);
+  const std::lock_guard lock(mutex_);
+  find_precedents(connection, entry);
+}
+
+void ResendJournal::end_record(Slot slot) {
+  const std::lock_guard lock(mutex_);
+  free_slots([&](const UsedSlot& used) { return used.slot == slot; });
 }
 
 }  // namespace fhv::nbd

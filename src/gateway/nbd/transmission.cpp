@@ -4,7 +4,7 @@
 
 #include "base/log.h"
 #include "base/try.h"
-#include "gateway/nbd/resend_journal.h"
+#include "gateway/nbd/resend_tracker.h"
 #include "gateway/nbd/session.h"
 
 namespace fhv::nbd {
@@ -57,14 +57,13 @@ class Transmission {
         reader_(reader),
         negotiation_(negotiation),
         writer_(*negotiation.reply_writer),
-        journal_(negotiation.writer_connection->get_resend_journal()),
+        tracker_(negotiation, stream.get_descriptor(), context.options.is_proxied),
         volume_buffered_bytes_(share_volume_counter(context, negotiation_.disk->get_volume_id())) {}
   Transmission(const Transmission&) = delete;
   Transmission& operator=(const Transmission&) = delete;
   ~Transmission() {
     scope_.cancel();
-    if (has_answered_records_ && has_client_read_replies()) journal_->end_answered_records(get_connection_id());
-    journal_->end_connection(get_connection_id());
+    if (has_answered_records_ && has_client_read_replies()) tracker_.end_answered_records();
     release_buffer(buffered_bytes_);
   }
 
@@ -75,13 +74,19 @@ class Transmission {
   }
 
  private:
-  ConnectionId get_connection_id() const { return negotiation_.connection->id; }
+  bool has_delivered_replies() const {
+    int pending_size = 0;
+    return writer_.get_backlog_size() == 0 && ::ioctl(stream_.get_descriptor(), SIOCOUTQ, &pending_size) == 0 &&
+           pending_size == 0;
+  }
 
   // A Unix socket counts its output until the peer has read or discarded it, and a peer that discards it has hung up.
-  bool has_client_read_replies() const {
-    int unread_size = 0;
-    return writer_.get_backlog_size() == 0 && ::ioctl(stream_.get_descriptor(), SIOCOUTQ, &unread_size) == 0 &&
-           unread_size == 0 && !has_socket_event(stream_, POLLRDHUP);
+  bool has_client_read_replies() const { return has_delivered_replies() && !has_socket_event(stream_, POLLRDHUP); }
+
+  // At the end of the stream. A TCP client that closes its socket with unread input resets the connection instead.
+  bool has_tcp_client_read_replies() const {
+    return request_count_ == 0 && !context_.options.is_proxied && has_delivered_replies() &&
+           !has_socket_event(stream_, POLLHUP);
   }
 
   // A record that outlasts its connection can make an equal write fail, so it ends as early as is cheap.
@@ -89,14 +94,14 @@ class Transmission {
     do {
       co_await sleep_for(kReplyPollInterval);
     } while (!has_client_read_replies());
-    journal_->end_answered_records(get_connection_id());
+    tracker_.end_answered_records();
     has_answered_records_ = false;
   }
 
   Task<> run_receiver() {
     const Status status = co_await receive_requests();
     if (status) co_await wait_for_replies();
-    if (status) journal_->end_answered_records(get_connection_id());
+    if (status) tracker_.end_answered_records();
     outcome_.set_value(status);
   }
 
@@ -116,6 +121,7 @@ class Transmission {
     while (!outcome_.is_ready()) {
       Result<Bytes> header = co_await reader_.read_available(kRequestHeaderSize);
       if (header && header->empty() && is_end_of_stream_a_close()) break;
+      if (header && header->empty() && has_tcp_client_read_replies()) tracker_.end_answered_records();
       if (header && header->size() < kRequestHeaderSize) {
         reader_.unread(std::move(*header));
         header = co_await reader_.read_exactly(kRequestHeaderSize);
@@ -140,6 +146,7 @@ class Transmission {
         if (!payload) co_return std::unexpected(std::move(payload.error()));
         request.payload = std::move(*payload);
       }
+      tracker_.observe_cookie(request.cookie);
       scope_.spawn(serve_request(std::move(request), buffer_size));
     }
     co_return Status{};
@@ -194,15 +201,14 @@ class Transmission {
     const RequestCounter counter(request_count_);
     const Instant start_time = get_time();
     Status status = validate_request(request);
-    std::optional<ResendJournal::Entry> entry;
-    if (status && get_command_traits(request.type).is_modification)
-      entry = journal_->record_request(get_connection_id(), request);
-    if (status) status = co_await execute_request(request, entry);
+    std::optional<ResendJournal::Slot> slot;
+    if (status) status = co_await execute_request(request, slot);
     record_duration(request.type, get_time() - start_time);
     if (!status) handle_failure(request, status.error());
-    if (entry && !outcome_.is_ready()) {
-      journal_->record_reply(entry->slot);
-      if (!std::exchange(has_answered_records_, true)) scope_.spawn(end_answered_records());
+    if (slot && !outcome_.is_ready()) {
+      tracker_.record_reply(*slot, request.cookie);
+      if (negotiation_.writer_connection->is_local_process() && !std::exchange(has_answered_records_, true))
+        scope_.spawn(end_answered_records());
     }
     if (writer_.get_backlog_size() > kGuaranteedBytes) co_await await_backlog(kGuaranteedBytes);
     --request_count_;
@@ -240,7 +246,7 @@ class Transmission {
     return {};
   }
 
-  Task<Status> execute_request(Request& request, const std::optional<ResendJournal::Entry>& entry) {
+  Task<Status> execute_request(Request& request, std::optional<ResendJournal::Slot>& slot) {
     block::DiskClient& disk = *negotiation_.disk;
     if (request.type == CommandType::read) {
       Result<Bytes> data = co_await disk.read_range(request.offset, request.length);
@@ -250,26 +256,9 @@ class Transmission {
     if (request.type == CommandType::block_status) co_return co_await send_block_status(request);
     // A flush has nothing to do, since every answered write is already durable on both copies.
     Status status;
-    if (request.type != CommandType::flush) {
-      Modification modification{request.offset, request.length};
-      if (request.type == CommandType::write) modification.data = std::move(request.payload);
-      if (entry) std::tie(modification.id, modification.repetition) = std::tie(entry->id, entry->repetition);
-      status =
-          co_await (modification.repetition == Repetition::none ? execute_modification(disk, std::move(modification))
-                                                                : execute_resend(std::move(modification), entry->slot));
-    }
+    if (request.type != CommandType::flush) status = co_await tracker_.execute_request(request, slot);
     if (status) writer_.send_success(request.cookie);
     co_return status;
-  }
-
-  // Other content is no sign of another client if this one has overlapped the write itself, so it then runs as a new
-  // one.
-  Task<Status> execute_resend(Modification modification, ResendJournal::Slot slot) {
-    const Status status = co_await execute_modification(*negotiation_.disk, modification);
-    if (status || status.error().code != ErrorCode::exists || !journal_->is_overlapped(slot)) co_return status;
-    modification.id.reset();
-    modification.repetition = Repetition::none;
-    co_return co_await execute_modification(*negotiation_.disk, std::move(modification));
   }
 
   // QEMU passes any error reply to the guest, but resends after a lost connection. A refusal therefore closes it.
@@ -313,12 +302,12 @@ class Transmission {
   BufferedReader& reader_;
   const Negotiation& negotiation_;
   ReplyWriter& writer_;
-  const std::shared_ptr<ResendJournal> journal_;
+  ResendTracker tracker_;
   const std::shared_ptr<std::size_t> volume_buffered_bytes_;
   std::size_t request_count_ = 0;
   std::size_t buffered_bytes_ = 0;
 
-  bool has_answered_records_ = false;
+  bool has_answered_records_ = false;  // Only on a Unix socket.
   bool has_logged_failure_ = false;
   Signal request_finished_;
   Future<Status> outcome_;

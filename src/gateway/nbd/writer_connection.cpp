@@ -73,9 +73,10 @@ WriterConnection::WriterConnection(const PeerIdentity& peer, const std::string& 
     entry = group_ = std::make_shared<ConnectionGroup>(ConnectionGroup{.binding = std::move(binding)});
     group_->interrupted_count = group_->binding.get_inherited_count();
   }
-  // A close has removed the previous file.
-  if (!group_->resend_journal || group_->is_closed())
-    group_->resend_journal = std::make_shared<ResendJournal>(group_->binding.format_journal_path());
+  if (!group_->resend_journal) {
+    group_->resend_journal = std::make_shared<ResendJournal>(
+        process_ ? group_->binding.format_journal_path() : make_address_journal_path(peer, id), !process_);
+  }
   group_->sockets.push_back({.fd = descriptor_, .events = POLLRDHUP});
   // A connection from an address can be that of another client. With a plain name, it must therefore replace none.
   if ((process_ || peer.ids.states_export_id) && group_->interrupted_count > 0) --group_->interrupted_count;

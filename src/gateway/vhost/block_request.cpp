@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <limits>
 
 #include "protocol/client_messages.h"
@@ -22,7 +23,6 @@ static_assert(std::uint64_t{kMaxSegmentCount} * kMaxSegmentSize <= kMaxIoSize);
 constexpr std::uint64_t kMaxDataLength = 2 * kGiB;
 // Drivers initialize the status with 0, 0xff or a Virtio status, if at all. A later release must recognize this one.
 constexpr char kStartedStatus = '\xf4';
-constexpr std::uint64_t kMaxTaggedLength = 64 * kKiB;  // Of a write's data.
 constexpr std::uint32_t kPhysicalBlockExponent = 3;
 constexpr std::uint32_t kMaxZeroSectorCount = kGiB / kVirtioSectorSize;
 
@@ -111,19 +111,11 @@ Result<Bytes> copy_payload(const GuestMemory& memory, const DescriptorChain& cha
   return make_memory_error(chain);
 }
 
-block::WriteTag compute_tag(const GuestMemory& memory, std::uint64_t queue_address, const DescriptorChain& chain,
-                            const BlockRequest& request) {
+block::WriteTag compute_tag(std::uint64_t queue_address, const DescriptorChain& chain, const BlockRequest& request) {
   const std::array<std::uint64_t, 5> fields{queue_address, chain.head, std::to_underlying(request.type), request.offset,
                                             request.length};
-  std::uint64_t hash = XXH3_64bits(fields.data(), sizeof fields);
-  const std::uint64_t end = request.type == BlockRequest::Type::write ? std::min(request.length, kMaxTaggedLength) : 0;
-  std::array<char, 4 * kKiB> buffer{};
-  for (std::uint64_t offset = 0; offset < end; offset += buffer.size()) {
-    const std::size_t length = std::min<std::uint64_t>(buffer.size(), end - offset);
-    if (!read_input(memory, chain, sizeof(virtio_blk_outhdr) + offset, buffer.data(), length)) break;
-    hash = XXH3_64bits_withSeed(buffer.data(), length, hash);
-  }
-  return {hash | 1};
+  const std::uint64_t index = chain.submission_index.value_or(0);
+  return {(XXH3_64bits(fields.data(), sizeof fields) | 1) + (index << std::countr_zero(kTagIndexBits))};
 }
 
 Status write_reply_data(GuestMemory& memory, const DescriptorChain& chain, std::uint64_t offset,

@@ -9,6 +9,7 @@
 namespace fhv::vhost {
 
 inline constexpr std::uint32_t kMaxQueueCount = 256;
+inline constexpr std::uint64_t kTagIndexBits = 0xffff'0000'0000'0000;
 
 struct BlockRequest {
   enum class Type : std::uint8_t { read, write, zero, flush, get_id };
@@ -25,9 +26,9 @@ Result<BlockRequest> parse_request(const GuestMemory& memory, const DescriptorCh
 // Copies a part of the data of a write, so that its checksums and both copies see the same bytes.
 Result<Bytes> copy_payload(const GuestMemory& memory, const DescriptorChain& chain, std::uint64_t offset,
                            std::uint64_t length);
-// Identifies a modification by what the guest's memory has on every host. A later release must compute the same.
-block::WriteTag compute_tag(const GuestMemory& memory, std::uint64_t queue_address, const DescriptorChain& chain,
-                            const BlockRequest& request);
+// Identifies a modification by what the guest's memory has on every host, except for the data, which can change. The
+// submission index is added at kTagIndexBits. A later release must compute the same.
+block::WriteTag compute_tag(std::uint64_t queue_address, const DescriptorChain& chain, const BlockRequest& request);
 // Stores a part of the reply's data. Precondition: it ends within the request's length.
 Status write_reply_data(GuestMemory& memory, const DescriptorChain& chain, std::uint64_t offset, std::string_view data);
 // Stores a status that no completion has, to show the next gateway that the request has a record in the WriteJournal.

@@ -126,11 +126,13 @@ Task<Result<std::uint64_t>> QueueServer::execute_request(const DescriptorChain& 
   block::WriteTag tag;
   std::vector<block::DiskRange> executed_ranges;
   if (request.type != read) {
-    tag = compute_tag(resources_.memory, queue_.get_guest_address(), chain, request);
+    tag = compute_tag(queue_.get_guest_address(), chain, request);
     // The record of a write that has started before a migration is on the source.
     if (const WriteJournal::Part part = journal_.get_part(chain.head);
         chain.is_inherited && has_started && part.offset == 0 && part.length == 0) {
-      FHV_TRY_VALUE(co_return, ranges, co_await resources_.disk.find_tag(request.offset, request.length, tag));
+      const std::uint64_t ignored_bits = chain.submission_index ? 0 : kTagIndexBits;
+      FHV_TRY_VALUE(co_return, ranges,
+                    co_await resources_.disk.find_tag(request.offset, request.length, tag, ignored_bits));
       executed_ranges = std::move(ranges);
     }
     while (!resources_.memory.is_writable()) co_await resources_.changed.wait();
@@ -149,13 +151,14 @@ Task<Result<std::uint64_t>> QueueServer::execute_request(const DescriptorChain& 
     const bool has_run = executed != executed_ranges.end() && executed->start <= start;
     if (executed != executed_ranges.end())
       part.length = std::min<std::uint64_t>(part.length, (has_run ? executed->end : executed->start) - start);
-    FHV_TRY(co_return, co_await execute_part(chain, request, part, tag, has_run));
+    const auto executed_sequence = has_run ? std::optional(executed->sequence) : std::nullopt;
+    FHV_TRY(co_return, co_await execute_part(chain, request, part, tag, executed_sequence));
   }
   co_return request.type == read ? request.length : 0;
 }
 
 Task<Status> QueueServer::execute_part(const DescriptorChain& chain, BlockRequest request, WriteJournal::Part part,
-                                       block::WriteTag tag, bool has_run) {
+                                       block::WriteTag tag, std::optional<Sequence> executed_sequence) {
   using enum BlockRequest::Type;
   const std::size_t buffer_size = request.type == zero ? 0 : part.length;
   const ScopedAmount queue_buffer(buffered_bytes_, buffer_size, resources_.changed);
@@ -170,11 +173,14 @@ Task<Status> QueueServer::execute_part(const DescriptorChain& chain, BlockReques
     FHV_TRY_VALUE(co_return, payload, copy_payload(resources_.memory, chain, part.offset, part.length));
     modification.data = std::move(payload);
   }
-  if (has_run) {
+  if (executed_sequence) {
     modification.repetition = nbd::Repetition::without_id;
+    modification.precedents = {.sequence = *executed_sequence};
   } else {
+    const std::optional<block::AttemptRange> previous_part =
+        part.offset == 0 ? std::nullopt : journal_.get_attempts(chain.head);
     FHV_TRY_VALUE(co_return, id, journal_.start_part(chain.head, part));
-    if (id) id->tag = tag;
+    if (id) std::tie(id->tag, id->previous_part) = std::tie(tag, previous_part);
     modification.id = id;
   }
   co_return co_await resources_.disk.modify_range(std::move(modification));

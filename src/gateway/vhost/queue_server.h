@@ -45,9 +45,9 @@ class QueueServer {
   std::size_t get_free_buffer_size() const;
   // Yields the length of the reply's data.
   Task<Result<std::uint64_t>> execute_request(const DescriptorChain& chain, BlockRequest request);
-  // With `has_run`, a modification is only compared with the disk's content.
+  // `executed_sequence` is set if a gateway on another host may have executed the modification, at that sequence.
   Task<Status> execute_part(const DescriptorChain& chain, BlockRequest request, WriteJournal::Part part,
-                            block::WriteTag tag, bool has_run);
+                            block::WriteTag tag, std::optional<Sequence> executed_sequence);
   Task<> send_notifications();
 
   DeviceResources& resources_;

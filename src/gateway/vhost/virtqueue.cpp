@@ -77,6 +77,14 @@ std::string Virtqueue::format_ring_name() const {
   return fmt::format("{}_{:x}", used_.inode_number, used_.guest_address);
 }
 
+// A head that is in progress has no later entry, and the guest overwrites its earlier ones first.
+std::optional<std::uint16_t> Virtqueue::find_submission(std::uint16_t head) const {
+  std::uint16_t index = get_field(available_, kIndexOffset).load();
+  for (std::uint32_t count = 0; count < layout_.size; ++count)
+    if (get_field(available_, get_available_offset(--index % layout_.size)).load() == head) return index;
+  return std::nullopt;
+}
+
 void Virtqueue::load_placeholders() {
   const std::uint16_t submitted_count = get_field(available_, kIndexOffset).load() - used_index_;
   // The first entry can be a completion that was not published. complete_chain has then stored the event index.
@@ -126,6 +134,7 @@ Result<std::optional<DescriptorChain>> Virtqueue::take_chain() {
   if (!unfinished_heads_.empty()) {
     chain.head = unfinished_heads_.front();
     chain.is_inherited = true;
+    chain.submission_index = find_submission(chain.head);
     unfinished_heads_.pop_front();
   } else {
     const std::atomic_ref available_index = get_field(available_, kIndexOffset);
@@ -136,6 +145,7 @@ Result<std::optional<DescriptorChain>> Virtqueue::take_chain() {
     }
     chain.head = get_field(available_, get_available_offset(next_available_index_ % layout_.size)).load();
     FHV_TRY(return, mark_in_progress(chain.head));
+    chain.submission_index = next_available_index_;
     store_placeholder(next_available_index_++, chain.head);
   }
   if (!read_chain(chain)) chain = {.head = chain.head};

@@ -29,6 +29,8 @@ struct DescriptorChain {
   std::vector<GuestRange> readable;
   std::vector<GuestRange> writable;
   bool is_inherited = false;  // The previous user of the rings has taken it.
+  // Its index in the available ring. That of an inherited chain is unknown once later ones have overwritten its entry.
+  std::optional<std::uint16_t> submission_index;
 };
 
 class Virtqueue {
@@ -64,6 +66,7 @@ class Virtqueue {
 
  private:
   bool read_chain(DescriptorChain& chain) const;
+  std::optional<std::uint16_t> find_submission(std::uint16_t head) const;
   void load_placeholders();
   void restore_used_ring();
   Status mark_in_progress(std::uint16_t head);

@@ -63,6 +63,11 @@ WriteJournal::Part WriteJournal::get_part(std::uint16_t head) const {
   return header_ ? get_record(head).part.load(std::memory_order_relaxed) : Part();
 }
 
+std::optional<block::AttemptRange> WriteJournal::get_attempts(std::uint16_t head) const {
+  if (!header_) return std::nullopt;
+  return block::AttemptRange{header_->client, head, get_record(head).first_number};
+}
+
 Result<std::optional<block::ModificationId>> WriteJournal::start_part(std::uint16_t head, Part part) {
   if (!header_) return std::nullopt;
   Record& record = get_record(head);

@@ -27,6 +27,8 @@ class WriteJournal {
   // Clears the record of `head` unless it is that of `request`. Must precede write_started_status.
   void start_request(std::uint16_t head, const BlockRequest& request, bool has_started_status);
   Part get_part(std::uint16_t head) const;
+  // Returns the ids of the latest part that has started.
+  std::optional<block::AttemptRange> get_attempts(std::uint16_t head) const;
   // Returns the id of `part`, which is new unless `part` is that of get_part. Fails if the volume may have dropped the
   // result for that id.
   Result<std::optional<block::ModificationId>> start_part(std::uint16_t head, Part part);

@@ -154,14 +154,38 @@ struct Read {
 // the disk at which it ends, so the stored results show how far the modification has run.
 using WriteTag = StrongId<struct WriteTagTag>;
 
-// Writes IoRequest::data. The result is empty, or the current Attachment if `epoch` was rejected.
+// The request ids of the attempts of one Write or Zero.
+struct AttemptRange {
+  static constexpr std::uint64_t kNumberCount = 1 << 20;
+
+  ClientId client;
+  std::uint32_t slot = 0;
+  std::uint64_t first_number = 0;
+};
+
+// The earlier modifications of the same range, one of which a command may repeat. If any has run, the command fails
+// with `exists` unless, since the latest of them, the range is unchanged or no further writer has modified the shard.
+// An owner of version 0.5 ignores this.
+struct Precedents {
+  static constexpr std::size_t kMaxCount = 64;
+
+  std::vector<AttemptRange> attempts;
+  Sequence sequence = 0;  // Of one that FindTag has found.
+};
+
+// Writes IoRequest::data. The result is the current Attachment if `epoch` was rejected. Otherwise it is `tag` and the
+// command's sequence, or empty without a `writer` and at an owner of version 0.5.
 struct Write {
   std::uint64_t epoch = 0;
   std::uint64_t offset = 0;
   std::optional<Attachment> attachment;  // For a further shard that may lack `epoch`. It is applied as by Fence.
   std::optional<Generation> known_loss;  // The `unconfirmed_loss` after which the root was last asked, or 0.
   bool is_continued = false;             // As in Read.
-  WriteTag tag;  // If it is set, it replaces the empty result, except at an owner of version 0.5.
+  WriteTag tag;
+  WriterId writer;
+  std::optional<Precedents> precedents;
+  // The command that has written the preceding bytes with the same tag. The result keeps its sequence.
+  std::optional<AttemptRange> previous_part;
 };
 
 // Deallocates a range, which then reads as zeros. It serves both trim and write-zeroes. The result is that of Write.
@@ -173,6 +197,8 @@ struct Zero {
   std::optional<Generation> known_loss;
   bool is_continued = false;
   WriteTag tag;
+  WriterId writer;
+  std::optional<Precedents> precedents;
 };
 
 // Gives a further shard an attachment that its root has issued. The result is a DiskDescription.
@@ -223,18 +249,20 @@ struct ResetWriters {
 struct FindTag {
   WriteTag tag;
   std::uint64_t length = 0;
-  std::string cursor;  // Empty at first.
+  std::string cursor;              // Empty at first.
+  std::uint64_t ignored_bits = 0;  // Of the difference.
 };
 struct TagSearch {
   std::uint64_t length = 0;  // The largest such difference, or 0.
   std::string cursor;        // Where to continue, or empty at the end.
+  Sequence sequence = 0;     // The lowest one in those results.
 };
 
 using Command = std::variant<Describe, Attach, Read, Write, Zero, MapExtents, Share, Fence, ConfirmFence, RecordWriter,
                              RemoveWriter, ResetWriters, FindTag>;
 
-// For the result of a Write or a Zero. Every encoded Attachment is longer than a tag.
-inline bool is_rejection(const Bytes& result) { return result.size() > sizeof(WriteTag); }
+// For the result of a Write or a Zero. Every encoded Attachment is longer than a tag and a sequence below 2^56.
+inline bool is_rejection(const Bytes& result) { return result.size() > sizeof(WriteTag) + sizeof(Sequence); }
 
 // True for the encoded commands that open and close a snapshot, which stays readable while its disk is restored.
 bool is_allowed_during_restore(const Bytes& command);

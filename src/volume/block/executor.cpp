@@ -4,11 +4,11 @@
 #include "base/try.h"
 #include "ownership/shards.h"
 #include "protocol/client_messages.h"
+#include "volume/block/repetition.h"
 #include "volume/block/snapshot_names.h"
 #include "volume/block/snapshot_support.h"
 #include "volume/block/writers.h"
 #include "volume/block/zero_runs.h"
-#include "volume/request_records.h"
 #include "volume/snapshot/readers.h"
 
 namespace fhv::block {
@@ -23,9 +23,6 @@ constexpr std::string_view kConfirmedLossKey = "attachment_loss";
 constexpr std::string_view kOutdatedClientKey = "attachment_outdated";
 constexpr std::uint64_t kMapWindowSize = 16 * kMiB;
 constexpr std::uint64_t kMaxMapLength = kGiB;
-constexpr std::size_t kTagSearchPageSize = 1024;
-
-Bytes encode_success(WriteTag tag) { return tag ? encode(tag) : Bytes(); }
 
 std::uint64_t round_up_to_sector(std::uint64_t offset) {
   return (offset + kSectorSize - 1) / kSectorSize * kSectorSize;
@@ -227,29 +224,19 @@ class Executor {
       }
       position += run.length;
     }
-    return encode_success(command.tag);
+    return record_modification(transaction_, command.writer, command.tag, data_.size(), command.previous_part);
   }
 
   Result<Bytes> operator()(const Zero& command) {
     Result<Bytes> rejection = check_modification(command, command.length, kMaxVolumeSize);
     if (!rejection || !rejection->empty()) return rejection;
     transaction_.punch_extent({kDiskObject, command.offset, command.length});
-    return encode_success(command.tag);
+    return record_modification(transaction_, command.writer, command.tag, command.length, std::nullopt);
   }
 
   Result<Bytes> operator()(const FindTag& command) {
     FHV_TRY(return, check_request_type(/*is_mutation=*/false));
-    const std::string start{kReservedKeyPrefix, std::to_underlying(RequestRecordType::slot)};
-    const std::string end{kReservedKeyPrefix, static_cast<char>(start[1] + 1)};
-    const std::vector<KeyValue> rows = transaction_.scan_keys(std::max(start, command.cursor), end, kTagSearchPageSize);
-    std::uint64_t length = 0;
-    for (const KeyValue& row : rows) {
-      const Result<SlotValue> slot = decode<SlotValue>(row.value);
-      if (!slot || slot->result.size() != sizeof(WriteTag)) continue;
-      const std::uint64_t difference = decode<WriteTag>(slot->result).value_or(command.tag).value - command.tag.value;
-      if (difference <= command.length) length = std::max(length, difference);
-    }
-    return encode(TagSearch{length, rows.size() < kTagSearchPageSize ? "" : rows.back().key + '\0'});
+    return encode(search_tags(transaction_, command));
   }
 
   Result<Bytes> operator()(const MapExtents& command) {
@@ -416,7 +403,13 @@ class Executor {
     FHV_TRY_VALUE(return, unconfirmed_loss, find_unconfirmed_loss(command.attachment.has_value(), command.known_loss));
     if (unconfirmed_loss != 0) return encode(Attachment{.unconfirmed_loss = unconfirmed_loss});
     const bool is_unattached_shard = attachment.epoch == 0 && has_parent(transaction_.get_properties());
-    return attachment.epoch == command.epoch && !is_unattached_shard ? Bytes{} : encode(attachment);
+    const bool is_current = attachment.epoch == command.epoch && !is_unattached_shard;
+    if (!is_current) return encode(attachment);
+    if (command.precedents) {
+      FHV_TRY(return, check_precedents(transaction_, command.writer, {kDiskObject, command.offset, length},
+                                       *command.precedents));
+    }
+    return Bytes{};
   }
 
   Transaction& transaction_;

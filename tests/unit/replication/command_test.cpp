@@ -90,5 +90,32 @@ TEST_F(DerivedRequestIdTest, OnlyTheFirstExportIsStoredOnceTheReserveIsExhausted
   }
 }
 
+TEST(OwnerTransactionTest, SeesUncommittedChangesAndExpiredTombstones) {
+  file::LocalFileTree tree;
+  const Configuration configuration{.volume = file::LocalFileTree::kVolume, .properties = {"tree", VolumeKind::file}};
+  const auto append_operation = [&](Operation operation) {
+    const Sequence sequence = tree.store.get_copy(configuration.volume).get_last_sequence() + 1;
+    tree.store.append(configuration.volume, {sequence, {std::move(operation)}});
+    return sequence;
+  };
+  const auto list_changed_offsets = [&](Sequence after) {
+    const PendingKeys pending_keys;
+    OwnerTransaction transaction(tree.store, configuration, &pending_keys, kGiB);
+    std::string offsets;
+    for (std::uint64_t offset = 0; offset < 3; ++offset)
+      if (transaction.may_have_changed({9, offset, 1}, after)) offsets += std::to_string(offset);
+    return offsets;
+  };
+  const Sequence first = append_operation({Operation::Type::write_extent, {}, 9, 0, 0, Bytes::copy_from("abc")});
+  append_operation({Operation::Type::write_extent, {}, 9, 0, 0, Bytes::copy_from("d")});
+  const Sequence last = append_operation({Operation::Type::punch_extent, {}, 9, 2, 1});
+  EXPECT_EQ(list_changed_offsets(first), "02");
+  tree.store.apply(configuration.volume, last);
+  EXPECT_EQ(list_changed_offsets(first), "02");
+  tree.store.raise_tombstone_horizon(configuration.volume, last);
+  EXPECT_EQ(list_changed_offsets(first), "02");
+  EXPECT_EQ(list_changed_offsets(last), "");
+}
+
 }  // namespace
 }  // namespace fhv
