@@ -137,6 +137,7 @@ Some entries name commits that followed b8a1312f (0.5.0) and are not in the hist
 - [File trees: keys, cookies and small files](decisions/file-layout.md)
 - [File trees: no cache at the mount](decisions/file-coherence.md)
 - [File trees: capabilities with recall](decisions/file-capabilities.md)
+- [File trees: the order of a mount's waits](decisions/mount-wait-order.md)
 - [File trees: the calls that bypass direct I/O](decisions/file-page-cache.md)
 - [File trees: making the kernel apply a truncation or a chmod](decisions/file-attribute-probe.md)
 - [File trees: the kernel's permission checks without a cache](decisions/file-permissions.md)

@@ -4,6 +4,7 @@ import concurrent.futures
 import contextlib
 import ctypes
 import errno
+import mmap
 import os
 import platform
 import re
@@ -20,6 +21,7 @@ from harness.files import LIBC
 from harness.guest import Guest
 
 AT_EMPTY_PATH, AT_STATX_DONT_SYNC, STATX_BASIC_STATS = 0x1000, 0x4000, 0x7FF
+FALLOC_FL_KEEP_SIZE, FALLOC_FL_PUNCH_HOLE, FALLOC_FL_ZERO_RANGE = 0x1, 0x2, 0x10
 KERNEL_VERSION = tuple(int(part) for part in re.findall(r"\d+", platform.release())[:2])
 needs_shared_mappings = pytest.mark.skipif(KERNEL_VERSION < (6, 6), reason="shared mappings need Linux 6.6")
 needs_system_call_numbers = pytest.mark.skipif(platform.machine() != "x86_64", reason="the numbers are those of x86-64")
@@ -121,3 +123,22 @@ def run_on_guest_mount(directory, script, files=None):
     files = {"/bin/fhv": program, **{library: library for library in libraries}, **(files or {})}
     with Guest(directory, GUEST_MOUNT_SCRIPT + script, modules=["fuse"], files=files) as guest:
         guest.wait_for_success()
+
+
+def map_beyond_end(descriptor, size, is_writable):
+    """Returns a view of a shared mapping, which may exceed the file. unmap_view removes it."""
+    LIBC.mmap.restype = ctypes.c_void_p
+    protection = mmap.PROT_READ | (mmap.PROT_WRITE if is_writable else 0)
+    address = LIBC.mmap(None, ctypes.c_size_t(size), protection, mmap.MAP_SHARED, descriptor, ctypes.c_long(0))
+    assert address != ctypes.c_void_p(-1).value, os.strerror(ctypes.get_errno())
+    return memoryview((ctypes.c_char * size).from_address(address)).cast("B")
+
+
+def unmap_view(view):
+    assert LIBC.munmap(view.obj, ctypes.c_size_t(len(view))) == 0
+
+
+def call_fallocate(descriptor, mode, offset, length):
+    """Unlike Python's own calls, it does not retry after EINTR."""
+    if LIBC.fallocate(descriptor, mode, ctypes.c_long(offset), ctypes.c_long(length)) != 0:
+        raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))

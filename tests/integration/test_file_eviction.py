@@ -11,8 +11,8 @@ import sys
 import pytest
 
 from harness import wait_until
-from harness.files import RETRY_OPTIONS, create_tree, send_verb
-from harness.mounts import expect_errno, needs_shared_mappings, open_on_mounts, read_with_sendfile
+from harness.files import RETRY_OPTIONS, create_tree, cut_off_mount, send_verb
+from harness.mounts import expect_errno, needs_shared_mappings, open_on_mounts, read_with_sendfile, start_process
 from harness.nfs_client import FILE_SYNC, OK, WRITE, NfsClient
 
 pytestmark = pytest.mark.root
@@ -60,6 +60,60 @@ def test_evicted_mount_keeps_its_stores_to_an_unchanged_file(shared_cluster):
                 assert len(read_with_sendfile(other)) == size
             mapping.flush()
             assert read_with_sendfile(other) == b"b" * size
+
+
+@needs_shared_mappings
+def test_evicted_mount_keeps_its_stores_after_another_mounts_changes_of_attributes(shared_cluster):
+    name = create_tree(shared_cluster)
+    frozen = shared_cluster.start_mount(name, "--session-timeout", "3s", *RETRY_OPTIONS)
+    other_path = shared_cluster.mount(name)
+    with open_on_mounts([frozen.path, other_path], b"old") as (mapper, other), mmap.mmap(mapper, 0) as mapping:
+        mapping[:] = b"new"
+        with freeze_mount(frozen):
+            os.fchmod(other, 0o600)
+            os.utime(other)
+            os.setxattr(other, "user.name", b"value")
+            os.rename(other_path / "file", other_path / "renamed")
+        mapping.flush()
+        assert os.pread(other, 10, 0) == b"new"
+
+
+@needs_shared_mappings
+def test_evicted_mount_keeps_its_stores_after_its_own_unanswered_append(shared_cluster):
+    """Other processes open the file, since each new program would close this one's descriptors on a frozen mount."""
+    name, size = create_tree(shared_cluster), 2 * mmap.PAGESIZE
+    frozen = shared_cluster.start_mount(name, "--session-timeout", "3s", *RETRY_OPTIONS)
+    reader = shared_cluster.start_mount(name, "--session-timeout", "5m")
+    (path := shared_cluster.mount(name) / "file").write_bytes(bytes(size))
+    step = mmap.mmap(-1, 1)
+
+    def keep_file_open():
+        os.open(reader.path / "file", os.O_RDONLY)
+        step[0] = 1
+        wait_until(lambda: step[0] == 3, "the end of the test", timeout=600)
+
+    def store_and_append():
+        wait_until(lambda: step[0] == 2, "the pause of the reader's mount")
+        descriptor = os.open(frozen.path / "file", os.O_RDWR)
+        with mmap.mmap(descriptor, size) as mapping:
+            mapping[:3] = b"new"
+            assert os.pwritev(descriptor, [b"end"], 0, os.RWF_APPEND) == 3
+            mapping.flush()
+
+    process_ids = [start_process(keep_file_open), start_process(store_and_append)]
+    try:
+        wait_until(lambda: step[0] == 1, "the open")
+        with freeze_mount(reader):  # The reply to the append waits for its acknowledgement.
+            step[0] = 2
+            wait_until(lambda: path.stat().st_size > size, "the effect of the append")
+            cut_off_mount(frozen)
+        with path.open("rb", 0) as file:
+            assert len(read_with_sendfile(file.fileno())) == size + 3
+    finally:
+        frozen.process.send_signal(signal.SIGCONT)
+        step[0] = 3
+    assert [os.waitpid(process_id, 0)[1] for process_id in process_ids] == [0, 0]
+    assert path.read_bytes() == b"new" + bytes(size - 3) + b"end"
 
 
 def test_nfs_write_evicts_the_only_mount(shared_cluster):

@@ -3,6 +3,7 @@
 #include "base/metrics.h"
 #include "gateway/fuse/attribute_sync.h"
 #include "gateway/fuse/directory_paths.h"
+#include "gateway/fuse/file_change.h"
 #include "gateway/fuse/size_callers.h"
 #include "io/scoped_amount.h"
 
@@ -38,8 +39,8 @@ Task<> get_attributes(FuseRequest request, InodeNumber inode, fuse_file_info han
     fuse_reply_attr(request.release(), &status, KernelChannel::kReservedDirectoryCacheSeconds);
     co_return;
   }
-  if (const Probe* probe = mount.channel.find_probe(request.get_thread()))
-    co_return answer_probe(request, *probe, inode);
+  if (const std::shared_ptr<const Probe> probe = mount.channel.find_probe(request.get_thread()))
+    co_return co_await answer_probe(request, *probe, inode);
   if (const auto removed = mount.removed_special_files.find(inode); removed != mount.removed_special_files.end()) {
     co_return reply_attributes(request, removed->second);
   }
@@ -100,7 +101,11 @@ void reply_xattr_bytes(FuseRequest& request, const std::string& bytes, std::size
 
 Task<> get_xattr(FuseRequest request, InodeNumber inode, std::string name, std::size_t capacity) {
   // This precedes each fallocate, copy and truncation, so a loop of those would otherwise keep every probe out.
-  if (name == "security.capability") co_await wait_for_sync(request.mount, request.mount.inodes.get_inode(inode));
+  if (name == "security.capability") {
+    const InodePointer file = request.mount.inodes.get_inode(inode);
+    co_await prepare_resize(request, file);
+    co_await wait_for_sync(request.mount, file);
+  }
   // The kernel and ls ask for security.* and system.* attributes all the time.
   if (!is_supported_xattr(name)) co_return request.reply_status(EOPNOTSUPP);
   const Caller caller = request.get_caller(KernelCheck::read_access, {inode});

@@ -63,9 +63,9 @@ Task<> notify_raised_size(MountState& mount, InodePointer file, std::uint64_t ra
       co_await sleep_for(kCheckInterval);  // The kernel has yet to process the reply to a create.
       monitor = std::make_shared<ThreadMonitor>();
       result = mount.channel.raise_size(file, raised_size, monitor);
-    } else if ((file->waiting_read_count > 0 || file->stale_drop_count > 0) && monitor->may_be_blocked()) {
-      // That read or writeback holds its pages' locks, and can be waiting for this function. The size alone proves
-      // nothing: it may have been larger before, and a notification that has yet to run would undo the next shrink.
+    } else if (monitor->may_be_blocked()) {
+      // The holder of the last page's lock can be waiting for this function. The size alone proves nothing: it may have
+      // been larger before, and a notification that has yet to run would undo the next shrink.
       const int error_number = co_await check_size(mount, file, Probe::Action::check_raised_size, raised_size);
       if (error_number == 0 || (error_number != EAGAIN && get_time() > start_time + kUnobservedRaiseTimeout)) break;
     }
@@ -119,18 +119,32 @@ Task<> apply_attributes(MountState& mount, InodePointer file) {
         file->may_lower_size() ? std::min(attributes.size, file->size.upper_bound) : file->size.upper_bound;
   }
   file->size.has_changed |= attributes.size != file->size.upper_bound;
-  const std::shared_ptr<Probe> probe = make_probe(mount, Probe::Action::apply_attributes, attributes);
+  // A write or a short read can have changed the kernel's size within its bounds.
+  const bool keeps_size =
+      file->is_regular() && !file->handles.empty() && !file->may_lower_size() && !file->size.has_failed_shrink;
+  const std::shared_ptr<Probe> probe =
+      make_probe(mount, keeps_size ? Probe::Action::apply_permissions : Probe::Action::apply_attributes, attributes);
   const Instant deadline = get_time() + kProbeTimeout;
+  const std::uint64_t epoch = mount.session.get_grant_epoch();
   file->is_probing = true;
   const Future<int> result = mount.channel.start_probe(file, probe);
   while (!result.is_ready() && (file->is_probe_answered || get_time() < deadline)) {
     co_await result.wait_for(kCheckInterval);
-    if (result.is_ready() || file->waiting_read_count == 0 || !file->is_probe_answered) continue;
+    if (result.is_ready() || keeps_size || !file->is_probe_answered) continue;
+    const bool lacks_grant = epoch != mount.session.get_grant_epoch() ||
+                             (get_time() > deadline && !file->has_grant_for(GrantPurpose::pages));
+    if (lacks_grant && !std::exchange(file->stale_probe_size, attributes.size)) file->changed.notify_all();
+    if (file->waiting_read_count == 0) continue;
     // The probe then drops the pages beyond the size, and such a read holds their locks until it learns of that size.
     const int error_number = co_await check_size(mount, file, Probe::Action::check_lowered_size, attributes.size);
     if (error_number == 0) record_applied_size(*file, attributes.size);
   }
   probe->is_abandoned = true;
+  if (file->stale_probe_size) {
+    const PageBlock block(file, get_page_range(attributes.size, kMaxFileSize));
+    co_await drop_pages(mount, block);
+    file->stale_probe_size.reset();
+  }
   file->is_probing = file->is_probe_answered = false;
   file->changed.notify_all();
   const int error_number = result.is_ready() ? result.get_value() : ETIMEDOUT;
@@ -140,7 +154,7 @@ Task<> apply_attributes(MountState& mount, InodePointer file) {
   }
   if (error_number == 0) {
     file->size.has_failed_shrink = false;
-    record_applied_size(*file, attributes.size);
+    if (!keeps_size) record_applied_size(*file, attributes.size);
   } else {
     record_probe_failure(mount, *file, error_number);
   }
@@ -168,7 +182,7 @@ Task<> run_possible_steps(MountState& mount, InodePointer file) {
   }
   if (file->handles.empty() || file->resize_count > 0 || file->size.upper_bound <= file->latest.size) co_return;
   if (file->size.has_pending_reply()) start_barrier(mount, file);
-  start_acquisition(mount, file, file->get_page_capability());
+  start_acquisition(mount, file, GrantPurpose::pages);
 }
 
 Task<> run_sync(MountState& mount, InodePointer file) {
@@ -195,9 +209,20 @@ Task<Done> poll_lowered_size(MountState& mount, InodePointer file) {
 void record_reply_ends(MountState& mount, const InodePointer& file) {
   KernelSize& size = file->size;
   if (!size.has_pending_reply()) return;
+  size.has_pending_resize = false;
   if (std::exchange(size.has_pending_extension, false))
     size.lower_bound = std::min(size.upper_bound, file->latest.size);
   record_setattr_end(mount, file);
+}
+
+// A stale probe can be waiting for another client.
+Task<> wait_for_sync_pass(MountState& mount, InodePointer file, bool awaits_stale_probe) {
+  const std::uint64_t sync_count = file->started_sync_count + 1;
+  request_sync(mount, file);
+  while (file->is_syncing && file->finished_sync_count < sync_count && !is_current(*file) &&
+         (awaits_stale_probe || !file->stale_probe_size)) {
+    co_await file->changed.wait();
+  }
 }
 
 Task<> run_barrier(MountState& mount, InodePointer file, Future<int> result) {
@@ -242,10 +267,7 @@ void request_sync(MountState& mount, const InodePointer& file) {
 }
 
 Task<> wait_for_sync(MountState& mount, InodePointer file) {
-  const std::uint64_t sync_count = file->started_sync_count + 1;
-  request_sync(mount, file);
-  while (file->is_syncing && file->finished_sync_count < sync_count && !is_current(*file))
-    co_await file->changed.wait();
+  return wait_for_sync_pass(mount, std::move(file), /*awaits_stale_probe=*/true);
 }
 
 Task<> wait_for_attributes(MountState& mount, InodePointer file) {
@@ -260,10 +282,10 @@ Task<> wait_for_attributes(MountState& mount, InodePointer file) {
 
 Task<> wait_for_exact_size(MountState& mount, InodePointer file, Instant deadline) {
   const std::uint64_t size = file->latest.size;
-  co_await wait_for_sync(mount, file);
+  co_await wait_for_sync_pass(mount, file, /*awaits_stale_probe=*/deadline == Instant::max());
   // An acquisition that has failed for good leaves nothing to wait for.
   const auto may_progress = [&] {
-    return file->has_capability(file->get_page_capability()) || file->is_acquiring_in_background;
+    return file->has_grant_for(GrantPurpose::pages) || file->is_acquiring_in_background;
   };
   while (file->size.upper_bound > std::max(size, file->latest.size) && !file->handles.empty() &&
          file->resize_count == 0 && (file->is_syncing || may_progress()) && get_time() < deadline) {
@@ -319,13 +341,25 @@ void record_setattr_end(MountState& mount, const InodePointer& file) {
   request_sync(mount, file);
 }
 
-void answer_probe(FuseRequest& request, const Probe& probe, InodeNumber inode) {
-  const InodePointer file = request.mount.inodes.find_inode(inode);
-  if (!file || probe.is_abandoned) return request.reply_status(EIO);
-  const bool is_target = probe.action == Probe::Action::apply_attributes && probe.attributes.inode == inode;
+Task<> answer_probe(FuseRequest& request, const Probe& probe, InodeNumber inode) {
+  MountState& mount = request.mount;
+  const InodePointer file = mount.inodes.find_inode(inode);
+  if (!file || probe.is_abandoned) co_return request.reply_status(EIO);
+  const bool keeps_size = probe.action == Probe::Action::apply_permissions;
+  const bool is_target =
+      (keeps_size || probe.action == Probe::Action::apply_attributes) && probe.attributes.inode == inode;
   file->is_probe_answered |= is_target;
   // Any other getattr is the permission check of a directory.
-  const struct stat status = convert_attributes(is_target ? probe.attributes : file->latest);
+  Attributes attributes = is_target ? probe.attributes : file->latest;
+  if (is_target && keeps_size) {
+    // The kernel ignores the reply if its size changes after the request, so only a size from after that will do.
+    const std::shared_ptr<Probe> reader = make_probe(mount, Probe::Action::read_size, attributes);
+    const Future<int> result = mount.channel.start_probe(file, reader);
+    const int error_number = co_await result;
+    if (error_number != 0) co_return request.reply_status(error_number);
+    attributes.size = reader->kernel_size;
+  }
+  const struct stat status = convert_attributes(attributes);
   fuse_reply_attr(request.release(), &status, /*attr_timeout=*/0);
 }
 
@@ -333,6 +367,7 @@ Task<> answer_barrier(FuseRequest request, InodeNumber inode) {
   const InodePointer file = request.mount.inodes.get_inode(inode);
   const ScopedAmount held(file->held_barrier_count, 1, file->changed);
   record_inode_lock(request.mount, file);
+  file->may_continue_change = false;
   file->changed.notify_all();
   while (file->is_releasing) co_await file->changed.wait();
   file->forget_former_sizes();

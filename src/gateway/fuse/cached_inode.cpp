@@ -11,8 +11,18 @@ std::size_t get_page_size() {
   return page_size;
 }
 
+Capability CachedInode::get_required_capability(GrantPurpose purpose) const {
+  if (purpose == GrantPurpose::pages) return get_page_capability();
+  return purpose == GrantPurpose::change ? Capability::write : Capability::attributes;
+}
+
+bool CachedInode::has_grant_for(GrantPurpose purpose) const {
+  return grant.capability >= get_required_capability(purpose) && !has_unknown_change &&
+         (purpose != GrantPurpose::change || !grant.is_change_locked);
+}
+
 bool CachedInode::may_lower_size() const {
-  return has_capability(get_page_capability()) && blocked_pages.empty() && !size.has_pending_reply();
+  return has_grant_for(GrantPurpose::pages) && blocked_pages.empty() && !size.has_pending_reply();
 }
 
 bool CachedInode::needs_probe() const {

@@ -2,6 +2,7 @@
 
 #include <sys/stat.h>
 
+#include <array>
 #include <boost/icl/interval_set.hpp>
 #include <list>
 #include <map>
@@ -18,6 +19,9 @@ using PageRanges = boost::icl::interval_set<std::uint64_t>;  // Of page indexes.
 using PageRange = PageRanges::interval_type;
 
 std::size_t get_page_size();
+
+// What a request needs a grant for. Each purpose can wait for more than the earlier ones.
+enum class GrantPurpose : std::uint8_t { attributes, pages, change };
 
 struct FileHandle {
   bool is_readable = false;
@@ -43,6 +47,7 @@ struct KernelSize {
   std::uint64_t upper_bound = 0;
   // The caller of a write, or of a setattr, may have yet to apply its reply. It holds the inode's lock until then.
   bool has_pending_extension = false;
+  bool has_pending_resize = false;  // The same for a fallocate or a copy, until whose end the kernel ignores probes.
   std::optional<SizeCaller> pending_setattr;
   bool has_pending_shrink = false;  // That setattr lowers the size, and no probe has seen the result.
   // See size_callers.h. No change begins, and no grant is released, while the count is positive.
@@ -58,7 +63,7 @@ struct KernelSize {
   // The earlier sizes of the file that a caller may have read as the offset of an append that it has yet to send.
   std::set<std::uint64_t> former_values;
 
-  bool has_pending_reply() const { return has_pending_extension || pending_setattr; }
+  bool has_pending_reply() const { return has_pending_extension || has_pending_resize || pending_setattr; }
 };
 
 // The mode and the owner with which the kernel checks permissions.
@@ -74,9 +79,10 @@ struct KernelPermissions {
 struct CachedInode {
   bool is_regular() const { return S_ISREG(latest.mode); }
   bool is_open() const { return opening_count > 0 || !handles.empty(); }
-  bool has_capability(Capability capability) const { return grant.capability >= capability && !has_unknown_change; }
   // The capability under which the kernel may cache pages.
   Capability get_page_capability() const { return dirtying_handle_count > 0 ? Capability::write : Capability::read; }
+  Capability get_required_capability(GrantPurpose purpose) const;
+  bool has_grant_for(GrantPurpose purpose) const;
   // A probe that lowers the size drops the pages beyond it. That can wait for a page read, so the mount must be able to
   // answer those, and the file must not grow meanwhile.
   bool may_lower_size() const;
@@ -106,6 +112,9 @@ struct CachedInode {
   bool is_syncing = false;
   bool is_probing = false;
   bool is_probe_answered = false;
+  // The size of a running probe that has lost its grant. It can be waiting for the pages from there on, and then zeroes
+  // or drops them, although the file may have changed. The kernel keeps this size until they are dropped again.
+  std::optional<std::uint64_t> stale_probe_size;
   std::uint64_t started_sync_count = 0;
   std::uint64_t finished_sync_count = 0;
   std::uint64_t applied_probe_count = 0;
@@ -119,11 +128,16 @@ struct CachedInode {
   std::size_t writable_handle_count = 0;
   std::size_t dirtying_handle_count = 0;
   bool may_lose_stores = false;  // Until that count is 0.
+  bool has_page_reads = false;   // The kernel has sent one since `handles` was empty.
   bool may_be_mapped = false;  // The kernel has read a page since that count was 0. It then counts in MappingRegistry.
 
   Grant grant;
   bool has_unknown_change = false;  // Of this mount, so `latest` is unreliable until the next grant.
-  std::optional<Future<int>> acquisition;
+  // A call that has begun a change may send further requests, before which no other client may change the file.
+  bool may_continue_change = false;
+  // The thread and the errno value of a failed prepare_resize, whose result the kernel ignores.
+  std::optional<std::pair<pid_t, int>> failed_resize;
+  std::array<std::optional<Future<int>>, 3> acquisitions;  // The latest one for each GrantPurpose.
   bool is_acquiring_in_background = false;
   bool is_releasing = false;
   bool is_idle_release_scheduled = false;
@@ -135,7 +149,7 @@ struct CachedInode {
   std::size_t resize_count = 0;
   std::size_t running_change_count = 0;
 
-  PageRanges cached_pages;                 // Those that the mount has supplied, and not seen dropped.
+  PageRanges cached_pages;                 // Those that the mount supplies or has supplied, and has not seen dropped.
   PageRanges waiting_pages;                // Those that waiting reads have locked.
   PageRanges unrequested_pages;            // Those of get_unrequested_pages that no read has supplied since.
   std::list<PageRange> blocked_pages;      // No read may supply these.

@@ -31,10 +31,10 @@ bool is_proc_of_own_namespace() {
 long convert_32_bit_number([[maybe_unused]] long number) {
 #ifdef __x86_64__
   constexpr std::pair<long, long> kNumbers[] = {
-      {3, SYS_read},      {4, SYS_write},      {93, SYS_ftruncate}, {145, SYS_readv},           {146, SYS_writev},
-      {180, SYS_pread64}, {181, SYS_pwrite64}, {187, SYS_sendfile}, {194, SYS_ftruncate},       {239, SYS_sendfile},
-      {313, SYS_splice},  {333, SYS_preadv},   {334, SYS_pwritev},  {377, SYS_copy_file_range}, {378, SYS_preadv2},
-      {379, SYS_pwritev2}};
+      {3, SYS_read},       {4, SYS_write},      {93, SYS_ftruncate}, {145, SYS_readv},           {146, SYS_writev},
+      {180, SYS_pread64},  {181, SYS_pwrite64}, {187, SYS_sendfile}, {194, SYS_ftruncate},       {239, SYS_sendfile},
+      {313, SYS_splice},   {333, SYS_preadv},   {334, SYS_pwritev},  {377, SYS_copy_file_range}, {378, SYS_preadv2},
+      {379, SYS_pwritev2}, {324, SYS_fallocate}};
   for (const auto& [i386_number, native_number] : kNumbers) {
     if (number == i386_number) return native_number;
   }
@@ -78,6 +78,8 @@ bool SystemCall::is_truncation() const {
 #endif
   return number == SYS_ftruncate || number == SYS_openat || number == SYS_openat2;
 }
+
+bool SystemCall::is_fallocate_or_copy() const { return number == SYS_fallocate || number == SYS_copy_file_range; }
 
 std::optional<std::uint64_t> SystemCall::get_write_flags() const {
   if (number == SYS_pwritev2) return arguments[5];
@@ -143,6 +145,13 @@ bool CallInspector::has_fatal_signal(pid_t thread) const {
   if (index != std::string::npos)
     std::from_chars(&status[index + kField.size()], status.data() + status.size(), signals, 16);
   return (signals >> (SIGKILL - 1) & 1) != 0;
+}
+
+bool CallInspector::is_killed_or_gone(pid_t thread) const {
+  if (!can_identify(thread)) return false;
+  const Result<std::string> status = read_small_file(fmt::format("/proc/{}/status", thread), 64 * kKiB);
+  if (!status) return ::sched_getscheduler(thread) < 0 && errno == ESRCH;
+  return status->contains("\nState:\tZ") || has_fatal_signal(thread);
 }
 
 bool CallInspector::has_capability(pid_t thread, std::initializer_list<int> capabilities) const {

@@ -21,6 +21,7 @@ struct SystemCall {
   // True for an open that checks permissions and then asks the mount, as all do but those with O_PATH.
   bool is_checked_open() const;
   bool is_truncation() const;  // True for ftruncate and for the calls that can have O_TRUNC.
+  bool is_fallocate_or_copy() const;
   // The RWF_ flags of a call that writes, which the kernel does not pass on, or nullopt if its arguments lack them.
   std::optional<std::uint64_t> get_write_flags() const;
 
@@ -65,6 +66,8 @@ class CallInspector {
   Task<SystemCall> wait_for_call(pid_t thread);
   // True if `thread` exits as soon as it gets its reply, for which it must be waiting.
   bool has_fatal_signal(pid_t thread) const;
+  // The same, but also true if it has exited. It need not be waiting.
+  bool is_killed_or_gone(pid_t thread) const;
   // True if `thread` has one of the CAP_ values `capabilities`, which are below 32, in the mount's user namespace.
   bool has_capability(pid_t thread, std::initializer_list<int> capabilities) const;
 

@@ -118,6 +118,7 @@ void write_file(fuse_req_t raw_request, InodeNumber inode, const char* data, std
 // Yields the number of copied bytes.
 Task<FileResult<std::size_t>> copy_part(const FuseRequest& request, FileChange& change, Read source,
                                         std::uint64_t target_offset) {
+  change.pause();
   const auto part = co_await request.mount.session.execute({}, source);
   if (!part) co_return std::unexpected(part.error());
   while (!part->data.empty()) {
@@ -137,13 +138,24 @@ bool may_discard_stores(const CachedInode& file, std::uint64_t start, std::uint6
          (start % get_page_size() != 0 || (end % get_page_size() != 0 && end < file.latest.size));
 }
 
+// After the reply to a copy or to FALLOC_FL_ZERO_RANGE, the caller waits for the reads of its pages, and the kernel
+// ignores probes until it has returned. Returns true if such a read would need a lower size first, although the call
+// extends the file to `size`. That happens only if prepare_resize could not identify the call.
+bool keeps_stale_size(const CachedInode& file, std::uint64_t size) {
+  return file.size.upper_bound > std::max(file.latest.size, size);
+}
+
 // Without this handler the kernel copies through a pipe, with a durable round trip for every 16 pages.
 Task<> copy_range(FuseRequest request, InodeNumber source, std::uint64_t source_offset, fuse_file_info,
                   InodeNumber target, std::uint64_t target_offset, fuse_file_info, std::size_t length, int) {
   FileChange change(request.mount, target, FileChange::Type::resize);
-  // The kernel then copies through that pipe.
+  if (const int error_number = take_resize_error(request, *change.file)) co_return request.reply_status(error_number);
+  // After EOPNOTSUPP, the kernel copies through that pipe.
   if (may_discard_stores(*change.file, target_offset, target_offset + length))
     co_return request.reply_status(EOPNOTSUPP);
+  const FileResult<void> begun = co_await change.begin();
+  if (!begun) co_return request.reply_status(begun.error() == EINTR ? EOPNOTSUPP : begun.error());
+  if (keeps_stale_size(*change.file, /*size=*/0)) co_return request.reply_status(EOPNOTSUPP);
   std::size_t copied_size = 0;
   FileResult<std::size_t> copied;
   do {
@@ -167,10 +179,13 @@ Task<> allocate_range(FuseRequest request, InodeNumber inode, int mode, std::uin
   Caller caller = request.get_caller();
   caller.keeps_privilege_bits = request.may_keep_privilege_bits();
   FileChange change(request.mount, inode, FileChange::Type::resize);
+  if (const int error_number = take_resize_error(request, *change.file)) co_return request.reply_status(error_number);
   FileResult<Attributes> reply = std::unexpected(kSessionFenced);
   while (!reply && reply.error() == kSessionFenced) {
     const FileResult<void> begun = co_await change.begin();
     if (!begun) co_return request.reply_status(begun);
+    if (command.punches_hole && command.extends_size && keeps_stale_size(*change.file, offset + length))
+      co_return request.reply_status(EINTR);
     if (command.punches_hole) co_await change.drop_outdated_pages(offset, offset + length);
     reply = co_await change.execute(caller, command);
   }

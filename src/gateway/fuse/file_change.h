@@ -18,9 +18,9 @@ class FileChange {
   FileChange(const FileChange&) = delete;
   ~FileChange();
 
-  // On success, the mount keeps `capability` until `pause` or the reply. For a write, the kernel then has the file's
-  // size.
-  Task<FileResult<void>> begin(Capability capability = Capability::write);
+  // On success, the mount keeps a grant for `purpose` until `pause` or the reply. For a write, the kernel then has the
+  // file's size. A resize fails with EINTR if it holds up what it waits for.
+  Task<FileResult<void>> begin(GrantPurpose purpose = GrantPurpose::change);
   void pause() { running_.reset(); }
   // Drops the pages that a change of [start, end) outdates. Their reads wait until the reply, or the next such call.
   Task<> drop_outdated_pages(std::uint64_t start, std::uint64_t end);
@@ -44,6 +44,10 @@ class FileChange {
   const InodePointer file;
 
  private:
+  bool is_ready() const;
+  Task<FileResult<void>> wait_until_ready(GrantPurpose purpose);
+  Task<FileResult<void>> wait_unless_deadlocked(GrantPurpose purpose);
+
   MountState& mount_;
   const Type type_;
   std::uint64_t epoch_ = 0;
@@ -53,5 +57,11 @@ class FileChange {
   std::optional<ScopedAmount> running_;
   std::optional<PageBlock> block_;
 };
+
+// Call it for the getxattr of security.capability, which a fallocate or a copy sends with the inode's lock. It is the
+// last time before their end at which the kernel accepts a lower size.
+Task<> prepare_resize(const FuseRequest& request, InodePointer file);
+// Returns the errno value with which that has failed for the call of `request`, or 0.
+int take_resize_error(const FuseRequest& request, CachedInode& file);
 
 }  // namespace fhv::file

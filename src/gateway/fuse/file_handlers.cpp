@@ -31,7 +31,7 @@ Capability get_preferred_capability(int flags) {
 Task<FileResult<void>> prepare_open(MountState& mount, InodePointer file, int flags) {
   if (file->handles.empty() && (file->size.has_changed || file->is_unreachable)) file->size.needs_confirmation = true;
   const auto acquired =
-      co_await acquire_capability(mount, file, Capability::attributes, get_preferred_capability(flags));
+      co_await acquire_capability(mount, file, GrantPurpose::attributes, get_preferred_capability(flags));
   // A tree without room for the grant stays readable.
   if (!acquired && acquired.error() != ENOSPC) co_return acquired;
   co_await wait_for_attributes(mount, file);
@@ -45,8 +45,9 @@ void add_handle(MountState& mount, const InodePointer& file, fuse_file_info& han
   const FileHandle state{mode != O_WRONLY, mode != O_RDONLY, mode == O_RDWR && mount.has_shared_mappings};
   handle.fh = ++mount.last_handle;
   handle.direct_io = 1;
-  // An earlier open has dropped the outdated pages. Another drop would lose direct I/O into a mapping.
-  handle.keep_cache = file->may_be_mapped ? 1 : 0;
+  // An earlier open has dropped the outdated pages. Another drop would lose direct I/O into a mapping, and wait for
+  // each page read.
+  handle.keep_cache = file->has_page_reads ? 1 : 0;
   file->handles[handle.fh] = state;
   file->readable_handle_count += state.is_readable ? 1 : 0;
   file->writable_handle_count += state.is_writable ? 1 : 0;
@@ -62,6 +63,7 @@ void remove_handle(MountState& mount, const InodePointer& file, const fuse_file_
   file->dirtying_handle_count -= state.may_dirty_pages ? 1 : 0;
   if (file->dirtying_handle_count == 0 && std::exchange(file->may_be_mapped, false))
     mount.mapping_registry->remove_file();
+  file->may_continue_change &= file->writable_handle_count > 0;
   file->may_lose_stores &= file->dirtying_handle_count > 0;
   file->changed.notify_all();
   mount.session.remove_open_file(file->inode);
@@ -69,6 +71,7 @@ void remove_handle(MountState& mount, const InodePointer& file, const fuse_file_
   KernelSize& size = file->size;
   if (std::exchange(size.has_pending_extension, false))
     size.lower_bound = std::min(size.upper_bound, file->latest.size);
+  size.has_pending_resize = file->has_page_reads = false;
   size.former_values.clear();
   size.unconfirmed_setattr_size = size.unconfirmed_getattr_size = KernelSize::kNone;
   size.max_truncated_size = 0;
@@ -123,7 +126,7 @@ Task<> create_file(FuseRequest request, InodeNumber directory, std::string name,
   if (reply->grant && get_notice_state() == notice_state) record_grant(mount, file, *reply->grant);
   // The create may have taken effect, so it cannot be refused. The grant then follows.
   const FileResult<void> prepared = co_await prepare_open(mount, file, handle.flags);
-  if (!prepared) start_acquisition(mount, file, Capability::attributes);
+  if (!prepared) start_acquisition(mount, file, GrantPurpose::attributes);
   const fuse_entry_param entry = issue_entry(request, file);
   add_handle(mount, file, handle);
   if (mount.options.cache_timeout == 0s) mount.created_files.emplace(file->inode, request.get_thread());

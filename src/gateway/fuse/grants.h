@@ -1,6 +1,6 @@
 #pragma once
 
-// Acquires and releases the mount's capabilities.
+// Acquires and releases the mount's capabilities. docs/internals/mounts.md has the order of its waits.
 
 #include "gateway/fuse/request.h"
 
@@ -10,16 +10,16 @@ CapabilityRequest make_capability_request(const MountState& mount, Capability re
 // Call it after record_attributes, for the reply that carries `grant`.
 void record_grant(MountState& mount, const InodePointer& file, Grant grant);
 
-// On success, `file` has the `required` capability until the caller suspends. It can wait for other mounts.
-Task<FileResult<void>> acquire_capability(MountState& mount, InodePointer file, Capability required,
+// On success, `file` has a grant for `purpose` until the caller suspends. It can wait for other mounts.
+Task<FileResult<void>> acquire_capability(MountState& mount, InodePointer file, GrantPurpose purpose,
                                           Capability preferred = Capability::attributes);
 // Does that in the background while the file is open, and retries after each refusal.
-void start_acquisition(MountState& mount, const InodePointer& file, Capability required);
+void start_acquisition(MountState& mount, const InodePointer& file, GrantPurpose purpose);
 
 // Lets the running changes finish, writes the dirty pages back, drops all pages, and then sends the release.
 Task<> handle_recall(MountState& mount, Recall recall);
-// Sends the release at once. Precondition: `file` has no cached page, and the caller's request holds the inode's lock.
-void lower_grant(MountState& mount, CachedInode& file);
+// Sends the release at once. Precondition: `file` has no cached page.
+void lower_grant(MountState& mount, CachedInode& file, bool keeps_change_lock = false);
 // Call it when `file` may have become unused. Its grant is released shortly afterwards, unless it is used again.
 void schedule_idle_release(MountState& mount, const InodePointer& file);
 

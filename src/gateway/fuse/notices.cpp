@@ -83,6 +83,7 @@ Task<> run_notice_polls(MountState& mount) {
       continue;
     }
     delay = {};
+    mount.may_keep_change_locks = reply->supports_change_locks;
     if (reply->generation != command.generation) {
       command = {reply->generation};
       refresh.cancel();

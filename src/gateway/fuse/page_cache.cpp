@@ -12,12 +12,17 @@ namespace fhv::file {
 namespace {
 
 constexpr Duration kQueueCheckInterval = 20us;
+constexpr Duration kInitialReplyTimeout = 500ms;
+constexpr Duration kLateReplyCheckInterval = 100ms;
+// A page read that has waited for this long counts in MountState::stalled_read_count.
+constexpr Duration kStalledReadTimeout = 1s;
 // The capability excludes other writers, so a writeback needs no condition.
 constexpr Timestamp kUnconditional = std::numeric_limits<Timestamp>::max();
 
 // True if the kernel's size agrees with the data below `end`. The kernel zeroes the bytes of a page that lie beyond its
 // size, and takes the padding of a short read for data if its size is larger.
 bool is_size_ready(const CachedInode& file, std::uint64_t end) {
+  if (file.stale_probe_size && end > *file.stale_probe_size) return true;
   const KernelSize& size = file.size;
   if (size.lower_bound < std::min(end, file.latest.size)) return false;
   if (end <= file.latest.size) return true;
@@ -30,7 +35,7 @@ bool is_blocked(const CachedInode& file, PageRange pages) {
 }
 
 bool may_supply_pages(const CachedInode& file, PageRange pages, std::uint64_t end) {
-  return file.has_capability(file.get_page_capability()) && is_size_ready(file, end) && !is_blocked(file, pages);
+  return file.has_grant_for(GrantPurpose::pages) && is_size_ready(file, end) && !is_blocked(file, pages);
 }
 
 Task<> count_stalled_read(MountState& mount, InodePointer file) {
@@ -39,11 +44,25 @@ Task<> count_stalled_read(MountState& mount, InodePointer file) {
   co_await sleep_until(Instant::max());
 }
 
+// Marks the pages of a read as locked and empty for its lifetime. An invalidation must not wait for them, and need not.
+class PageWait {
+ public:
+  PageWait(CachedInode& file, PageRange pages) : file_(file), pages_(pages) {
+    file.cached_pages -= pages;
+    file.waiting_pages += pages;
+    file.changed.notify_all();
+  }
+  PageWait(const PageWait&) = delete;
+  ~PageWait() { file_.waiting_pages -= pages_; }
+
+ private:
+  CachedInode& file_;
+  const PageRange pages_;
+  const ScopedAmount waiting_{file_.waiting_read_count, 1, file_.changed};
+};
+
 Task<FileResult<void>> wait_until_suppliable(MountState& mount, InodePointer file, PageRange pages, std::uint64_t end) {
-  // The kernel keeps these pages locked and empty, so an invalidation must not wait for them, and need not.
-  file->cached_pages -= pages;
-  file->changed.notify_all();
-  const ScopedAmount waiting(file->waiting_read_count, 1, file->changed);
+  const PageWait wait(*file, pages);
   TaskScope scope;
   scope.spawn(count_stalled_read(mount, file));
   request_sync(mount, file);
@@ -52,33 +71,75 @@ Task<FileResult<void>> wait_until_suppliable(MountState& mount, InodePointer fil
       co_await wait_for_pending_shrink(mount, file);
       continue;
     }
-    if (file->has_capability(file->get_page_capability()) || is_blocked(*file, pages)) {
+    if (file->has_grant_for(GrantPurpose::pages) || is_blocked(*file, pages)) {
       co_await file->changed.wait();
       continue;
     }
-    const FileResult<void> acquired = co_await acquire_capability(mount, file, file->get_page_capability());
+    const FileResult<void> acquired = co_await acquire_capability(mount, file, GrantPurpose::pages);
     if (!acquired) co_return acquired;
   }
   co_return FileResult<void>{};
 }
 
-Task<FileResult<Read::Reply>> fetch_pages(MountState& mount, InodePointer file, Read command) {
-  const std::uint64_t end = command.offset + command.length;
-  const PageRange pages = get_page_range(command.offset, end);
+// One request of the kernel.
+struct PageRead {
+  Read command;
+  pid_t thread = 0;
+  // For how long an invalidation waits for the reply to `command`.
+  Duration reply_timeout = kInitialReplyTimeout;
+
+  std::uint64_t get_end() const { return command.offset + command.length; }
+  PageRange get_pages() const { return get_page_range(command.offset, get_end()); }
+};
+
+// On success, the pages of `read` count as cached, so recalls and changes wait for its reply.
+Task<FileResult<void>> claim_pages(MountState& mount, InodePointer file, const PageRead& read) {
+  const std::uint64_t end = read.get_end();
+  const PageRange pages = read.get_pages();
   // The caller with the pending reply has usually returned. The size is then lowered first, so no padding shows.
   if (end > file->latest.size && file->size.upper_bound > file->latest.size && file->size.has_pending_reply())
     co_await wait_for_barrier(mount, file);
   if (!may_supply_pages(*file, pages, end)) {
-    file->waiting_pages += pages;
     const FileResult<void> ready = co_await wait_until_suppliable(mount, file, pages, end);
-    file->waiting_pages -= pages;
-    if (!ready) co_return std::unexpected(ready.error());
+    if (!ready) co_return ready;
   }
   file->cached_pages += pages;
   file->unrequested_pages -= pages;
+  co_return FileResult<void>{};
+}
+
+// Waits for `result` without the claim, since a data shard can be down while the tree accepts changes. Fails with
+// kRefused if the read must be repeated.
+Task<FileResult<void>> wait_for_late_reply(MountState& mount, InodePointer file, PageRead& read,
+                                           Future<FileResult<Read::Reply>> result) {
+  const std::uint64_t expected_end = std::min(read.get_end(), file->latest.size);
+  for (const PageWait wait(*file, read.get_pages()); !result.is_ready();) {
+    // The caller of a truncation waits for these pages, and a new read may need no data shard.
+    if (file->latest.size < expected_end || mount.call_inspector.is_killed_or_gone(read.thread))
+      co_return std::unexpected(kRefused);
+    co_await result.wait_for(kLateReplyCheckInterval);
+  }
+  if (!result.get_value()) co_return std::unexpected(result.get_value().error());
+  const FileResult<void> claimed = co_await claim_pages(mount, file, read);
+  if (!claimed || result.get_value()->attributes.change_time == file->latest.change_time) co_return claimed;
+  read.reply_timeout *= 4;  // Otherwise frequent changes could starve a slow read.
+  co_return std::unexpected(kRefused);
+}
+
+Task<FileResult<Read::Reply>> fetch_pages(MountState& mount, InodePointer file, PageRead& read) {
+  const Read& command = read.command;
+  const std::uint64_t end = read.get_end();
+  const PageRange pages = read.get_pages();
+  const FileResult<void> claimed = co_await claim_pages(mount, file, read);
+  if (!claimed) co_return std::unexpected(claimed.error());
   const std::uint64_t epoch = mount.session.get_grant_epoch();
   const std::uint64_t expected_end = std::min(end, file->latest.size);
-  FileResult<Read::Reply> reply = co_await mount.session.execute_in_epoch(epoch, {}, command);
+  TaskScope scope;
+  const Future<FileResult<Read::Reply>> result = start_task(scope, mount.session.execute_in_epoch(epoch, {}, command));
+  co_await result.wait_for(read.reply_timeout);
+  FileResult<void> awaited;
+  if (!result.is_ready()) awaited = co_await wait_for_late_reply(mount, file, read, result);
+  FileResult<Read::Reply> reply = awaited ? std::move(result.get_value()) : std::unexpected(awaited.error());
   if (epoch != mount.session.get_grant_epoch()) co_return std::unexpected(kRefused);
   // This mount's truncation has overtaken the read. The kernel would take the padding for data until its reply.
   if (reply && command.offset + reply->data.size() < expected_end &&
@@ -167,11 +228,19 @@ Task<> read_pages(FuseRequest request, InodeNumber inode, std::uint64_t offset, 
   const ScopedAmount reading(file->page_read_count, 1, file->changed);
   mount.channel.prepare_for_cached_pages();
   const auto entry = mount.page_read_threads.emplace(++mount.last_page_read_id, request.get_thread()).first;
-  for (RetryDelay delay;; co_await delay.wait()) {
-    const auto reply = co_await fetch_pages(mount, file, {inode, offset, length, DataAccess::opened});
-    if (!reply && reply.error() == kRefused) continue;
+  file->has_page_reads = true;
+  PageRead read{{inode, offset, length, DataAccess::opened}, request.get_thread()};
+  for (RetryDelay delay;;) {
+    const auto reply = co_await fetch_pages(mount, file, read);
+    const bool is_refused = !reply && reply.error() == kRefused;
+    // Only the thread that has caused a read gets its error. Any other one that waits for these pages sends its own.
+    if (is_refused && !mount.call_inspector.is_killed_or_gone(read.thread)) {
+      const PageWait wait(*file, read.get_pages());
+      co_await delay.wait();
+      continue;
+    }
     mount.page_read_threads.erase(entry);
-    if (!reply) co_return request.reply_status(reply);
+    if (!reply) co_return request.reply_status(is_refused ? EIO : reply.error());
     check_supplied_pages(*file, offset + length);
     if (file->dirtying_handle_count > 0 && !std::exchange(file->may_be_mapped, true))
       mount.mapping_registry->add_file();

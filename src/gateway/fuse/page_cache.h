@@ -8,9 +8,6 @@
 
 namespace fhv::file {
 
-// A page read that has waited for this long counts in MountState::stalled_read_count.
-inline constexpr Duration kStalledReadTimeout = 1s;
-
 // Returns the pages that hold the bytes in [start, end).
 PageRange get_page_range(std::uint64_t start, std::uint64_t end);
 PageRange get_all_pages();

@@ -75,24 +75,31 @@ FileResult<int> open_target(const Probe& probe, const MountLocation& location) {
   return refers_to_inode(*current, {}, location.file_system, inode) ? current : std::unexpected(ESTALE);
 }
 
-int fetch_until_applied(int descriptor, const Attributes& expected) {
+int fetch_until_applied(int descriptor, const Probe& probe) {
+  const bool applies_size = probe.action == Probe::Action::apply_attributes && S_ISREG(probe.attributes.mode);
   for (int fetch_count = 0; fetch_count < kMaxFetchCount; ++fetch_count) {
     struct statx status{};
     if (::statx(descriptor, "", AT_EMPTY_PATH | AT_STATX_FORCE_SYNC, STATX_BASIC_STATS, &status) != 0) return errno;
     // The kernel maps the ids, so they are compared with those that it has just returned.
     const struct statx cached = read_cached_status(descriptor);
     if (cached.stx_mode == status.stx_mode && cached.stx_uid == status.stx_uid && cached.stx_gid == status.stx_gid &&
-        (!S_ISREG(expected.mode) || cached.stx_size == expected.size)) {
+        (!applies_size || cached.stx_size == probe.attributes.size)) {
       return 0;
     }
   }
   return EAGAIN;
 }
 
-int run_action(const Probe& probe, int descriptor) {
+int run_action(Probe& probe, int descriptor) {
   switch (probe.action) {
     case Probe::Action::apply_attributes:
-      return fetch_until_applied(descriptor, probe.attributes);
+    case Probe::Action::apply_permissions:
+      return fetch_until_applied(descriptor, probe);
+    case Probe::Action::read_size: {
+      const struct statx status = read_cached_status(descriptor);
+      probe.kernel_size = status.stx_size;
+      return status.stx_mask != 0 ? 0 : EIO;
+    }
     case Probe::Action::check_raised_size:
       return read_cached_status(descriptor).stx_size >= probe.attributes.size ? 0 : EAGAIN;
     case Probe::Action::check_lowered_size:

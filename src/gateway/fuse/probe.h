@@ -31,6 +31,9 @@ struct Probe {
     // Sends a getattr, which must be answered with `attributes`. Fails with EAGAIN unless the kernel then has their
     // size, mode and owner.
     apply_attributes,
+    // The same, but the reply must have the kernel's own size, so that the probe waits for no page.
+    apply_permissions,
+    read_size,  // Sets `kernel_size`.
     // These fail with EAGAIN unless the kernel's size is at least, or at most, that of `attributes`.
     check_raised_size,
     check_lowered_size,
@@ -49,6 +52,7 @@ struct Probe {
   const std::vector<std::string> path;  // Of a directory.
   int mount_clone = -1;                 // If valid, it replaces the mount point.
   std::atomic<pid_t> thread = 0;
+  std::atomic<std::uint64_t> kernel_size = 0;
   bool is_abandoned = false;  // Only for the event loop. Its requests must then fail.
 };
 

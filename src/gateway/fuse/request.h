@@ -48,6 +48,7 @@ struct MountState {
   bool has_reported_probe_failure = false;
   std::deque<ReleaseCapabilities::Release> queued_releases;  // Until the owner has answered.
   Signal releases_changed;
+  bool may_keep_change_locks = false;  // The owner supports them.
   std::size_t stalled_read_count = 0;
   std::uint64_t last_page_read_id = 0;
   std::map<std::uint64_t, pid_t> page_read_threads;  // Of the page reads in progress, by id.

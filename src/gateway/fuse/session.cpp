@@ -55,6 +55,7 @@ void MountSession::record_fence(SessionId session) {
               "mount session {} was fenced by a restore, or after {} ms without a renewal; starting a new session",
               session, timeout_ / 1ms);
   previous_id_ = std::exchange(id_, 0);
+  if (ended_first_id_ == 0) ended_first_id_ = session;
   ended_sessions_.push_back(session);
   next_orphan_ = 0;
   ++grant_epoch_;

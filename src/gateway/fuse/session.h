@@ -53,6 +53,7 @@ class MountSession {
       if (uses_content && stale_inodes_.contains(command.inode)) co_return std::unexpected(ESTALE);
     }
     caller.session = id_;
+    caller.first_session = ended_first_id_;
     if (id_ != 0) caller.loss_generation = loss_generation_;
     auto reply = co_await (awaits_outcome ? resending_client_ : client_).execute(caller, std::move(command), payload);
     if (!reply && reply.error() == kChangesLost) {
@@ -122,7 +123,8 @@ class MountSession {
   const Duration timeout_;
   const std::function<void()> handle_fence_;
   SessionId id_ = 0;
-  SessionId previous_id_ = 0;  // As in OpenSession.
+  SessionId previous_id_ = 0;     // As in OpenSession.
+  SessionId ended_first_id_ = 0;  // For Caller::first_session.
   std::optional<Future<Done>> opening_;
   int open_error_ = 0;
   bool has_lost_locks_ = false;

@@ -51,7 +51,7 @@ Task<bool> let_other_mounts_shrink(MountState& mount, FileChange& change) {
   while (!mount.queued_releases.empty() && get_time() < deadline) co_await mount.releases_changed.wait_until(deadline);
   std::ignore = co_await mount.session.execute({}, AwaitUpdates{file.inode});
   for (RetryDelay delay;; co_await delay.wait()) {
-    const FileResult<void> begun = co_await change.begin(file.get_page_capability());
+    const FileResult<void> begun = co_await change.begin(GrantPurpose::pages);
     if (begun || begun.error() != kRefused) co_return begun.has_value();
     const Status attached = co_await mount.session.get_client().get_volume().wait_until_attached(kHandoffTimeout);
     if (!attached) co_return false;
@@ -75,8 +75,8 @@ Task<> change_regular_file(FuseRequest request, Caller caller, SetAttributes com
   FileResult<Attributes> reply = std::unexpected(kSessionFenced);
   std::uint64_t previous_size = 0;
   while (!reply && reply.error() == kSessionFenced) {
-    const Capability capability = command.changes.size ? Capability::write : file->get_page_capability();
-    const FileResult<void> begun = co_await change.begin(capability);
+    const GrantPurpose purpose = command.changes.size ? GrantPurpose::change : GrantPurpose::pages;
+    const FileResult<void> begun = co_await change.begin(purpose);
     if (!begun) co_return request.reply_status(begun);
     const bool may_be_rollback = co_await check_stale_rollback(request, *file, command);
     if (may_be_rollback) {

@@ -74,7 +74,7 @@ Task<> wait_for_setattr_caller(MountState& mount, InodePointer file) {
 Task<bool> delegate_shrink(const FuseRequest& request, InodePointer file) {
   MountState& mount = request.mount;
   while (file->is_releasing) co_await file->changed.wait();
-  const FileResult<void> acquired = co_await acquire_capability(mount, file, file->get_page_capability());
+  const FileResult<void> acquired = co_await acquire_capability(mount, file, GrantPurpose::pages);
   if (!acquired || file->is_probing || file->size.is_raising || file->locking_request_count > 0) co_return false;
   mount.handlers.spawn(wait_for_getattr_caller(mount, file, record_size_caller(request, file->latest.size)));
   co_return true;

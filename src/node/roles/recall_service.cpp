@@ -119,7 +119,7 @@ class RecallService::FileCall {
   Task<Result<IoReply>> execute_after_recalls() {
     static Metric& recall_count =
         get_metric(MetricType::counter, "fhv_file_recalls_total", "Capabilities recalled from mounts of file trees.");
-    while (true) {
+    for (bool has_recalled = false;;) {
       while (queued_inode_ != 0 && tree_->queues.at(queued_inode_).front() != this) co_await woken_.wait();
       Result<IoReply> reply = co_await execute_(request_);
       const auto conflict = reply ? std::nullopt : file::find_capability_conflict(reply.error());
@@ -131,8 +131,11 @@ class RecallService::FileCall {
                                service_.delayed_bytes_);
         }
         join_queue(conflict->inode);
-        if (tree_->queues.at(queued_inode_).front() != this) continue;
+      } else if (conflict->has_change_lock && has_recalled) {
+        move_to_back();  // The lock's holder can be waiting for any call behind this one.
       }
+      has_recalled = tree_->queues.at(queued_inode_).front() == this;
+      if (!has_recalled) continue;
       recall_count += static_cast<std::int64_t>(conflict->holders.size());
       for (const auto& holder : conflict->holders) {
         post_notice(holder.session, {.event = file::Recall{conflict->inode, holder.grant}});
@@ -252,6 +255,13 @@ class RecallService::FileCall {
   void join_queue(file::InodeNumber inode) {
     get_tree().queues[inode].push_back(this);
     queued_inode_ = inode;
+  }
+
+  // Precondition: this call is the first of its queue.
+  void move_to_back() {
+    std::list<FileCall*>& queue = tree_->queues.at(queued_inode_);
+    queue.splice(queue.end(), queue, queue.begin());
+    queue.front()->woken_.notify_all();
   }
 
   void leave_queue() {

@@ -12,6 +12,7 @@ struct CapabilityConflict {
   };
   InodeNumber inode = 0;
   std::vector<Holder> holders;
+  bool has_change_lock = false;  // Of one of them, whose release can depend on any other command.
 };
 
 // The error with which the executor discards such a command. The node recalls the grants and runs the command again, so

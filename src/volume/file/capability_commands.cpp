@@ -16,6 +16,7 @@ struct Holder {
   SessionId session = 0;
   Grant grant;
   bool caches_attributes = false;
+  bool has_change_lock = false;  // See ReleaseCapabilities.
 };
 
 std::vector<Holder> load_stored_holders(Tree& tree, InodeNumber inode) {
@@ -41,15 +42,18 @@ void store_holders(Tree& tree, InodeNumber inode, const std::vector<Holder>& hol
   }
 }
 
-// Returns the grants that keep `session` from using `capability`.
+// Returns the grants that keep `session` from using `capability`. `is_for_pages` is as in CapabilityRequest.
 CapabilityConflict find_conflict(InodeNumber inode, const std::vector<Holder>& holders, SessionId session,
-                                 Capability capability) {
+                                 Capability capability, bool is_for_pages) {
   CapabilityConflict conflict{inode};
   for (const Holder& holder : holders) {
+    if (holder.session == session) continue;
     const auto [lower, higher] = std::minmax(capability, holder.grant.capability);
-    if (holder.session != session && lower >= Capability::read && higher == Capability::write) {
+    const bool is_locked = holder.has_change_lock && capability == Capability::write && !is_for_pages;
+    if (is_locked || (lower >= Capability::read && higher == Capability::write)) {
       conflict.holders.push_back({holder.session, holder.grant.id});
     }
+    conflict.has_change_lock |= is_locked;
   }
   return conflict;
 }
@@ -81,20 +85,24 @@ std::optional<CapabilityConflict> find_capability_conflict(const Error& error) {
 Grant grant_capability(Tree& tree, InodeNumber inode, const CapabilityRequest& request) {
   const SessionId session = tree.caller.session;
   std::vector<Holder> holders = load_holders(tree, inode);
-  if (const CapabilityConflict conflict = find_conflict(inode, holders, session, request.required);
+  if (const CapabilityConflict conflict =
+          find_conflict(inode, holders, session, request.required, request.is_for_pages);
       !conflict.holders.empty()) {
     tree.capability_error = make_conflict_error(conflict);
     return {};
   }
   Grant grant{request.required, tree.get_unique_sequence()};
-  if (find_conflict(inode, holders, session, request.preferred).holders.empty()) {
+  if (find_conflict(inode, holders, session, request.preferred, request.is_for_pages).holders.empty()) {
     grant.capability = std::max(grant.capability, request.preferred);
   }
+  bool has_change_lock = false;
   if (const auto previous = std::ranges::find(holders, session, &Holder::session); previous != holders.end()) {
     grant.capability = std::max(grant.capability, previous->grant.capability);
+    has_change_lock = previous->has_change_lock;
     holders.erase(previous);
   }
-  holders.push_back({session, grant, request.caches_attributes});
+  grant.is_change_locked = std::ranges::any_of(holders, &Holder::has_change_lock);
+  holders.push_back({session, grant, request.caches_attributes, has_change_lock});
   store_holders(tree, inode, holders);
   return grant;
 }
@@ -112,7 +120,8 @@ void check_capabilities(Tree& tree, SessionId changing_session) {
     const Attributes& stored = *file.stored;
     const std::vector<Holder> holders = load_holders(tree, stored.inode);
     if (file.has_changed_data) {
-      const CapabilityConflict conflict = find_conflict(stored.inode, holders, changing_session, Capability::write);
+      const CapabilityConflict conflict =
+          find_conflict(stored.inode, holders, changing_session, Capability::write, file.is_writeback);
       if (!conflict.holders.empty()) tree.capability_error = make_conflict_error(conflict);
     }
     add_file_update(tree, stored, holders, changing_session,
@@ -153,6 +162,9 @@ FileResult<EmptyReply> run_command(Tree& tree, const ReleaseCapabilities& comman
     std::vector<Holder> holders = load_holders(tree, release.inode);
     const auto holder = std::ranges::find(holders, tree.caller.session, &Holder::session);
     if (holder == holders.end() || holder->grant.id != release.grant) continue;
+    // Without either, other clients have been free to change the file.
+    const bool may_keep_lock = holder->has_change_lock || holder->grant.capability >= Capability::read;
+    holder->has_change_lock = release.keeps_change_lock && may_keep_lock;
     holder->grant.capability = Capability::attributes;
     if (!release.keeps_attributes) holders.erase(holder);
     store_holders(tree, release.inode, holders);
@@ -175,7 +187,7 @@ FileResult<AwaitUpdates::Reply> run_command(Tree& tree, const AwaitUpdates& comm
 // The node's RecallService serves these two once the executor has accepted their session.
 FileResult<PollNotices::Reply> run_command(Tree& tree, const PollNotices&) {
   if (tree.caller.session == 0) return std::unexpected(EINVAL);
-  return PollNotices::Reply{tree.transaction.get_generation()};
+  return PollNotices::Reply{.generation = tree.transaction.get_generation(), .supports_change_locks = true};
 }
 
 FileResult<EmptyReply> run_command(Tree&, const AcknowledgeUpdate&) { return EmptyReply{}; }

@@ -83,6 +83,7 @@ struct Caller {
   std::optional<bool> keeps_privilege_bits;
   // If set, the command fails with kChangesLost unless this is the generation of the volume's latest accepted loss.
   std::optional<std::uint64_t> loss_generation;
+  SessionId first_session = 0;  // Of a mount that has replaced it. The changes of all its sessions count as its own.
 };
 
 struct Attributes {
@@ -134,11 +135,13 @@ struct CapabilityRequest {
   Capability required = Capability::attributes;
   Capability preferred = Capability::attributes;  // Granted too if that needs no recall.
   bool caches_attributes = false;                 // The mount needs an Update after every change of the file.
+  bool is_for_pages = false;                      // Capability::write is then granted beside a change lock too.
 };
 
 struct Grant {
   Capability capability = Capability::none;
   GrantId id = 0;
+  bool is_change_locked = false;  // Another mount holds a change lock, so this one may only write pages back.
 };
 
 // The attributes after the command.
@@ -297,7 +300,7 @@ struct Read {
   struct Reply {
     Attributes attributes;
     Bytes data;  // Shorter than `length` only at the end of the file. FileClient fills in an attached extent.
-    // No client but Caller::session has changed the file's data after this change time. Version 0.3 omits it.
+    // No client but the caller has changed the file's data after this change time. Version 0.3 omits it.
     Timestamp foreign_change_time = std::numeric_limits<Timestamp>::max();
     std::optional<ReadLayout> layout;  // FileClient assembles `data` from it.
   };
@@ -316,7 +319,7 @@ struct Write {
   std::optional<std::uint64_t> offset;  // nullopt appends.
   DataAccess access = DataAccess::by_mode;
   // If set, the bytes are cached pages that were read at this change time. The write then does not extend the file, and
-  // fails with ECANCELED if anything but such writes of Caller::session has changed the file since.
+  // fails with ECANCELED if another client has changed the file's data or size since.
   std::optional<Timestamp> writeback_base;
   bool must_not_overwrite = false;   // Fails with kWouldOverwrite if the file's size exceeds `offset`.
   bool must_not_leave_hole = false;  // Fails with kWouldLeaveHole if `offset` exceeds the file's size.
@@ -522,6 +525,9 @@ struct ReleaseCapabilities {
     InodeNumber inode = 0;
     GrantId grant = 0;
     bool keeps_attributes = false;  // Lowers the grant to Capability::attributes instead of deleting it.
+    // A system call that relies on the grant may still be running. Until the mount's next release, other clients may
+    // then cache pages and write them back, but make no other change to the data or the size.
+    bool keeps_change_lock = false;
   };
   std::vector<Release> releases;
 };
@@ -551,6 +557,7 @@ struct PollNotices {
   struct Reply {
     std::uint64_t generation = 0;
     std::vector<Notice> notices;
+    bool supports_change_locks = false;  // Version 0.5 does not.
   };
   std::uint64_t generation = 0;
   std::uint64_t last_notice_id = 0;

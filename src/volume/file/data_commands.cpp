@@ -114,17 +114,9 @@ void punch_range(Tree& tree, Inode& inode, std::uint64_t start, std::uint64_t en
   tree.transaction.punch_extent({file.inode, start, end - start});
 }
 
-void record_data_change(Tree& tree, Inode& inode) {
+void record_data_change(Tree& tree, Inode& inode, bool is_writeback = false) {
   if (!keeps_privilege_bits(tree.caller)) clear_privilege_bits(tree.caller, inode.attributes);
-  tree.update_modify_time(inode);
-}
-
-// Returns the change time after the file's last change that was no writeback of the caller's session.
-Timestamp get_writeback_start(const Caller& caller, const Inode& inode) {
-  const std::optional<WritebackRun>& run = inode.writeback_run;
-  const bool is_continued =
-      run && run->session == caller.session && run->last_change_time == inode.attributes.change_time;
-  return is_continued ? run->first_change_time : inode.attributes.change_time;
+  tree.update_modify_time(inode, is_writeback);
 }
 
 // A write keeps the set-group-ID bit of a file that is not group-executable only for a member of its group.
@@ -201,9 +193,8 @@ FileResult<Attributes> run_command(Tree& tree, const Write& command) {
   const std::uint64_t start = command.offset.value_or(file.size);
   if (command.must_not_overwrite && start < file.size) return std::unexpected(kWouldOverwrite);
   if (command.must_not_leave_hole && start > file.size) return std::unexpected(kWouldLeaveHole);
-  const Timestamp writeback_start = get_writeback_start(tree.caller, *inode);
   if (command.writeback_base) {
-    if (writeback_start > *command.writeback_base) return std::unexpected(ECANCELED);
+    if (tree.get_foreign_change_time(*inode) > *command.writeback_base) return std::unexpected(ECANCELED);
     data = data.slice(0, std::min<std::uint64_t>(data.size(), file.size - std::min(start, file.size)));
   }
   if (data.empty()) return file;
@@ -225,9 +216,7 @@ FileResult<Attributes> run_command(Tree& tree, const Write& command) {
     tree.transaction.write_extent(file.inode, start, data);
     file.allocated_bytes = std::min(file.allocated_bytes + added_bytes, file.size);
   }
-  record_data_change(tree, *inode);
-  inode->writeback_run.reset();
-  if (command.writeback_base) inode->writeback_run = {tree.caller.session, writeback_start, file.change_time};
+  record_data_change(tree, *inode, command.writeback_base.has_value());
   tree.store_inode(*inode);
   return file;
 }

@@ -41,7 +41,7 @@ bool is_equal_record(std::string_view key, const std::optional<Bytes>& first, co
     if (!value || value->empty()) return std::nullopt;
     Result<Inode> inode = decode<Inode>(value->view().substr(1));
     if (!inode) return std::nullopt;
-    inode->attributes.change_time = 0;
+    inode->attributes.change_time = inode->data_change_time = 0;
     return *inode;
   };
   const std::optional<Inode> first_inode = decode_inode(first), second_inode = decode_inode(second);
@@ -93,6 +93,7 @@ Status restore_key(Transaction& transaction, const std::string& key, std::option
   if (FileResult<Inode> inode = load_inode()) {
     if (replaced) inode->attributes.change_time = replaced->attributes.change_time;
     tree.update_change_time(*inode);
+    inode->data_change_time = 0;
     tree.store_inode(*inode);
   }
   if (tree.format_error) return std::unexpected(std::move(*tree.format_error));

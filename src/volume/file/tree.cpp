@@ -37,6 +37,12 @@ AccessedFile* find_accessed_file(Tree& tree, InodeNumber inode) {
   return nullptr;
 }
 
+SessionId get_writer(const Caller& caller) { return caller.first_session != 0 ? caller.first_session : caller.session; }
+
+Timestamp get_data_change_time(const Inode& inode) {
+  return inode.data_change_time != 0 ? inode.data_change_time : inode.attributes.change_time;
+}
+
 }  // namespace
 
 std::string make_key(KeyType type, std::uint64_t number) {
@@ -113,21 +119,26 @@ Sequence Tree::get_unique_sequence() {
 
 // NFS clients detect changes by this value, and the next owner's clock may be behind.
 void Tree::update_change_time(Inode& inode) const {
+  if (S_ISREG(inode.attributes.mode)) inode.data_change_time = get_data_change_time(inode);
   inode.attributes.change_time = std::max(current_time, inode.attributes.change_time + 1);
 }
 
 Timestamp Tree::get_foreign_change_time(const Inode& inode) const {
-  return caller.session != 0 && caller.session == inode.last_writer ? inode.foreign_change_time
-                                                                    : inode.attributes.change_time;
+  return caller.session != 0 && get_writer(caller) == inode.last_writer ? inode.foreign_change_time
+                                                                        : get_data_change_time(inode);
 }
 
-void Tree::update_modify_time(Inode& inode) {
-  if (AccessedFile* file = find_accessed_file(*this, inode.attributes.inode)) file->has_changed_data = true;
+void Tree::update_modify_time(Inode& inode, bool is_writeback) {
+  if (AccessedFile* file = find_accessed_file(*this, inode.attributes.inode)) {
+    file->has_changed_data = true;
+    file->is_writeback = is_writeback;
+  }
   if (S_ISREG(inode.attributes.mode)) {
     inode.foreign_change_time = caller.session != 0 ? get_foreign_change_time(inode) : 0;
-    inode.last_writer = caller.session;
+    inode.last_writer = get_writer(caller);
   }
   update_change_time(inode);
+  inode.data_change_time = 0;
   inode.attributes.modify_time = get_file_time(inode);
 }
 

@@ -51,11 +51,11 @@ std::uint64_t parse_key_number(std::string_view key);
 std::string make_name_key(const EntryName& entry);
 std::string make_position_key(InodeNumber directory, std::uint64_t cookie);
 
-// A file's latest changes are writebacks of `session`, and started from `first_change_time`.
+// Only version 0.5 sets or reads it.
 struct WritebackRun {
   SessionId session = 0;
   Timestamp first_change_time = 0;
-  Timestamp last_change_time = 0;  // The run has ended if the file has another change time.
+  Timestamp last_change_time = 0;
 };
 
 // The progress of RecountExtents: `allocated_bytes` counts the file's extents outside [start, end).
@@ -74,12 +74,15 @@ struct Inode {
   bool has_xattrs = false;
   std::optional<std::uint64_t> create_verifier;
   std::optional<WritebackRun> writeback_run;
-  // Of a regular file: only the session `last_writer` has changed its data after `foreign_change_time`.
+  // Of a regular file: only the mount with the first session `last_writer` has changed its data after
+  // `foreign_change_time`.
   SessionId last_writer = 0;
   Timestamp foreign_change_time = 0;
   // Of the root: no owner before release 0.4, which records no NFS mount, has stored this record.
   bool are_mounts_counted = false;
   std::optional<ExtentRecount> recount;
+  // Of a regular file: its data has not changed after this change time. 0 stands for the current one.
+  Timestamp data_change_time = 0;
 };
 
 struct NameRecord {
@@ -92,6 +95,7 @@ struct AccessedFile {
   Attributes loaded;
   std::optional<Attributes> stored;
   bool has_changed_data = false;  // Or the size.
+  bool is_writeback = false;
 };
 
 // One command's access to the tree. A command that fails with an errno value must not have changed any file.
@@ -138,7 +142,7 @@ class Tree {
 
   void update_change_time(Inode& inode) const;
   // Updates the change time too.
-  void update_modify_time(Inode& inode);
+  void update_modify_time(Inode& inode, bool is_writeback = false);
   // The current time, for the modification or access time of `inode`. Precondition: its change time is updated.
   Timestamp get_file_time(const Inode& inode) const;
   // As in Read::Reply.

@@ -71,6 +71,44 @@ TEST_F(CapabilityTest, ReleaseOfAReplacedGrantHasNoEffect) {
   EXPECT_EQ(tree.count_keys('k'), 0);
 }
 
+TEST_F(CapabilityTest, ChangeLockAdmitsPagesAndWritebacksButNoOtherChange) {
+  ASSERT_TRUE(send_mutation(first, Write{inode, 0}));
+  ASSERT_TRUE(tree.execute(first, ReleaseCapabilities{{{inode, acquire(first, {Capability::write}).id, true, true}}}));
+  EXPECT_EQ(acquire(second, {.preferred = Capability::write}).capability, Capability::attributes);
+  EXPECT_TRUE(acquire(second, {.required = Capability::write, .is_for_pages = true}).is_change_locked);
+  EXPECT_EQ(list_conflicts(second, Write{.inode = inode, .offset = 0, .writeback_base = INT64_MAX}), Sessions{});
+  const std::vector<Command> commands{Write{inode, 0}, SetAttributes{inode, {.size = 1}}, Allocate{inode, 0, 1, true},
+                                      AcquireCapability{inode, {Capability::write}}};
+  for (const Command& command : commands) EXPECT_EQ(list_conflicts(second, command), Sessions{first.session});
+
+  const Grant later = acquire(first, {});
+  EXPECT_EQ(list_conflicts(second, Write{inode, 0}), Sessions{first.session});
+  ASSERT_TRUE(tree.execute(first, ReleaseCapabilities{{{inode, later.id, true}}}));
+  EXPECT_EQ(list_conflicts(second, Write{inode, 0}), Sessions{});
+}
+
+TEST_F(CapabilityTest, GrantForAttributesLeavesNoChangeLock) {
+  ASSERT_TRUE(tree.execute(first, ReleaseCapabilities{{{inode, acquire(first, {}).id, true, true}}}));
+  EXPECT_EQ(list_conflicts(second, Write{inode, 0}), Sessions{});
+}
+
+TEST_F(CapabilityTest, WritebackFailsOnlyAfterAnotherClientsChangeOfTheData) {
+  const std::string_view data = "data";
+  const Timestamp base = tree.execute(second, Write{inode, 0}, data).value().change_time;
+  const Write writeback{.inode = inode, .offset = 0, .writeback_base = base};
+  Caller successor = open_session();
+  successor.first_session = first.session;
+  ASSERT_TRUE(tree.execute(second, SetAttributes{inode, {.mode = 0600}}));
+  ASSERT_TRUE(tree.execute(first, Write{inode, 4}, data));
+  ASSERT_TRUE(tree.execute(second, SetAttributes{inode, {.mode = 0644}}));
+  EXPECT_EQ(tree.execute(open_session(), writeback, data).error(), ECANCELED);
+  EXPECT_TRUE(tree.execute(successor, writeback, data));
+  EXPECT_TRUE(tree.execute(successor, writeback, data));
+  ASSERT_TRUE(tree.execute(second, Write{inode, 8}, data));
+  ASSERT_TRUE(tree.execute(successor, Write{inode, 12}, data));
+  EXPECT_EQ(tree.execute(successor, writeback, data).error(), ECANCELED);
+}
+
 TEST_F(CapabilityTest, OnlyAMountThatCachesAttributesIsUpdatedAfterAnOverwrite) {
   acquire(first, {});
   acquire(second, {.caches_attributes = true});
