@@ -179,6 +179,7 @@ Some entries name commits that followed b8a1312f (0.5.0) and are not in the hist
 - [Backups yield to tenants](decisions/background-reads.md)
 - [Deleting a volume that is backed up](decisions/backup-base.md)
 - [A backup pass follows from the state of both sites](decisions/backup-convergence.md)
+- [An import's rollback needs no space](decisions/staged-imports.md)
 
 ### Operators and tenants
 

@@ -12,11 +12,26 @@ revocations and lifecycle pauses were missed. The files in `journal/bugs/backup/
 | Delete it if the standby lacks it and no exporter has it open | A short export ends before its import commits. Another process then deletes the only snapshot that equals the standby |
 | Keep the newest, or delete by age | The same race with three processes, or at the end of a long transfer |
 | Only its creator sends it, and holds it open until the import ends. Delete it if it is closed and the standby, read afterwards, lacks it | Built. Three concurrent passes lost the shared snapshot in 1 of 20 runs on a loaded machine. By reading, the check preceded the creator's hold, and the deletion's own check then waited for that hold to end. I had assumed that it would refuse |
-| **The same, but another pass's snapshot must also be 30 s old** | Chosen |
+| The same, but another pass's snapshot must also be 30 s old | Built. A pass that was [frozen beyond its hold](../bugs/backup/frozen_pass_stops_backups.md) still committed a deleted snapshot |
+| Keep the last few unsent snapshots | As many killed passes beside the frozen one bring the race back |
+| Restore the standby to the base when its latest snapshot is unknown | Needs space, takes content from the standby before its successor has arrived, and does not help a first backup |
+| The importer checks under its lock that the source still has the snapshot | The deleter can be the frozen one, between its check and its deletion |
+| **The importer checks under its lock that the snapshot is the source's latest. A pass deletes earlier ones only once it has held that lock** | Chosen. It needs no hold and no clock |
 
-The hold stores no reader record, which a dead process would leave behind. So a process that is frozen for 30 s before its hold, or beyond its lease between
-its export and its import, can still commit a snapshot that another process has deleted. The next pass then reports `differs from snapshot`, or `shares no snapshot`
-for a first backup. No content is lost.
+A pass creates its snapshot before it takes the standby's lock or claim, and every other import reads the source after taking that. So either the pass finds the other
+snapshot on the standby, or the other import finds the pass's snapshot and ends. Deletions go from the oldest on, and stop at the first that fails, so the later snapshot
+outlasts each one that it has fenced. The costs: a lock lasts one round trip to the source and about 10 ms longer, and an unchanged volume with an unsent snapshot gets an empty increment.
+
+## Which snapshots are a pass's own
+
+The prefix of the name told that, and [a former standby's backups can have it](../bugs/backup/return_by_same_path_deletes_backups.md).
+
+| option | outcome |
+|---|---|
+| Add the source cluster to the prefix | A rebuilt primary, and every upgrade, would orphan the standby's backups |
+| Only snapshots with `is_backup_base` | Those that 0.5 created would stay for good |
+| A mark on imported snapshots | Those that 0.5 imported lack it |
+| **`is_backup_base`, or a cut above 1 and above the root's last restore** | Chosen. An import gives its snapshot one of those two numbers in every release. A base of 0.5 that precedes a restore stays until an operator deletes it |
 
 ## Lifecycle rules when the direction changes
 

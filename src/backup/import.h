@@ -29,7 +29,14 @@ struct ImportOptions {
   // Lets an increment remove a bucket's versions that have a legal hold, or a retention in governance mode.
   bool bypasses_governance = false;
   ImportAdmission* admission = nullptr;  // Null admits everything.
+  // Unless empty, it runs once no other import can change or create the volume, and before this one writes. A failure
+  // ends the import.
+  std::function<Task<Status>()> lock_observer;
 
+  Task<Status> confirm_lock() const {
+    if (!lock_observer) co_return Status();
+    co_return co_await lock_observer();
+  }
   Task<Status> admit_content(std::uint64_t added_bytes) const {
     if (admission == nullptr) co_return Status();
     co_return co_await admission->admit_content(added_bytes);

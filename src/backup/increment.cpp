@@ -6,6 +6,7 @@
 #include "backup/tree_changes.h"
 #include "client/bucket_settings.h"
 #include "client/snapshot_client.h"
+#include "fleet/feature_level.h"
 #include "fleet/snapshots.h"
 #include "fleet/tenant_sizes.h"
 #include "io/partial_effect.h"
@@ -127,7 +128,11 @@ class IncrementImporter {
   Task<Status> run_import(StreamInput* input) {
     SnapshotInfo snapshot = make_snapshot_info(header_);
     if (input == nullptr) snapshot.size_bytes = base_.size_bytes;
-    FHV_TRY_VALUE(co_return, number, co_await execute_command(*root_, BeginImport{base_.name, base_.id, snapshot}));
+    // A node of 0.5 would commit without the staged changes.
+    const bool is_staged =
+        co_await confirm_common_level(transport_, root_->get_configuration().owner.name, FeatureLevel::release_0_6);
+    FHV_TRY_VALUE(co_return, number,
+                  co_await execute_command(*root_, BeginImport{base_.name, base_.id, snapshot, is_staged}));
     number_ = number;
     TaskScope renewals;
     renewals.spawn(run_renewals());
@@ -277,6 +282,7 @@ class IncrementImporter {
 
   Task<Status> write_stream(StreamInput& input) {
     has_read_input_ = true;
+    FHV_TRY(co_return, co_await options_.confirm_lock());
     FHV_TRY(co_return, co_await advance_stage(ImportStage::writing));
     if (bucket_) {
       const BucketSource source = [&input] { return input.read_bucket_items(); };

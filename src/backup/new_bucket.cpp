@@ -7,7 +7,7 @@
 #include "base/log.h"
 #include "client/snapshot_client.h"
 #include "fleet/snapshots.h"
-#include "volume/transaction.h"
+#include "volume/bucket/snapshot_support.h"
 
 namespace fhv::backup {
 namespace {
@@ -107,6 +107,8 @@ class ClaimedBucket final : public BucketTarget {
     co_return std::move(reply);
   }
 
+  Status record_import() { return bucket::record_import(shards_.front()); }
+
   Task<Status> send_remainders() {
     for (ClaimTransaction& shard : shards_) {
       shard.release_totals();
@@ -121,10 +123,12 @@ class ClaimedBucket final : public BucketTarget {
 };
 
 Task<Status> fill_bucket(Transport& transport, NewBucketContent& content, const VolumeClaims& claims) {
+  if (content.claim_observer) FHV_TRY(co_return, co_await content.claim_observer());
   ClaimWriter writer(transport, claims, kClaimSequence);
   ClaimedBucket bucket(writer);
   FHV_TRY(co_return, co_await bucket.execute_command(0, std::move(content.settings), {}));
   FHV_TRY(co_return, co_await write_bucket_items(content.source, bucket, kWindow));
+  if (content.snapshot) FHV_TRY(co_return, bucket.record_import());
   FHV_TRY(co_return, co_await bucket.send_remainders());
   co_return co_await writer.complete_claims(content.snapshot);
 }

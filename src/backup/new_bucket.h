@@ -11,6 +11,7 @@ struct NewBucketContent {
   bucket::ImportSettings settings;
   std::uint64_t large_object_bytes = 0;
   std::optional<snapshot::SnapshotInfo> snapshot;  // That the bucket gets of this content.
+  std::function<Task<Status>()> claim_observer;    // As ImportOptions::lock_observer.
 };
 
 // The bucket appears only with all of `content`. Its root has all keys, and splits afterwards.

@@ -24,6 +24,7 @@ constexpr std::uint64_t kMinNumerousShardSize = kGiB;
 Task<Status> fill_with_extents(Transport& transport, StreamInput& input, const StreamHeader& header,
                                const VolumeClaims& claims, const ImportOptions& options) {
   if (options.admission != nullptr) co_await options.admission->confirm_size();
+  FHV_TRY(co_return, co_await options.confirm_lock());
   ClaimWriter writer(transport, claims, kImportSequence);
   std::uint64_t data_bytes = 0;
   const auto write_batch = [&](ShardBatch batch) {
@@ -100,7 +101,7 @@ Task<Status> import_new_volume(Transport& transport, StreamInput& input, const S
   if (header.kind == VolumeKind::bucket) {
     std::uint64_t used_bytes = 0;
     NewBucketContent content{[&] { return read_admitted_items(input, options, used_bytes); }, header.bucket_settings,
-                             header.large_object_bytes, make_snapshot_info(header)};
+                             header.large_object_bytes, make_snapshot_info(header), options.lock_observer};
     co_return co_await create_filled_bucket(transport, std::move(spec), std::move(content), options.initiator);
   }
   const auto fill_claims = [&](const VolumeClaims& claims) {

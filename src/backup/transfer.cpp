@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <unistd.h>
 
+#include <atomic>
 #include <future>
 
 #include "base/try.h"
@@ -18,6 +19,19 @@ constexpr Duration kPollInterval = 5ms;
 
 void ignore_progress(std::uint64_t /*offset*/, std::uint64_t /*size_bytes*/) {}
 
+// The importer's thread reports its lock, and the caller's thread answers.
+struct LockHandshake {
+  std::atomic<bool> is_requested = false;
+  std::atomic<bool> is_answered = false;
+  Status answer;
+};
+
+Task<Status> request_confirmation(LockHandshake& handshake) {
+  handshake.is_requested = true;
+  while (!handshake.is_answered.exchange(false)) co_await sleep_for(kPollInterval);
+  co_return handshake.answer;
+}
+
 // Both functions close `descriptor`, which ends the other side.
 
 Status run_export(const std::filesystem::path& directory, const snapshot::SnapshotPath& path,
@@ -29,11 +43,11 @@ Status run_export(const std::filesystem::path& directory, const snapshot::Snapsh
 }
 
 Status run_import(const std::filesystem::path& directory, const std::string& name, StreamImporter import,
-                  bool bypasses_governance, UniqueDescriptor descriptor) {
+                  const ImportOptions& options, UniqueDescriptor descriptor) {
   EventLoop loop;
   FHV_TRY_VALUE(return, transport, open_transport(directory));
   StreamInput input(descriptor.get(), ignore_progress);
-  FHV_TRY(return, loop.run(import(*transport, input, {{.name = name}}, {"backup run", bypasses_governance})));
+  FHV_TRY(return, loop.run(import(*transport, input, {{.name = name}}, options)));
   return {};
 }
 
@@ -43,12 +57,21 @@ Task<Status> transfer_snapshot(std::filesystem::path source_directory, std::file
                                StreamImporter import, bool bypasses_governance, SnapshotTransfer transfer) {
   int descriptors[2];
   if (::pipe2(descriptors, O_CLOEXEC) != 0) co_return make_system_error(errno, "create a pipe");
+  LockHandshake handshake;
+  const ImportOptions options{.initiator = "backup run",
+                              .bypasses_governance = bypasses_governance,
+                              .lock_observer = [&] { return request_confirmation(handshake); }};
   std::future<Status> importer = std::async(std::launch::async, run_import, standby_directory, transfer.standby_name,
-                                            import, bypasses_governance, UniqueDescriptor(descriptors[0]));
+                                            import, options, UniqueDescriptor(descriptors[0]));
   std::future<Status> exporter = std::async(std::launch::async, run_export, source_directory, transfer.path,
                                             transfer.base_name, UniqueDescriptor(descriptors[1]));
-  while (importer.wait_for(0s) != std::future_status::ready || exporter.wait_for(0s) != std::future_status::ready)
+  while (importer.wait_for(0s) != std::future_status::ready || exporter.wait_for(0s) != std::future_status::ready) {
+    if (handshake.is_requested.exchange(false)) {
+      handshake.answer = co_await transfer.confirm_lock();
+      handshake.is_answered = true;
+    }
     co_await sleep_for(kPollInterval);
+  }
   const Status imported = importer.get(), exported = exporter.get();
   if (imported) co_return imported;
   // A failed export truncates the stream, and a failed import breaks the pipe.

@@ -26,8 +26,8 @@ using namespace snapshot;
 // Outlasts the rollback of an import whose importer was killed.
 constexpr Duration kUnlockTimeout = 30s;
 constexpr Duration kUnlockPollInterval = 100ms;
-// The creator of a snapshot has opened it by this age, unless it is frozen or dead.
-constexpr std::uint64_t kMaxOpenDelayMs = 30'000;
+// The cut of the snapshot that a full import adds.
+constexpr CutNumber kInitialCut = 1;
 constexpr std::string_view kInitiator = "backup run";
 
 std::string format_snapshot_name(const std::string& prefix, std::uint64_t unix_ms) {
@@ -82,17 +82,25 @@ Task<Result<bool>> find_volume_change(VolumeClient& root, SnapshotInfo snapshot)
   co_return false;
 }
 
-// A snapshot that is open stays until a later pass.
-Task<> delete_unused_snapshot(Transport& transport, SnapshotPath path) {
-  if (const Status status = co_await delete_snapshot(transport, path); !status)
-    log_message(LogLevel::warning, "cannot delete '{}': {}", format_snapshot_path(path), status.error().message);
+// Yields false if the snapshot stays, as an open one does until a later pass.
+Task<bool> delete_unused_snapshot(Transport& transport, SnapshotPath path) {
+  const Status status = co_await delete_snapshot(transport, path);
+  if (status || status.error().code == ErrorCode::not_found) co_return true;
+  log_message(LogLevel::warning, "cannot delete '{}': {}", format_snapshot_path(path), status.error().message);
+  co_return false;
 }
 
 }  // namespace
 
-bool VolumeBackup::is_own_snapshot(const SnapshotInfo& snapshot) const {
+bool VolumeBackup::has_prefix(const SnapshotInfo& snapshot) const {
   return is_complete(snapshot) && snapshot.name.starts_with(policy_.snapshot_prefix) &&
          is_backup_snapshot_name(snapshot.name);
+}
+
+// For the source's snapshots. A former standby has imported ones with the prefix, if both directions use one path.
+// Release 0.5 does not mark the snapshots that a pass creates.
+bool VolumeBackup::is_own_snapshot(const SnapshotInfo& snapshot) const {
+  return has_prefix(snapshot) && (snapshot.is_backup_base || snapshot.cut > max_imported_cut_);
 }
 
 Task<Result<bool>> VolumeBackup::check_standby() {
@@ -105,9 +113,11 @@ Task<Result<bool>> VolumeBackup::check_standby() {
   is_content_equal_ = true;
   recovery_unix_ms_ = std::max(recovery_unix_ms_, start_unix_ms);
   FHV_TRY_VALUE(co_return, is_outdated, co_await is_base_outdated());
-  if (is_outdated) co_return false;
+  // Only a later snapshot keeps the creator of an unsent one from committing it.
+  if (is_outdated ||
+      std::ranges::any_of(source_catalog_.snapshots, std::bind_front(&VolumeBackup::is_unsent_snapshot, this)))
+    co_return false;
   co_await delete_old_snapshots();
-  FHV_TRY(co_return, co_await delete_unsent_snapshots());
   co_return true;
 }
 
@@ -122,7 +132,6 @@ Task<Result<bool>> VolumeBackup::is_base_outdated() {
 }
 
 Task<Status> VolumeBackup::send_changes() {
-  FHV_TRY(co_return, co_await delete_unsent_snapshots());
   if (base_ && volume_.properties.kind == VolumeKind::bucket) {
     if (!is_own_snapshot(*base_)) FHV_TRY(co_return, co_await resume_interrupted_rules(*source_root_));
     FHV_TRY(co_return, co_await prepare_lifecycle_pause(*standby_root_, is_content_equal_));
@@ -143,21 +152,31 @@ bool VolumeBackup::is_unsent_snapshot(const SnapshotInfo& snapshot) const {
   return is_own_snapshot(snapshot) && (!base_ || snapshot.cut > base_->cut);
 }
 
-// Only its creator sends a snapshot, and keeps it open until the import has ended. So one that is not open, and that
-// the standby lacks afterwards, never arrives there.
-Task<Status> VolumeBackup::delete_unsent_snapshots() {
-  std::vector<SnapshotInfo> snapshots = source_catalog_.snapshots;
-  std::erase_if(snapshots, [&](const SnapshotInfo& snapshot) {
-    return !is_unsent_snapshot(snapshot) || get_unix_milliseconds() < snapshot.created_unix_ms + kMaxOpenDelayMs;
-  });
-  for (const SnapshotInfo& snapshot : snapshots) {
-    const SnapshotPath path{get_name(), snapshot.name, volume_.volume};
-    FHV_TRY_VALUE(co_return, located, co_await find_unique_volume(source_.transport, get_name(), volume_.volume));
-    if (!co_await check_snapshot_unused(source_.transport, std::move(located), snapshot.cut, snapshot.name)) continue;
-    FHV_TRY(co_return, co_await load_catalogs());
-    if (is_unsent_snapshot(snapshot)) co_await delete_unused_snapshot(source_.transport, path);
+// An import writes nothing if the source has a later snapshot of a backup once the standby is locked. So from here on,
+// no snapshot before `snapshot` arrives there (R42).
+Task<Status> VolumeBackup::confirm_lock(const SnapshotInfo& snapshot, TaskScope& deletions) {
+  FHV_TRY(co_return, co_await load_source_catalog());
+  SnapshotId latest_id;
+  for (const SnapshotInfo& info : source_catalog_.snapshots) latest_id = has_prefix(info) ? info.id : latest_id;
+  if (latest_id != snapshot.id)
+    co_return make_error(ErrorCode::busy, "snapshot '{}' was deleted, or another pass has replaced it", snapshot.name);
+  if (standby_root_) {
+    FHV_TRY_VALUE(co_return, catalog, co_await fetch_catalog(*standby_root_));
+    standby_catalog_ = std::move(catalog);
   }
+  deletions.spawn(delete_unsent_snapshots(snapshot.cut));
   co_return Status();
+}
+
+// The oldest goes first, since each can be what keeps the creator of an earlier one from committing that.
+Task<> VolumeBackup::delete_unsent_snapshots(CutNumber sent_cut) {
+  for (const SnapshotInfo& snapshot : source_catalog_.snapshots) {
+    if (!is_unsent_snapshot(snapshot) || snapshot.cut >= sent_cut ||
+        std::ranges::count(standby_catalog_.snapshots, snapshot.id, &SnapshotInfo::id) != 0)
+      continue;
+    const SnapshotPath path{get_name(), snapshot.name, volume_.volume};
+    if (!co_await delete_unused_snapshot(source_.transport, path)) break;
+  }
 }
 
 // A tenant's bucket can share its name with a volume of another kind, whose creation displaces it (R25).
@@ -194,10 +213,7 @@ Task<Status> VolumeBackup::load_catalogs() {
   if (!standby_root && standby_root.error().code != ErrorCode::not_found)
     co_return make_error(standby_root.error().code, "on the standby: {}", standby_root.error().message);
   standby_root_ = standby_root.value_or(nullptr);
-  FHV_TRY_VALUE(co_return, source_root, co_await source_.client.open_volume_by_id(volume_.volume));
-  source_root_ = std::move(source_root);
-  FHV_TRY_VALUE(co_return, source_catalog, co_await fetch_catalog(*source_root_));
-  source_catalog_ = std::move(source_catalog);
+  FHV_TRY(co_return, co_await load_source_catalog());
   if (!standby_root_) co_return Status();
   for (const SnapshotInfo& snapshot : standby_catalog_.snapshots | std::views::reverse) {
     const auto found = std::ranges::find(source_catalog_.snapshots, snapshot.id, &SnapshotInfo::id);
@@ -212,6 +228,19 @@ Task<Status> VolumeBackup::load_catalogs() {
                        get_standby_name());
 }
 
+Task<Status> VolumeBackup::load_source_catalog() {
+  FHV_TRY_VALUE(co_return, root, co_await source_.client.open_volume_by_id(volume_.volume));
+  source_root_ = std::move(root);
+  FHV_TRY_VALUE(co_return, catalog, co_await fetch_catalog(*source_root_));
+  source_catalog_ = std::move(catalog);
+  const auto is_unmarked = [&](const SnapshotInfo& info) { return has_prefix(info) && !info.is_backup_base; };
+  if (std::ranges::none_of(source_catalog_.snapshots, is_unmarked)) co_return Status();
+  // The cut of an increment is the number of its restore.
+  FHV_TRY_VALUE(co_return, status, co_await execute_command(*source_root_, DescribeShard{}));
+  max_imported_cut_ = std::max(status.last_restore, kInitialCut);
+  co_return Status();
+}
+
 // After a write to the standby, only an import can tell whether its content differs.
 Task<Result<bool>> VolumeBackup::find_change() {
   const VolumeProperties& properties = source_root_->get_configuration().properties;
@@ -223,16 +252,13 @@ Task<Result<bool>> VolumeBackup::find_change() {
 }
 
 Task<Status> VolumeBackup::send_snapshot(SnapshotInfo snapshot) {
-  const SnapshotPath path{get_name(), snapshot.name, volume_.volume};
-  const SnapshotTransfer transfer{path, base_ ? base_->name : std::string(),
-                                  standby_root_ ? get_standby_name() : std::string(get_original_name(get_name()))};
-  // The hold of a background client ends with its process.
-  const std::unique_ptr<Client> client =
-      create_client(source_.transport, {source_.client.get_retry_timeout(), nullptr, /*is_background=*/true});
-  FHV_TRY_VALUE(co_return, root, co_await client->open_volume_by_id(volume_.volume));
-  OpenHold hold(std::move(root), snapshot.cut);
+  TaskScope deletions;
+  const SnapshotTransfer transfer{{get_name(), snapshot.name, volume_.volume},
+                                  base_ ? base_->name : std::string(),
+                                  standby_root_ ? get_standby_name() : std::string(get_original_name(get_name())),
+                                  [&] { return confirm_lock(snapshot, deletions); }};
   const Status status = co_await policy_.transfer_snapshot(transfer);
-  co_await hold.release();
+  co_await deletions.join();
   co_return status;
 }
 
@@ -277,7 +303,8 @@ Task<> VolumeBackup::delete_old_snapshots() {
   }
   std::size_t count = 0;
   for (const SnapshotInfo& snapshot : standby_catalog_.snapshots | std::views::reverse) {
-    if (!is_own_snapshot(snapshot) || ++count <= policy_.keep_count || snapshot.id == base_->id) continue;
+    if (!has_prefix(snapshot) || snapshot.is_backup_base) continue;
+    if (++count <= policy_.keep_count || snapshot.id == base_->id) continue;
     deletions.emplace_back(&standby_.transport,
                            SnapshotPath{get_standby_name(), snapshot.name, standby_root_->get_configuration().volume});
   }

@@ -21,6 +21,8 @@ struct SnapshotTransfer {
   snapshot::SnapshotPath path;
   std::string base_name;     // Empty for a full stream.
   std::string standby_name;  // Differs from the source's name if only one cluster has displaced the bucket (R25).
+  // As in ImportOptions, but it runs on the EventLoop of the transfer's caller.
+  std::function<Task<Status>()> confirm_lock;
 };
 
 struct BackupPolicy {
@@ -53,15 +55,18 @@ class VolumeBackup {
 
  private:
   const std::string& get_name() const { return volume_.properties.name; }
+  bool has_prefix(const snapshot::SnapshotInfo& snapshot) const;
   bool is_own_snapshot(const snapshot::SnapshotInfo& snapshot) const;
   const std::string& get_standby_name() const { return standby_root_->get_configuration().properties.name; }
   Task<Result<std::shared_ptr<VolumeClient>>> open_standby_volume();
   Task<Status> load_catalogs();
+  Task<Status> load_source_catalog();
   Task<Result<bool>> find_change();
   Task<Result<bool>> is_base_outdated();
   Task<Status> send_snapshot(snapshot::SnapshotInfo snapshot);
+  Task<Status> confirm_lock(const snapshot::SnapshotInfo& snapshot, TaskScope& deletions);
   bool is_unsent_snapshot(const snapshot::SnapshotInfo& snapshot) const;
-  Task<Status> delete_unsent_snapshots();
+  Task<> delete_unsent_snapshots(snapshot::CutNumber sent_cut);
   Task<Status> copy_properties();
   Task<> delete_old_snapshots();
 
@@ -73,6 +78,7 @@ class VolumeBackup {
   std::shared_ptr<VolumeClient> source_root_;
   std::shared_ptr<VolumeClient> standby_root_;  // Null before the first backup.
   snapshot::Catalog source_catalog_;
+  snapshot::CutNumber max_imported_cut_ = 0;  // No later snapshot in source_catalog_ has come from an import.
   snapshot::Catalog standby_catalog_;
   std::optional<snapshot::SnapshotInfo> base_;  // The source's record of the standby's latest snapshot that both have.
   bool is_content_equal_ = false;               // As of check_standby.

@@ -144,6 +144,7 @@ class SnapshotContent final : public InitialContent {
     std::vector<Status> results(volumes.size());
     std::vector<Task<Status>> fills;
     copied_bytes_ = total_bytes_ = 0;
+    if (properties_.kind == VolumeKind::file) is_fleet_upgraded_ = co_await record_upgrade();
     for (std::uint32_t index = 0; index < shards_.size(); ++index) {
       total_bytes_ += 2 * volumes.size() * estimate_bytes(index);
       fills.push_back(fill_shard(index, volumes, results));
@@ -177,7 +178,6 @@ class SnapshotContent final : public InitialContent {
   Task<Status> fill_tree(std::vector<Task<Status>> fills) {
     FHV_TRY(co_return, co_await std::move(fills.front()));
     fills.erase(fills.begin());
-    marks_blob_holders_ = co_await record_upgrade();
     FHV_TRY(co_return, co_await await_first_failure(std::move(fills), kMaxConcurrentShardCount));
     // After a forced deletion of the snapshot, the data shards can have freed its bytes.
     co_return co_await describe_shard(0);
@@ -185,16 +185,8 @@ class SnapshotContent final : public InitialContent {
 
   // Yields true if no node of 0.5 can own a shard of a clone.
   Task<bool> record_upgrade() {
-    if (co_await has_recorded_upgrade()) co_return true;
-    const NodeTable nodes = co_await query_nodes(transport_, transport_.list_nodes());
-    co_await record_node_level(transport_, nodes);
-    co_return get_common_node_level(nodes) >= FeatureLevel::release_0_6 || co_await has_recorded_upgrade();
-  }
-
-  Task<bool> has_recorded_upgrade() {
-    const std::string owner_name = shards_.front().volume->get_configuration().owner.name;
-    const Result<NodeStatus> owner = co_await transport_.call(owner_name, GetNodeRequest{});
-    co_return owner && owner->intent.common_node_level >= FeatureLevel::release_0_6;
+    return confirm_common_level(transport_, shards_.front().volume->get_configuration().owner.name,
+                                FeatureLevel::release_0_6);
   }
 
   bool is_data_shard(std::uint32_t index) const { return index != 0 && file::has_data_shards(properties_); }
@@ -224,7 +216,7 @@ class SnapshotContent final : public InitialContent {
     if (is_data_shard(index)) {
       FHV_TRY(co_return, co_await describe_shard(index));
       if (shards_[index].cut.sequence == 0) co_return Status();
-      if (marks_blob_holders_ && !shards_[index].has_inherited_blobs) {
+      if (is_fleet_upgraded_ && !shards_[index].has_inherited_blobs) {
         // The copies then count as inherited, as those of a shard with inherited blobs already do.
         file::FreeBlobRanges adoption{.adopts_inherited_blobs = true};
         FHV_TRY(co_return, co_await snapshot::execute_command(*shards_[index].volume, std::move(adoption)));
@@ -252,7 +244,10 @@ class SnapshotContent final : public InitialContent {
   // Stops once another copy of the volume has failed. A transfer that fails resumes from the snapshot's own copies.
   Task<Status> run_pull(std::uint32_t index, const ClaimSource& copy, std::vector<ClaimSource> sources,
                         const Status& volume_result) {
-    PullClaimRequest request{{copy.volume, copy.member.id}, shards_[index].cut.sequence, std::move(sources)};
+    PullClaimRequest request{{copy.volume, copy.member.id},
+                             shards_[index].cut.sequence,
+                             std::move(sources),
+                             index == 0 && is_fleet_upgraded_};
     std::uint64_t copied_bytes = 0;
     std::optional<Instant> deadline;
     while (volume_result) {
@@ -296,7 +291,7 @@ class SnapshotContent final : public InitialContent {
   snapshot::SnapshotInfo snapshot_;
   VolumeProperties properties_;
   std::vector<SourceShard> shards_;  // Those that hold a part of the snapshot's range.
-  bool marks_blob_holders_ = false;
+  bool is_fleet_upgraded_ = false;   // Determined only for a file tree.
   std::uint64_t copied_bytes_ = 0;
   std::uint64_t total_bytes_ = 0;
 };

@@ -1,6 +1,7 @@
 #include "fleet/feature_level.h"
 
 #include "fleet/intent.h"
+#include "fleet/scan.h"
 
 namespace fhv {
 namespace {
@@ -14,6 +15,11 @@ FeatureLevel get_observed_node_level(const NodeTable& nodes) {
   return level;
 }
 
+Task<bool> has_recorded_level(Transport& transport, std::string node_name, FeatureLevel level) {
+  const Result<NodeStatus> node = co_await transport.call(node_name, GetNodeRequest{});
+  co_return node && node->intent.common_node_level >= level;
+}
+
 }  // namespace
 
 Task<> record_node_level(Transport& transport, NodeTable nodes) {
@@ -24,6 +30,13 @@ Task<> record_node_level(Transport& transport, NodeTable nodes) {
       entries.push_back(node.entry);
   }
   if (!entries.empty()) co_await set_intent(transport, std::move(entries), {.common_node_level = level});
+}
+
+Task<bool> confirm_common_level(Transport& transport, std::string first_node_name, FeatureLevel level) {
+  if (co_await has_recorded_level(transport, first_node_name, level)) co_return true;
+  const NodeTable nodes = co_await query_nodes(transport, transport.list_nodes());
+  co_await record_node_level(transport, nodes);
+  co_return get_common_node_level(nodes) >= level || co_await has_recorded_level(transport, first_node_name, level);
 }
 
 Status check_member_level(const NodeTable& nodes, const NodeStatus& node) {

@@ -15,5 +15,8 @@ Status require_feature_level(const NodeTable& nodes, FeatureLevel level, std::st
 Status check_member_level(const NodeTable& nodes, const NodeStatus& node);
 // Raises NodeIntent::common_node_level if every node of the fleet `nodes` has answered, and passes it on to new nodes.
 Task<> record_node_level(Transport& transport, NodeTable nodes);
+// Yields true if no node below `level` can get a role any more, and records that if it has become true. The node
+// `first_node_name` is asked before the whole fleet.
+Task<bool> confirm_common_level(Transport& transport, std::string first_node_name, FeatureLevel level);
 
 }  // namespace fhv

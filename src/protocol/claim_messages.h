@@ -38,6 +38,8 @@ struct PullClaimRequest {
   Target target;
   Sequence sequence = 0;  // Of the snapshot. The new volume's history continues from it.
   std::vector<ClaimSource> sources;
+  // For the root of a file tree, as in file::mark_exports_recorded. Both copies must have FeatureLevel::release_0_6.
+  bool marks_exports_recorded = false;
 };
 
 // To the owner, on Channel::bulk. It passes the request on to the mirror, and replies once both have stored `changes`.

@@ -4,6 +4,7 @@
 #include "replication/intact_changes.h"
 #include "store/snapshots.h"
 #include "volume/kind_traits.h"
+#include "volume/snapshot/staging.h"
 
 namespace fhv {
 namespace {
@@ -103,6 +104,10 @@ Result<Demand> measure_demand(Store& store, const Configuration& configuration,
       FHV_TRY_VALUE(return, old_value, store.get_value(volume, operation.key));
       demand.value_bytes += size;
       demand.added_key_bytes += old_value ? size - std::min(size, old_value->size()) : get_payload_size(operation);
+    } else if (snapshot::is_staged_key(operation.key)) {
+      // The record that replaces it takes over its space.
+      FHV_TRY_VALUE(return, staged_value, store.get_value(volume, operation.key));
+      demand.key_allowance += kRemovalAllowance + operation.key.size() + staged_value.value_or(Bytes()).size();
     } else {
       demand.key_allowance += kRemovalAllowance;
     }

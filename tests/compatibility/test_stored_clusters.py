@@ -16,6 +16,7 @@ import pytest
 
 import sample_contents as contents
 from harness import wait_until
+from harness.backup import run_backup
 from harness.block_writer import connect_nbd
 from harness.model_disk import assert_content, import_stream, list_snapshot_names
 from harness.nbd_client import connect_export, list_allocated_ranges
@@ -111,6 +112,24 @@ def test_exported_tree_is_deleted_only_by_force(cluster):
         cluster.run("snapshot", "delete", "--force", f"tree@{name}")
     assert "is exported over NFS" in cluster.run("volume", "delete", "tree", expected_status=3).stderr
     cluster.run("volume", "delete", "tree", "--force")
+
+
+@pytest.mark.root
+@pytest.mark.parametrize("cluster", SNAPSHOT_SAMPLES[:1], ids=lambda path: path.name, indirect=True)
+def test_copies_of_a_tree_of_release_03_are_not_exported(cluster, manifest, create_cluster):
+    """That release recorded no NFS export, so its own trees count as exported."""
+    cluster.run("node", "uncordon", manifest["cordoned_node"])
+    standby = create_cluster(3)
+    run_backup(cluster, standby, "tree")
+    (cluster.mount("tree", "--retry-timeout", "30s") / "later").write_text("content")
+    run_backup(cluster, standby, "tree")
+    assert (standby.mount("tree", "--retry-timeout", "30s") / "later").read_text() == "content"
+    cluster.run("volume", "create", "tree-clone", "--from-snapshot", "tree@early")
+    assert cluster.run_json("verify", "tree-clone")["volumes"][0]["result"] == "equal"
+    cluster.run("snapshot", "create", "tree-clone@s")
+    cluster.run("snapshot", "restore", "tree-clone@s")
+    cluster.run("snapshot", "delete", "tree-clone@s")
+    cluster.run("volume", "delete", "tree-clone")
 
 
 def test_bucket_opens_with_the_stored_access_keys(cluster, manifest):

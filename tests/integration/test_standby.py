@@ -1,6 +1,7 @@
 """`fhv backup run`, and the procedures of docs/runbooks/standby.md."""
 
 import concurrent.futures
+import email.utils
 import itertools
 import os
 import re
@@ -8,6 +9,7 @@ import shutil
 import signal
 import subprocess
 import threading
+import time
 import urllib.request
 from pathlib import Path
 
@@ -15,7 +17,7 @@ import pytest
 from botocore.exceptions import ClientError
 
 from harness import BINARY, REPOSITORY, wait_until
-from harness.backup import run_backup
+from harness.backup import create_sites, run_backup
 from harness.block_writer import connect_nbd
 from harness.bucket_content import describe_bucket, modify_bucket
 from harness.environment import reserve_port
@@ -353,3 +355,46 @@ def test_runbook_survives_the_loss_of_the_source_during_a_transfer(create_cluste
     modify_bucket(client, "photos", "returned")
     run_script(schedule)
     assert describe_volumes(primary, gateway, client) == describe_volumes(standby, standby_gateway, standby_client)
+
+
+@pytest.mark.parametrize("shard_size", ["0", "1M"], ids=["whole", "split"])
+def test_date_conditions_see_a_failover_to_an_older_object(create_cluster, shard_size):
+    primary, standby = create_sites(create_cluster)
+    primary.run("volume", "create", "data", "--kind", "bucket", "--shard-size", shard_size)
+    key = primary.run_json("key", "create", "--volume", "data")
+    source_endpoint, endpoint = (S3Endpoint(cluster, *RETRY_OPTIONS) for cluster in (primary, standby))
+    client, standby_client = source_endpoint.create_client(key), endpoint.create_client(key)
+    names = [f"page{index:02}" for index in range(40)]
+
+    def get_status(name, header, date):
+        return endpoint.send_signed(key, "HEAD", f"/data/{name}", {header: date}).status
+
+    def get_date(site_endpoint, name):
+        return site_endpoint.send_signed(key, "HEAD", f"/data/{name}").headers["Last-Modified"]
+
+    def assert_changes_are_seen(dates):
+        for name, date in dates.items():
+            assert [get_status(name, f"If-{kind}-Since", date) for kind in ("Modified", "Unmodified")] == [200, 412]
+            assert get_status(name, "If-Modified-Since", get_date(endpoint, name)) == 304
+
+    def replace_objects():
+        """Returns their dates, which follow all that the standby has done."""
+        time.sleep(1.1)
+        for name in names:
+            client.put_object(Bucket="data", Key=name, Body=bytes(100_000))
+        return {name: get_date(source_endpoint, name) for name in names}
+
+    replace_objects()
+    run_backup(primary, standby)
+    wait_until(lambda: shard_size == "0" or len(standby.run_json("volume", "ranges", "data")["ranges"]) > 1, "a split")
+    assert_changes_are_seen(replace_objects())
+    run_backup(primary, standby)
+    standby_client.list_objects_v2(Bucket="data")
+    lost_dates = replace_objects()
+    assert_changes_are_seen(lost_dates)
+    standby_client.put_object(Bucket="data", Key="page00-sibling", Body=b"")
+    assert_changes_are_seen(lost_dates)
+    if shard_size == "0":
+        later_date = email.utils.formatdate(time.time() + 1, usegmt=True)
+        time.sleep(1.1)
+        assert get_status("page00", "If-Modified-Since", later_date) == 304

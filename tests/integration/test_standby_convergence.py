@@ -1,7 +1,11 @@
 """Each pass of `fhv backup run` follows from the current state of both sites, whatever earlier passes have left."""
 
+import contextlib
 import os
+import shutil
+import signal
 import subprocess
+from pathlib import Path
 
 import pytest
 from botocore.exceptions import ClientError
@@ -11,7 +15,7 @@ from harness.api import DescribedApi
 from harness.backup import create_sites, run_backup
 from harness.files import RETRY_OPTIONS
 from harness.gateway import freeze_gateway
-from harness.model_disk import MIB, ModelDisk, assert_content, list_snapshot_names
+from harness.model_disk import MIB, ModelDisk, assert_content, import_stream, list_snapshot_names
 from harness.s3 import S3Endpoint
 
 
@@ -183,3 +187,83 @@ def test_volume_on_unreachable_nodes_does_not_hold_up_the_others(create_cluster)
     error = run_backup(primary, standby, expected_status=1).stderr
     assert "volumes may exist on the unreachable nodes" in error
     assert [volume["name"] for volume in standby.scan()["volumes"]] == ["served"], error
+
+
+def test_return_by_the_same_path_deletes_no_backup(create_cluster):
+    primary, standby = create_sites(create_cluster)
+    disk, remote_path = ModelDisk(primary, primary.start_gateway("nbd"), MIB, "disk"), primary.root / "remote"
+
+    def run_pass(source, target):
+        shutil.rmtree(remote_path, ignore_errors=True)
+        remote_path.mkdir()
+        for path in filter(Path.is_file, target.directory.iterdir()):
+            shutil.copy(path, remote_path)
+        source.run("backup", "run", "--to-cluster", remote_path, "--once")
+
+    for _ in range(4):
+        disk.modify([(0, 4096)])
+        run_pass(primary, standby)
+    backup_names = list_snapshot_names(standby, "disk")
+    primary.run("volume", "delete", "disk")
+    with (primary.root / "stream").open("wb") as stream:
+        standby.run("snapshot", "export", f"disk@{backup_names[1]}", stdout=stream)
+    import_stream(primary, "disk", primary.root / "stream")
+    for source, target in (standby, primary), (primary, standby), (primary, standby):
+        run_pass(source, target)
+        assert list_snapshot_names(standby, "disk")[:4] == backup_names
+    assert_content(primary.start_gateway("nbd"), "disk", bytes(disk.content))
+
+
+def count_pipe_ends(pid):
+    """Returns the highest number of descriptors that the process has of one pipe."""
+    targets = []
+    for path in Path(f"/proc/{pid}/fd").iterdir():
+        with contextlib.suppress(FileNotFoundError):
+            targets.append(os.readlink(path))
+    return max(targets.count(target) for target in targets if target.startswith("pipe:"))
+
+
+@pytest.mark.parametrize("has_base", [True, False], ids=["increment", "full"])
+def test_frozen_pass_commits_no_snapshot_that_another_has_deleted(create_cluster, has_base):
+    primary, standby = create_sites(create_cluster)
+    disk = ModelDisk(primary, primary.start_gateway("nbd", *RETRY_OPTIONS), 64 * MIB, "disk")
+    arguments = "backup", "run", "--to-cluster", standby.directory, "--once"
+    if has_base:
+        run_backup(primary, standby)
+    disk.modify([(offset * MIB, 4096) for offset in range(48)])
+    # The pass is frozen after its export has ended, and before its import has reached the standby.
+    primary.run("volume", "limit", "disk", "--bandwidth", "4K")
+    frozen_runner = primary.spawn(*arguments)
+    wait_until(lambda: count_pipe_ends(frozen_runner.pid) == 2, "the transfer", interval=0.01)
+    standby_pids = [standby.get_pid(name) for name in ("n0", "n1", "n2")]
+    for pid in standby_pids:
+        os.kill(pid, signal.SIGSTOP)
+    primary.run("volume", "limit", "disk", "--bandwidth", "0")
+    wait_until(lambda: count_pipe_ends(frozen_runner.pid) == 1, "the end of the export", interval=0.01)
+    frozen_runner.send_signal(signal.SIGSTOP)
+    for pid in standby_pids:
+        os.kill(pid, signal.SIGCONT)
+    unsent_name = list_snapshot_names(primary, "disk")[-1]
+    primary.run("cluster", "down")  # That ends the leases of the frozen pass.
+    primary.start_all()
+    primary.wait_until_healthy("disk")
+
+    disk.modify([(0, 64 * MIB)])
+    primary.run("volume", "limit", "disk", "--bandwidth", "8M")
+    killed_runner = None
+
+    def is_unsent_snapshot_deleted():
+        nonlocal killed_runner
+        if not killed_runner or killed_runner.poll() is not None:  # The frozen pass can have left a claim.
+            killed_runner = primary.spawn(*arguments)
+        return unsent_name not in list_snapshot_names(primary, "disk")
+
+    wait_until(is_unsent_snapshot_deleted, "another pass to delete the snapshot", timeout=120)
+    killed_runner.kill()
+    primary.run("volume", "limit", "disk", "--bandwidth", "0")
+    frozen_runner.send_signal(signal.SIGCONT)
+    frozen_runner.communicate(timeout=120)
+    wait_until(lambda: run_backup(primary, standby, expected_status=None).returncode == 0, "a pass", 60, 1)
+    assert list_snapshot_names(primary, "disk") == list_snapshot_names(standby, "disk")[-1:]
+    assert unsent_name not in list_snapshot_names(standby, "disk")
+    assert_content(standby.start_gateway("nbd"), "disk", bytes(disk.content))

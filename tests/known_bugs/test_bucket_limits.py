@@ -6,7 +6,6 @@ from pathlib import Path
 
 import pytest
 
-from harness.backup import create_sites, run_backup
 from harness.s3 import S3Endpoint
 from known_bugs.expectations import expect_equal, parametrize_trigger
 
@@ -33,22 +32,6 @@ def test_object_is_older_than_a_change_of_its_file_during_the_upload(cluster, ha
         client.copy_object(Bucket="data", Key="backup", CopySource=target)
     client.complete_multipart_upload(**upload, MultipartUpload={"Parts": [{"PartNumber": 1, "ETag": etag}]})
     expect_equal(client.head_object(**target)["LastModified"].timestamp() <= change_time, True)
-
-
-@parametrize_trigger("a standby does not know the dates of objects that it never received")
-def test_date_conditions_see_a_failover_to_an_older_object(create_cluster, has_trigger):
-    primary, standby = create_sites(create_cluster)
-    client, target = create_client(primary), {"Bucket": "data", "Key": "page"}
-    client.put_object(**target, Body=b"old")
-    run_backup(primary, standby, "data")
-    time.sleep(2)
-    client.put_object(**target, Body=b"new")
-    date = client.head_object(**target)["ResponseMetadata"]["HTTPHeaders"]["last-modified"]
-    if not has_trigger:
-        run_backup(primary, standby, "data")
-    endpoint, key = S3Endpoint(standby), standby.run_json("key", "create", "--volume", "data")
-    response = endpoint.send_signed(key, "GET", "/data/page", {"If-Unmodified-Since": date})
-    expect_equal(response.body == b"old", False)
 
 
 def damage_index(directory, content, block_count):

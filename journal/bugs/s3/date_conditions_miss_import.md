@@ -1,6 +1,6 @@
 # Date conditions missed the import of an older object
 
-**Status:** fixed, except for a standby that lags.
+**Status:** fixed. A standby that lags needed [another fix](date_conditions_miss_failover.md).
 
 **Found by:** model-run testing of the fix for [rollbacks](date_conditions_miss_rollback.md).
 
@@ -10,8 +10,6 @@ after an increment that brought back a deleted version.
 **Cause:** An import recorded when a version became current only if that replaced or changed a stored row.
 
 **Fix:** It records that for every version that it makes current.
-
-**Open:** A standby does not know the dates of the primary's objects that it never received. After a failover, a date that is later than the last import of the key still counts as unchanged.
 
 **Cost:** Six bytes per current object. As after a restore, an imported or cloned object counts as changed for each date up to its import, other than its own `Last-Modified`.
 

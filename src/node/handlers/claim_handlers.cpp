@@ -10,6 +10,7 @@
 #include "store/packed_changes.h"
 #include "volume/client_state.h"
 #include "volume/file/data_shard.h"
+#include "volume/file/snapshot_support.h"
 
 namespace fhv {
 namespace {
@@ -52,6 +53,14 @@ Task<Status> remove_client_state(Store& store, const Configuration& claim, Seque
   co_return Status();
 }
 
+Task<Status> mark_exports_recorded(Store& store, const Configuration& claim, Sequence sequence) {
+  const std::string key = file::make_root_inode_key();
+  FHV_TRY_VALUE(co_return, stored, co_await run_cached_read(store, [&] { return store.get_value(claim.volume, key); }));
+  std::optional<Bytes> marked = file::mark_exports_recorded(stored);
+  if (marked) co_await store.merge(claim.volume, {{sequence, {.key = key, .data = std::move(*marked)}}});
+  co_return Status();
+}
+
 // The data shards of a cloned file tree have the addresses of its source's. Fails with `conflict` if the snapshot
 // refers to a shard that the clone lacks.
 Task<Status> store_blob_ends(Store& store, const Configuration& claim, Sequence sequence) {
@@ -86,6 +95,8 @@ Task<Status> pull_content(Volume& volume, PullClaimRequest request) {
   }
   FHV_TRY(co_return, co_await node.transfers.fill_gaps(job));
   FHV_TRY(co_return, co_await remove_client_state(node.store, volume.get_configuration(), request.sequence));
+  if (request.marks_exports_recorded)
+    FHV_TRY(co_return, co_await mark_exports_recorded(node.store, volume.get_configuration(), request.sequence));
   FHV_TRY(co_return, co_await store_blob_ends(node.store, volume.get_configuration(), request.sequence));
   co_await node.store.sync();
   co_return Status();

@@ -207,9 +207,9 @@ Task<Status> Coordinator::advance_shard_restore(std::uint32_t index, const Catal
     if (restore.pending_import && restore.pending_import->stage == ImportStage::committed) command.is_import = false;
     co_return co_await discard_reply(execute_on_shard(index, std::move(command)));
   }
-  for (bool has_punches = shard.restore && shard.has_deferred_punches; has_punches;) {
+  for (bool has_changes = shard.restore && shard.has_deferred_changes; has_changes;) {
     FHV_TRY_VALUE(co_return, has_more, co_await execute_on_shard(index, ResolvePunches{restore.get_shard_number()}));
-    has_punches = has_more;
+    has_changes = has_more;
   }
   // Without the record, an earlier owner has ended the restore there.
   if (!shard.restore || is_copied(*shard.restore)) co_return Status();

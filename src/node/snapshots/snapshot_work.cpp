@@ -104,6 +104,7 @@ Task<> renew_reservations(Volume& volume, std::uint64_t target_bytes) {
 // is measured again after a move or a restart, for an import's rollback, and if `restore` replaces `reserved_restore`.
 Task<Status> copy_with_reservation(Volume& volume, VolumeClient& shard, const ShardRestore& restore,
                                    CutNumber& reserved_restore) {
+  if (restore.keeps_layout) co_return co_await copy_difference(volume, shard, restore.number);  // It only frees space.
   const CutNumber previous_restore = std::exchange(reserved_restore, restore.number);
   std::uint64_t target_bytes = volume.get_node().store.get_ledger().get_reservation(shard.get_configuration().volume);
   if (target_bytes == 0 || (previous_restore != 0 && previous_restore != restore.number)) {

@@ -12,6 +12,9 @@ namespace fhv::bucket {
 
 inline constexpr std::size_t kMaxDigestSize = 64;
 inline constexpr std::size_t kMaxSettingCount = 32;
+// StateRecord::rollback_unix_ms from an import until a client stores an object in the range. Until then, the stream's
+// source can have given any key a later object.
+inline constexpr std::uint64_t kOpenRollbackMs = UINT64_MAX;
 
 // A handler checks everything that can give an Outcome before its first write.
 template <typename T>

@@ -152,6 +152,8 @@ bool can_use_cache(const Transaction& transaction, const ContentVersion& cached_
 // As in ObjectReply. The bytes of a version with an id of its own never change.
 std::uint64_t get_rollback_time_ms(Bucket& bucket, const GetObject& command, const ObjectRecord& record) {
   if (command.version && !command.version->is_null()) return 0;
+  if (bucket.get_state().rollback_unix_ms == kOpenRollbackMs)
+    return std::max(record.rollback_unix_ms, bucket.get_unix_ms());
   const std::uint64_t range_ms = is_loss_uncounted(bucket) ? bucket.get_unix_ms() : bucket.get_state().rollback_unix_ms;
   return std::max(record.rollback_unix_ms, range_ms >= record.info.published_unix_ms ? range_ms : 0);
 }
@@ -191,7 +193,10 @@ const ObjectClock& advance_object_clock(Bucket& bucket) {
   return clock = {wall_ms + lead_ms, lead_ms, generation};
 }
 
-void record_rollback(Bucket& bucket) { bucket.get_state().rollback_unix_ms = advance_object_clock(bucket).time_ms; }
+void record_rollback(Bucket& bucket) {
+  const std::uint64_t time_ms = advance_object_clock(bucket).time_ms;
+  if (bucket.get_state().rollback_unix_ms != kOpenRollbackMs) bucket.get_state().rollback_unix_ms = time_ms;
+}
 
 std::uint64_t get_publication_time_ms(Bucket& bucket) {
   return get_age_start_ms(bucket, bucket.get_state().object_clock.time_ms);
@@ -311,6 +316,8 @@ StoredReply publish_object(Bucket& bucket, std::string_view key, ObjectRecord re
   // An upload that is still open must follow a predecessor's copy too.
   record.copied_unix_ms = std::max(copied_ms, replaced ? replaced->copied_unix_ms : 0);
   record.info.published_unix_ms = get_publication_time_ms(bucket);
+  if (StateRecord& state = bucket.get_state(); state.rollback_unix_ms == kOpenRollbackMs)
+    state.rollback_unix_ms = state.object_clock.time_ms;
   push_version(bucket, key, record, replaced, std::move(marker));
   return {.modified_unix_ms = record.info.modified_unix_ms, .version = record.info.version};
 }

@@ -63,6 +63,22 @@ Status copy_snapshot_state(Bucket& bucket, Sequence source) {
   return {};
 }
 
+void invalidate_totals(StateRecord& state) {
+  state.counted_generation.reset();
+  state.recount.reset();
+  state.next_expiry_ms = 1;
+}
+
+void record_restore(Bucket& bucket, std::uint64_t restore_number) {
+  StateRecord& state = bucket.get_state();
+  state.last_restore = restore_number;
+  // It has deleted the later objects. The grantor learns the new usage before the shard grows again.
+  state.deleted_unix_ms = std::max(state.deleted_unix_ms, state.object_clock.time_ms);
+  record_rollback(bucket);
+  state.is_allowance_suspended = state.allowance.has_value();
+  if (state.split) state.split->recalled_quota.reset();
+}
+
 // An expiring blob can be a copy of another range's, which may have published it. So this ends none (R31).
 void fence_blob(Bucket& bucket, BlobId id, BlobRecord blob, std::uint64_t restore_ms) {
   if (blob.state == BlobRecord::State::upload) {
@@ -154,22 +170,34 @@ bool is_allowed_during_restore(Transaction& transaction, const Bytes& command) {
 Status restore_state(Transaction& transaction, std::optional<Sequence> source, std::uint64_t restore_number) {
   Status copied;
   FHV_TRY(return, run_on_bucket(transaction, [&](Bucket& bucket) {
-                  StateRecord& state = bucket.get_state();
                   if (source) {
                     copied = copy_snapshot_state(bucket, *source);
                   } else {
-                    state.counted_generation.reset();
-                    state.recount.reset();
-                    state.next_expiry_ms = 1;
+                    invalidate_totals(bucket.get_state());
                   }
-                  state.last_restore = restore_number;
-                  // It has deleted the later objects. The grantor learns the new usage before the shard grows again.
-                  state.deleted_unix_ms = std::max(state.deleted_unix_ms, state.object_clock.time_ms);
-                  record_rollback(bucket);
-                  state.is_allowance_suspended = state.allowance.has_value();
-                  if (state.split) state.split->recalled_quota.reset();
+                  record_restore(bucket, restore_number);
                 }));
   return copied;
+}
+
+Bytes read_stored_state(Transaction& transaction) {
+  return transaction.get_value(make_key(Table::state)).value_or(encode(make_empty_state()));
+}
+
+Status restore_locked_state(Transaction& transaction, const std::optional<Bytes>& locked_state,
+                            std::uint64_t restore_number) {
+  return run_on_bucket(transaction, [&](Bucket& bucket) {
+    if (const auto source = locked_state ? bucket.parse<StateRecord>(*locked_state) : std::nullopt) {
+      restore_totals(bucket.get_state(), *source);
+    } else {
+      invalidate_totals(bucket.get_state());
+    }
+    record_restore(bucket, restore_number);
+  });
+}
+
+Status record_import(Transaction& transaction) {
+  return run_on_bucket(transaction, [](Bucket& bucket) { bucket.get_state().rollback_unix_ms = kOpenRollbackMs; });
 }
 
 Result<std::optional<std::string>> fence_writers(Transaction& transaction, const std::string& cursor) {

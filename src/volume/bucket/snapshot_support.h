@@ -22,6 +22,13 @@ bool is_allowed_during_restore(Transaction& transaction, const Bytes& command);
 // Follows the copy of the keys and extents. Takes the totals and the bounds from the snapshot `source`, where 0 is the
 // empty shard. Without `source`, an accepted loss has interrupted the copy, and the totals are counted again.
 Status restore_state(Transaction& transaction, std::optional<Sequence> source, std::uint64_t restore_number);
+// Returns the shard's StateRecord, which restore_locked_state takes.
+Bytes read_stored_state(Transaction& transaction);
+// As restore_state, for the rollback of an import that has kept the bounds. It takes the totals from `locked_state`.
+Status restore_locked_state(Transaction& transaction, const std::optional<Bytes>& locked_state,
+                            std::uint64_t restore_number);
+// For each shard that has got the content of a backup stream.
+Status record_import(Transaction& transaction);
 // Makes the writers from before the restore fail, since their chunks may have been undone. It handles one page of the
 // unpublished blobs from `cursor` on, which starts empty. Returns the next cursor, or nullopt at the end.
 Result<std::optional<std::string>> fence_writers(Transaction& transaction, const std::string& cursor);

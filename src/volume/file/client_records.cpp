@@ -1,5 +1,6 @@
 #include "volume/file/client_records.h"
 
+#include "volume/file/loss_offset.h"
 #include "volume/file/tree.h"
 
 namespace fhv::file {
@@ -9,6 +10,8 @@ namespace {
 bool may_predate_export_records(Tree& tree) {
   const std::string end = make_key(KeyType::export_rules, std::numeric_limits<std::uint64_t>::max());
   if (!tree.transaction.scan_keys(make_key(KeyType::export_rules, 1), end, 1).empty()) return true;
+  // An import copies the root directory of its source, and no release before 0.5 has imported a tree.
+  if (tree.load_record<LossOffset>(make_key(KeyType::loss_offset)).value_or(LossOffset{}).inherited != 0) return false;
   const FileResult<Inode> root = tree.load_inode(kRootInode);
   return root && !root->are_mounts_counted;
 }

@@ -10,11 +10,22 @@ namespace {
 // Further locks and capabilities stay. They have no effect without their sessions.
 constexpr std::size_t kMaxDeletedKeyCount = 4096;
 
-KeyValue make_offset_record(const LossOffset& offset) {
+// As Tree::store_record encodes it.
+Bytes encode_record(const auto& record) {
   Encoder encoder;
   encoder.write(kFormatVersion);
-  encoder.write(offset);
-  return {make_key(KeyType::loss_offset), Bytes::concatenate(std::move(encoder).finish())};
+  encoder.write(record);
+  return Bytes::concatenate(std::move(encoder).finish());
+}
+
+KeyValue make_offset_record(const LossOffset& offset) {
+  return {make_key(KeyType::loss_offset), encode_record(offset)};
+}
+
+std::optional<Inode> decode_inode(const std::optional<Bytes>& value) {
+  if (!value || value->empty()) return std::nullopt;
+  Result<Inode> inode = decode<Inode>(value->view().substr(1));
+  return inode ? std::optional(*inode) : std::nullopt;
 }
 
 Result<LossOffset> load_loss_offset(Transaction& transaction) {
@@ -37,14 +48,9 @@ bool is_backup_key(std::string_view key) {
 bool is_equal_record(std::string_view key, const std::optional<Bytes>& first, const std::optional<Bytes>& second) {
   if (first == second) return true;
   if (static_cast<KeyType>(key.front()) != KeyType::inode) return false;
-  const auto decode_inode = [](const std::optional<Bytes>& value) -> std::optional<Inode> {
-    if (!value || value->empty()) return std::nullopt;
-    Result<Inode> inode = decode<Inode>(value->view().substr(1));
-    if (!inode) return std::nullopt;
-    inode->attributes.change_time = inode->data_change_time = 0;
-    return *inode;
-  };
-  const std::optional<Inode> first_inode = decode_inode(first), second_inode = decode_inode(second);
+  std::optional<Inode> first_inode = decode_inode(first), second_inode = decode_inode(second);
+  if (first_inode) first_inode->attributes.change_time = first_inode->data_change_time = 0;
+  if (second_inode) second_inode->attributes.change_time = second_inode->data_change_time = 0;
   if (first_inode && second_inode) return encode(*first_inode) == encode(*second_inode);
   // An empty root directory needs no key, and a restore stores one.
   const std::optional<Inode>& inode = first_inode ? first_inode : second_inode;
@@ -68,6 +74,14 @@ Status raise_ids_above(Transaction& transaction, std::uint64_t id_bound) {
 
 KeyValue make_initial_id_record(VolumeId volume, std::uint64_t id_bound) {
   return make_offset_record({volume, id_bound / kSequenceGapPerGeneration + 1});
+}
+
+std::string make_root_inode_key() { return make_key(KeyType::inode, kRootInode); }
+
+std::optional<Bytes> mark_exports_recorded(const std::optional<Bytes>& root_inode) {
+  std::optional<Inode> inode = decode_inode(root_inode);
+  if (!inode || std::exchange(inode->are_mounts_counted, true)) return std::nullopt;
+  return encode_record(*inode);
 }
 
 bool is_restored_key(std::string_view key) {

@@ -33,4 +33,9 @@ Status raise_ids_above(Transaction& transaction, std::uint64_t id_bound);
 // Returns the record that has the same effect in the new tree `volume`.
 KeyValue make_initial_id_record(VolumeId volume, std::uint64_t id_bound);
 
+std::string make_root_inode_key();
+// For a new clone, which no client has mounted. Returns the value that replaces `root_inode`, if that is from a release
+// that recorded no NFS export.
+std::optional<Bytes> mark_exports_recorded(const std::optional<Bytes>& root_inode);
+
 }  // namespace fhv::file

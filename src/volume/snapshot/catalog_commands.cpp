@@ -143,7 +143,8 @@ Result<CutNumber> run_command(Transaction& transaction, const Restore& command) 
 }
 
 Result<CutNumber> begin_catalog_restore(Transaction& transaction, Catalog& catalog, const Restore& command,
-                                        std::optional<PendingImport> pending_import, bool checks_locks) {
+                                        std::optional<PendingImport> pending_import, bool checks_locks,
+                                        bool is_staged) {
   FHV_TRY_VALUE(return, source, load_snapshot(transaction, command.name, command.id));
   // Its cut would otherwise hold half-restored content.
   if (const auto other = std::ranges::find_if_not(catalog.snapshots, is_complete); other != catalog.snapshots.end()) {
@@ -166,6 +167,7 @@ Result<CutNumber> begin_catalog_restore(Transaction& transaction, Catalog& catal
                            state.restore->pending_import->stage == ImportStage::writing &&
                            state.restore->source.id == source.id;
   const CutNumber aborted_import = is_rollback ? state.restore->number : 0;
+  if (is_rollback) is_staged = state.restore->is_staged;
   std::optional<LockCheck> lock_check;
   if (checks_locks) lock_check = {issue_number(transaction, state), command.sender_unix_ms};
   state.restore = {.number = issue_number(transaction, state),
@@ -173,7 +175,8 @@ Result<CutNumber> begin_catalog_restore(Transaction& transaction, Catalog& catal
                    .pending_import = std::move(pending_import),
                    .aborted_import = aborted_import,
                    .root_position = {transaction.get_generation(), transaction.get_sequence()},
-                   .lock_check = std::move(lock_check)};
+                   .lock_check = std::move(lock_check),
+                   .is_staged = is_staged};
   if (transaction.get_properties().kind == VolumeKind::block) {
     FHV_TRY(return, block::fence_open_clients(transaction));
   } else if (transaction.get_properties().kind == VolumeKind::file) {

@@ -68,6 +68,7 @@ struct PendingRestore {
   CutNumber aborted_import = 0;  // The import that this restore rolls back. It had found every shard equal to `source`.
   HistoryPosition root_position;  // At its start.
   std::optional<LockCheck> lock_check;
+  bool is_staged = false;  // Of the pending or the aborted import (staging.h).
 
   CutNumber get_shard_number() const { return lock_check ? lock_check->number : number; }
 };
@@ -259,6 +260,12 @@ struct CheckCut {
   CutNumber cut = 0;
 };
 
+// The first of an import's staged changes that has been neither applied nor discarded.
+struct StagingCursor {
+  CutNumber import_number = 0;
+  std::string name;
+};
+
 // A shard refuses I/O of its current content while it has this record.
 struct ShardRestore {
   CutNumber number = 0;
@@ -268,6 +275,11 @@ struct ShardRestore {
   bool is_import = false;       // `number` then also serves as a cut, which shows the current content.
   Sequence start_sequence = 0;  // Of an import's lock. Its rollback inherits this, and undoes only the later changes.
   std::optional<std::string> writer_cursor;  // For FenceWriters, from the end of a bucket's copy until it has finished.
+  // From the lock of a staged import until its changes are resolved. A restore that replaces it inherits this.
+  std::optional<StagingCursor> staging_cursor;
+  // For a staged import into a bucket, and its rollback. That removes the rows and the extents that are stamped above
+  // `start_sequence` and reads no snapshot, since splits can have moved the objects since the base.
+  bool keeps_layout = false;
 };
 
 inline bool is_copied(const ShardRestore& restore) {
@@ -277,7 +289,7 @@ inline bool is_copied(const ShardRestore& restore) {
 struct ShardStatus {
   CutNumber last_restore = 0;  // The latest that has begun.
   std::optional<ShardRestore> restore;
-  bool has_deferred_punches = false;
+  bool has_deferred_changes = false;  // Punches, or the changes of a staged import.
 };
 
 struct DescribeShard {
@@ -295,14 +307,18 @@ struct BeginRestore {
   block::Attachment attachment;
   bool is_import = false;
   CutNumber aborted_import = 0;
+  bool is_staged = false;
 };
 
 // Precondition: `catalog` has a restore.
 inline BeginRestore make_shard_restore(const Catalog& catalog, std::uint32_t shard_index) {
   const PendingRestore& restore = *catalog.state.restore;
-  return {restore.get_shard_number(), shard_index < restore.source.shard_count ? restore.source.cut : 0,
-          catalog.attachment.value_or(block::Attachment{}), restore.pending_import || restore.lock_check,
-          restore.aborted_import};
+  return {restore.get_shard_number(),
+          shard_index < restore.source.shard_count ? restore.source.cut : 0,
+          catalog.attachment.value_or(block::Attachment{}),
+          restore.pending_import || restore.lock_check,
+          restore.aborted_import,
+          restore.is_staged};
 }
 
 // Sent once every shard is copied, and to the root last.
@@ -382,6 +398,7 @@ struct BeginImport {
   std::string base_name;
   SnapshotId base_id;
   SnapshotInfo snapshot;
+  bool is_staged = false;  // The fleet's common level must be FeatureLevel::release_0_6.
 };
 
 // To the root, whose owner aborts an import that gets none of these for 10 s. An earlier stage only renews it. This and
@@ -405,11 +422,11 @@ struct WriteImport {
   CutNumber number = 0;
   std::vector<Operation> operations;
   std::uint64_t id_bound = 0;  // For a file tree, as in TreeChanges. Its later ids are higher.
-  // The shard stores the punches, and applies them only after the commit. Every node must have release_0_5.
+  // The shard stores the punches, and applies them only after the commit. A staged import always does that.
   bool defers_punches = false;
 };
 
-// Removes some of the shard's deferred punches, and applies them if they belong to the import that has locked it.
+// Removes some of the shard's deferred changes, and applies them if they belong to the import that has locked it.
 // Yields whether any remain. It precedes EndRestore, and is not sent while an import is open.
 struct ResolvePunches {
   static constexpr Access kAccess = Access::administrator_write;

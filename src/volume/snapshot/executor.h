@@ -34,7 +34,7 @@ Status check_creation(const Transaction& transaction, const Catalog& catalog, co
 // Replaces any restore in `catalog`, which is the current one. Returns the number of the new one.
 Result<CutNumber> begin_catalog_restore(Transaction& transaction, Catalog& catalog, const Restore& command,
                                         std::optional<PendingImport> pending_import = std::nullopt,
-                                        bool checks_locks = false);
+                                        bool checks_locks = false, bool is_staged = false);
 // Removes the incomplete snapshots, and makes the shards drop every cut that the catalog does not list.
 Status abandon_creations(Transaction& transaction);
 // Removes CatalogState::restore, and adds the snapshot of a committed import.
@@ -80,6 +80,6 @@ Result<CutNumber> run_command(Transaction& transaction, const BeginImport& comma
 Result<EmptyReply> run_command(Transaction& transaction, const AdvanceImport& command);
 Result<EmptyReply> run_command(Transaction& transaction, const WriteImport& command, const Bytes& data);
 Result<bool> run_command(Transaction& transaction, const ResolvePunches& command);
-bool has_deferred_punches(Transaction& transaction);
+bool has_deferred_changes(Transaction& transaction, const std::optional<ShardRestore>& restore);
 
 }  // namespace fhv::snapshot

@@ -34,11 +34,12 @@ Status drop_cuts_after(Transaction& transaction, Sequence intact_sequence) {
 }
 
 // The shard may lack some of the importer's writes, so it must take no more of them and must not make the cut. It may
-// also lack earlier writes, so a rollback must undo every change since the base.
+// also lack earlier writes, so a rollback must undo every change since the base. That of one shard of a bucket cannot,
+// since the others keep their key ranges.
 Status revoke_import_lock(Transaction& transaction) {
   FHV_TRY_VALUE(return, restore, find_record<ShardRestore>(transaction, make_key(KeyType::restore)));
   if (!restore || (!restore->is_import && restore->start_sequence == 0)) return {};
-  restore->start_sequence = 0;
+  if (!restore->keeps_layout) restore->start_sequence = 0;
   restore->is_import = false;
   transaction.put_value(make_key(KeyType::restore), encode(*restore));
   return {};

@@ -5,6 +5,7 @@
 //   on the root     sn NAME   SnapshotInfo     sc   CatalogState    so CUT LEASE   Reader
 //   on each shard   sk CUT    CutRecord        ss   ShardState      sr   ShardRestore      sl   LossState
 //                   sp SEQUENCE INDEX   DeferredPunches
+//                   sq IMPORT NAME      StagedChange       st   a bucket's StateRecord at the lock of a staged import
 
 #include "base/codec.h"
 #include "base/try.h"
@@ -20,8 +21,10 @@ enum class KeyType : char {
   name = 'n',
   reader = 'o',
   punches = 'p',
+  staged_change = 'q',
   restore = 'r',
-  shard_state = 's'
+  shard_state = 's',
+  locked_totals = 't'
 };
 
 struct CutRecord {

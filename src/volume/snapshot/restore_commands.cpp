@@ -7,6 +7,7 @@
 #include "volume/bucket/snapshot_support.h"
 #include "volume/file/snapshot_support.h"
 #include "volume/snapshot/executor.h"
+#include "volume/snapshot/staging.h"
 
 namespace fhv::snapshot {
 namespace {
@@ -29,12 +30,6 @@ Result<ShardRestore> load_restore(Transaction& transaction, CutNumber number) {
 
 bool is_bucket(const Transaction& transaction) { return transaction.get_properties().kind == VolumeKind::bucket; }
 
-bool is_restored_key(const Transaction& transaction, std::string_view key) {
-  if (key.starts_with(kReservedKeyPrefix)) return false;
-  if (is_bucket(transaction)) return bucket::is_restored_key(key);
-  return transaction.get_properties().kind == VolumeKind::file && file::is_restored_key(key);
-}
-
 Status restore_key(Transaction& transaction, const Operation& operation) {
   const bool is_put = operation.type == Operation::Type::put_key;
   if (!is_bucket(transaction))
@@ -48,6 +43,10 @@ Status restore_key(Transaction& transaction, const Operation& operation) {
 }
 
 Status restore_bucket_state(Transaction& transaction, const ShardRestore& restore) {
+  if (restore.keeps_layout) {
+    return bucket::restore_locked_state(transaction, transaction.get_value(make_key(KeyType::locked_totals)),
+                                        restore.number);
+  }
   FHV_TRY_VALUE(return, cut, find_record<CutRecord>(transaction, make_cut_key(restore.source_cut)));
   std::optional<Sequence> source;
   if (cut || restore.source_cut == 0) source = cut ? cut->sequence : Sequence{};
@@ -229,7 +228,7 @@ Result<ShardStatus> run_command(Transaction& transaction, const DescribeShard& c
   }
   FHV_TRY_VALUE(return, state, load_state<ShardState>(transaction, KeyType::shard_state));
   FHV_TRY_VALUE(return, restore, find_record<ShardRestore>(transaction, make_key(KeyType::restore)));
-  return ShardStatus{state.last_restore, std::move(restore), has_deferred_punches(transaction)};
+  return ShardStatus{state.last_restore, restore, has_deferred_changes(transaction, restore)};
 }
 
 Result<EmptyReply> run_command(Transaction& transaction, const BeginRestore& command) {
@@ -241,29 +240,40 @@ Result<EmptyReply> run_command(Transaction& transaction, const BeginRestore& com
   state.last_restore = command.number;
   transaction.put_value(make_key(KeyType::shard_state), encode(state));
   FHV_TRY_VALUE(return, previous, find_record<ShardRestore>(transaction, make_key(KeyType::restore)));
-  const bool is_rollback = previous && previous->is_import && previous->number == command.aborted_import;
-  // A bucket with the objects of its base can still hold them in other shards.
-  const Sequence inherited_sequence = is_rollback && !is_bucket(transaction) ? previous->start_sequence : Sequence{};
-  store_restore(transaction, {.number = command.number,
-                              .source_cut = command.source_cut,
-                              .cursor = {command.is_import ? Address::Space::end : Address::Space::keys},
-                              .is_import = command.is_import,
-                              .start_sequence = command.is_import ? transaction.get_sequence() : inherited_sequence});
+  ShardRestore restore{.number = command.number,
+                       .source_cut = command.source_cut,
+                       .cursor = {command.is_import ? Address::Space::end : Address::Space::keys},
+                       .is_import = command.is_import,
+                       .staging_cursor = previous ? previous->staging_cursor : std::nullopt,
+                       .keeps_layout = command.is_staged && is_bucket(transaction)};
+  const bool is_rollback = previous && previous->number == command.aborted_import;
+  if (is_rollback && (restore.keeps_layout || (previous->is_import && !is_bucket(transaction)))) {
+    restore.start_sequence = previous->start_sequence;
+  } else if (command.is_import || restore.keeps_layout) {
+    // A shard that an import has not locked has nothing to roll back.
+    restore.start_sequence = transaction.get_sequence();
+    if (restore.keeps_layout)
+      transaction.put_value(make_key(KeyType::locked_totals), bucket::read_stored_state(transaction));
+  }
+  if (command.is_import && command.is_staged) restore.staging_cursor = {command.number};
+  store_restore(transaction, restore);
   return EmptyReply{};
 }
 
 Result<EmptyReply> run_command(Transaction& transaction, const EndRestore& command) {
   FHV_TRY_VALUE(return, restore, find_record<ShardRestore>(transaction, make_key(KeyType::restore)));
   if (!restore || restore->number != command.number) return EmptyReply{};
-  if (!is_copied(*restore) || (command.makes_cut && has_deferred_punches(transaction))) {
+  if (!is_copied(*restore) || (command.makes_cut && has_deferred_changes(transaction, restore))) {
     return make_error(ErrorCode::fenced, "restore {} of volume '{}' has not copied everything", command.number,
                       get_display_name(transaction.get_properties()));
   }
   if (is_bucket(transaction)) FHV_TRY(return, bucket::fence_shard(transaction, command.root_position));
   if (command.makes_cut && restore->is_import) {
+    if (is_bucket(transaction)) FHV_TRY(return, bucket::record_import(transaction));
     FHV_TRY(return, add_cut(transaction, command.number));
   }
   transaction.delete_key(make_key(KeyType::restore));
+  if (const std::string key = make_key(KeyType::locked_totals); transaction.get_value(key)) transaction.delete_key(key);
   if (!has_parent(transaction.get_properties())) {
     FHV_TRY(return, end_catalog_restore(transaction));
   }
@@ -272,7 +282,8 @@ Result<EmptyReply> run_command(Transaction& transaction, const EndRestore& comma
 
 Result<Difference> run_command(Transaction& transaction, const ReadDifference& command) {
   FHV_TRY_VALUE(return, restore, load_restore(transaction, command.number));
-  FHV_TRY_VALUE(return, source, restore.source_cut != 0 ? load_cut_sequence(transaction, restore.source_cut) : 0);
+  const bool has_source = restore.source_cut != 0 && !restore.keeps_layout;
+  FHV_TRY_VALUE(return, source, has_source ? load_cut_sequence(transaction, restore.source_cut) : 0);
   using Mode = ReadDifference::Mode;
   const Address& start = command.mode == Mode::removals ? command.removal_start : restore.cursor;
   const ChangeBatch batch =

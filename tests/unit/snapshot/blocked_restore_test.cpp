@@ -221,7 +221,7 @@ TEST_F(DiscardingImport, RollbackNeedsNoSpace) {
   restart_with_full_stores();
   ASSERT_FALSE(list().state.restore);
   EXPECT_TRUE(read_text(open_disk(), 0, content.size()) == content);
-  EXPECT_FALSE(send_to_shard(0, DescribeShard{}).value().has_deferred_punches);
+  EXPECT_FALSE(send_to_shard(0, DescribeShard{}).value().has_deferred_changes);
 }
 
 TEST_F(DiscardingImport, NodesApplyThePunchesAfterTheCommit) {

@@ -1,0 +1,40 @@
+# An import's rollback needs no space
+
+**Problem.** An increment was written into the locked volume, and its rollback copied the base forward. Whatever the increment had freed needed space a second time, beside the
+snapshot. A standby that was half full then refused I/O, just when its primary was lost ([bug](../bugs/backup/rollback_blocks_standby.md)).
+
+## Options
+
+Only the last was built. The others were compared by reasoning.
+
+| option | outcome |
+|---|---|
+| Reserve the space of each removal | An increment that fits is refused, so the backups of a standby that is over half full stop |
+| The store returns its head to a snapshot without copying | Backfills and verification find changes by their stamps, which that would lower |
+| Defer only deletions | A smaller object or record frees space too |
+| Store the whole stream, and apply it after the commit | Every byte is written twice. A bucket's refusal, as of a locked version, would come after the commit |
+| Roll a bucket back to a cut at the lock | Keeps the splits, but the copy still needs space |
+| **Stage each punch, and each change of a record that exists** | Chosen |
+
+The import's commands run unchanged on a view of their transaction, which reads its own staged records. So every check still precedes the commit. New records and all data
+are written in place. After the commit, the root's owner has each shard apply its staged changes, and the space check credits each one with the key that it replaces.
+
+A rollback discards them, removes what is new, and undoes the overwrites of a disk's or a tree's extents, which free as much as they take. A bucket overwrites no extent, so its
+rollback reads no snapshot and keeps the key ranges. Its totals share a record with the settings' epoch, which can change under the lock, so they are saved at the lock instead of staged.
+
+After an accepted loss, a bucket's shard also returns only to the lock. A return of that one shard to the base would drop the objects that splits have moved into it.
+
+## Costs
+
+An increment of 3,000 objects of 4 KiB, three alternating runs on a shared machine with 32 cores and a load of 90:
+
+| increment | before | after |
+|---|---|---|
+| Replaces each object | 0.32, 0.30, 0.34 s | 0.36, 0.35, 0.38 s |
+| Adds as many | 0.28, 0.24, 0.25 s | 0.28, 0.25, 0.27 s |
+
+A replaced record is written twice, and a deletion takes the space of its key until the commit.
+
+## What remains
+
+A node of 0.5 would commit without the staged changes. So an import stages only once the fleet's common level is 0.6, which it records if all nodes answer with that. Until then it is written as before.
