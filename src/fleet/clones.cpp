@@ -27,6 +27,8 @@ constexpr std::size_t kSourcesPerPull = 2;
 struct SourceShard {
   std::shared_ptr<VolumeClient> volume;
   snapshot::CutDescription cut;
+  // That all copies get. The `cut` of a data shard advances with each description, but a copy cannot follow it.
+  Sequence copied_sequence = 0;
   bool has_inherited_blobs = false;  // Of a data shard.
 
   std::vector<ClaimSource> list_copies() const {
@@ -223,6 +225,7 @@ class SnapshotContent final : public InitialContent {
         FHV_TRY(co_return, co_await describe_shard(index));
       }
     }
+    shards_[index].copied_sequence = shards_[index].cut.sequence;
     Distribution distribution(shards_[index].list_copies(), file::has_data_shards(properties_));
     TaskScope fills;
     for (std::size_t volume_index = 0; volume_index < volumes.size(); ++volume_index) {
@@ -245,7 +248,7 @@ class SnapshotContent final : public InitialContent {
   Task<Status> run_pull(std::uint32_t index, const ClaimSource& copy, std::vector<ClaimSource> sources,
                         const Status& volume_result) {
     PullClaimRequest request{{copy.volume, copy.member.id},
-                             shards_[index].cut.sequence,
+                             shards_[index].copied_sequence,
                              std::move(sources),
                              index == 0 && is_fleet_upgraded_};
     std::uint64_t copied_bytes = 0;

@@ -8,6 +8,8 @@
 #include "client/snapshot_client.h"
 #include "fleet/clones.h"
 #include "fleet/shards.h"
+#include "protocol/claim_messages.h"
+#include "protocol/peer_messages.h"
 #include "support/function_filter.h"
 #include "support/tree_space.h"
 
@@ -245,6 +247,37 @@ TEST_F(ShardedTree, CloneNeverServesBytesThatItsSourceGotAfterTheSnapshot) {
   EXPECT_EQ(find_latest_write(), 20);
   const auto read = caller->run_task(FileClient(clone).execute({}, Read{inode, 0, kMaxTransferSize}));
   EXPECT_TRUE(read.value().data.view() == snapshot_content);
+}
+
+Task<> advance_shard_sequence(std::shared_ptr<VolumeClient> shard) {
+  for (;; co_await sleep_for(50ms)) std::ignore = co_await snapshot::execute_command(*shard, FreeBlobRanges{});
+}
+
+TEST_F(ShardedTree, CloneResumesAPullFromADataShardThatChanges) {
+  create_tree();
+  write_blocks(0, 20);
+  ASSERT_TRUE(caller->run_task(snapshot::execute_command(*root, snapshot::Create{"s", {1}})));
+  cluster->simulator.run_for(10s);
+  const ProcessContext context(caller->get_process());
+  const auto shard = caller->run_task(open_data_shard(*root, 1)).value();
+  caller->spawn(advance_shard_sequence(shard));
+  bool has_pull_failed = false;
+  filter.is_rejected = [&](const ReceivedCall& call) {
+    return !has_pull_failed && call.method == std::to_underlying(Method::pull_changes) &&
+           decode<PullChangesRequest>(call.body).value().target.volume == shard->get_configuration().volume;
+  };
+  filter.rewrite_reply = [&](const ReceivedCall& call, const Bytes& reply) {
+    if (call.method == std::to_underlying(Method::pull_claim))
+      has_pull_failed |= decode<PullClaimReply>(reply).value().failure.has_value();
+    return reply;
+  };
+  const std::vector<CloneSpec> specs(1, CloneSpec{{{.name = "clone"}}});
+  const Status created = caller->run_task(create_clones(get_transport(), {"tree", "s"}, specs, "test")).front();
+  caller->cancel_tasks();
+  ASSERT_TRUE(created) << created.error().message;
+  EXPECT_TRUE(has_pull_failed);
+  const FileClient clone(caller->run_task(client->open_volume("clone")).value());
+  EXPECT_TRUE(caller->run_task(clone.execute({}, Read{inode, 0, kMaxTransferSize})).value().data.view() == expected);
 }
 
 // An owner of 0.5 adopts no inherited blobs in its sweeps, and reports none.
