@@ -2,6 +2,7 @@
 
 import http.client
 import os
+import re
 
 import pytest
 
@@ -185,3 +186,45 @@ def test_suspension_stops_the_redirects_of_a_website(endpoint, tenant):
     assert get_status(website, "/", headers) == 403
     endpoint.cluster.run("tenant", "resume", tenant.name)
     assert get_status(website, "/", headers) == 301
+
+
+def send_conditional_writes(endpoint, tenant, key, etag):
+    """Returns the error code of each kind of anonymous write of `key`."""
+    target, condition = f"/{tenant.name}/{key}", {"If-Match": etag}
+    upload = {"Bucket": tenant.name, "Key": key}
+    upload["UploadId"] = tenant.client.create_multipart_upload(**upload)["UploadId"]
+    part_etag = tenant.client.upload_part(**upload, PartNumber=1, Body=b"part")["ETag"]
+    parts = f"<Part><PartNumber>1</PartNumber><ETag>{part_etag}</ETag></Part>"
+    batch = endpoint.send_raw("POST", f"/{tenant.name}?delete", {},
+                              f"<Delete><Object><Key>{key}</Key><ETag>{etag}</ETag></Object></Delete>")
+    responses = [
+        endpoint.send_raw("PUT", target, condition, b"other"),
+        endpoint.send_raw("PUT", target, {**condition, "x-amz-copy-source": f"{tenant.name}/source"}),
+        endpoint.send_raw("POST", f"{target}?uploadId={upload['UploadId']}", condition,
+                          f"<CompleteMultipartUpload>{parts}</CompleteMultipartUpload>"),
+        endpoint.send_raw("DELETE", target, condition),
+        endpoint.send_raw("DELETE", f"{target}?versionId=null", condition), batch]
+    return {re.search(rb"<Code>(\w+)<|$", response.body)[1] for response in responses}
+
+
+@pytest.mark.parametrize("has_tag_condition", [False, True])
+def test_write_tests_an_etag_only_with_permission_to_read(endpoint, tenant, has_tag_condition):
+    name, client = tenant.name, tenant.client
+    etag = client.head_object(Bucket=name, Key="a")["ETag"]
+    for key in ("source", "shared"):
+        client.put_object(Bucket=name, Key=key, Body=b"original", Tagging="shared=true")
+    reads = ["s3:GetObject", "s3:GetObjectVersion"]
+    put_policy(client, name, make_statement(name, ["s3:PutObject*", "s3:DeleteObject*", "s3:GetObjectTagging"]),
+               make_statement(name, reads, Condition={"StringEquals": {"s3:ExistingObjectTag/shared": "true"}})
+               if has_tag_condition else make_statement(name, reads, "/s*"))
+    for guess in ('"0"', etag):
+        assert send_conditional_writes(endpoint, tenant, "a", guess) == {b"AccessDenied"}
+    assert client.get_object(Bucket=name, Key="a")["Body"].read() == b"original"
+
+    assert send_conditional_writes(endpoint, tenant, "shared", '"0"') == {b"PreconditionFailed"}
+    assert endpoint.send_raw("PUT", f"/{name}/shared", {"If-Match": etag}, b"other").status == 200
+    assert endpoint.send_signed(tenant.key, "PUT", f"/{name}/a", {"If-Match": etag}, b"other").status == 200
+    assert endpoint.send_raw("PUT", f"/{name}/a", {"If-None-Match": "*"}, b"other").status == 412
+    assert endpoint.send_raw("DELETE", f"/{name}/a", {"If-Match": "*"}).status == 204
+    expected_status = 403 if has_tag_condition else 404
+    assert endpoint.send_raw("PUT", f"/{name}/spare", {"If-Match": etag}, b"other").status == expected_status

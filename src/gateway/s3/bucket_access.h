@@ -35,12 +35,16 @@ class BucketAccess {
  public:
   explicit BucketAccess(const AccessKey& key) : key_(key) {}
 
-  // Each of these two requires another call of authorize.
+  // Each of these three requires another call of authorize.
   AccessRequest& edit_request() {
     decision_ = Decision::refused;
     return request_;
   }
   void set_settings(std::shared_ptr<const BucketSettings> settings);
+  void forget_object() {
+    decision_ = Decision::refused;
+    object_.reset();
+  }
 
   const BucketSettings& get_settings() const;
   bucket::SettingsEpoch get_epoch() const { return epoch_; }

@@ -52,6 +52,32 @@ Task<S3Status> BucketHandle::authorize_stranger(bucket::GetObject command, Step 
   co_return S3Status();
 }
 
+Task<S3Status> BucketHandle::authorize_condition(bucket::Condition& condition, std::string_view key,
+                                                 std::optional<std::string_view> version_id) {
+  if (condition.if_match.value_or("*") == "*") co_return S3Status();
+  FHV_TRY_VALUE(co_return, version, parse_version_id(version_id));
+  AccessRequest write_access = std::move(edit_access());
+  edit_access() = {.request = write_access.request,
+                   .permissions = {{version ? "GetObjectVersion" : "GetObject", key, version_id}}};
+  const bucket::GetObject check{
+      .key = std::string(key), .includes_data = false, .version = version, .is_access_check = true};
+  auto object = co_await execute(check);
+  access_.forget_object();
+  const bool may_read_any_object = volume_ && is_authorized() && !access_.needs_object();
+  edit_access() = std::move(write_access);
+  if (!object) {
+    // The write itself reports a missing object, also to a requester that may not list the bucket.
+    const S3Error& error = object.error();
+    const bool is_missing = error.has_kind(kNoSuchKey) || error.has_kind(kNoSuchVersion) ||
+                            error.has_kind(kMethodNotAllowed) || (error.has_kind(kAccessDenied) && may_read_any_object);
+    if (!is_missing) co_return std::unexpected(std::move(object.error()));
+  }
+  // The permission covers only the object that was read, and not one that replaces it before the write.
+  if (!may_read_any_object && (!object || object->reply.info.attributes.etag != condition.if_match))
+    condition.if_match = "";
+  co_return S3Status();
+}
+
 Task<S3Status> BucketHandle::locate_volume() {
   const bool is_named_by_key = key_.scope == AccessKey::Scope::bucket && key_.name == name_;
   if (!is_named_by_key && name_.starts_with(kKeyVolumePrefix)) co_return translate_outcome(Outcome::key_unknown, name_);

@@ -33,6 +33,10 @@ class BucketHandle {
   bool needs_access_check() const { return access_.needs_object() && !access_.is_owner(); }
   // Decides that by the attributes of the object that `command` names. The tenant pays nothing for this read.
   Task<S3Status> authorize_stranger(bucket::GetObject command, Step step = Step::boundary);
+  // The result of a write whose `condition` names an ETag discloses that of its object, so the requester must be
+  // permitted to read the object. Call it before such a write. It can make `condition` unsatisfiable.
+  Task<S3Status> authorize_condition(bucket::Condition& condition, std::string_view key,
+                                     std::optional<std::string_view> version_id = {});
   // These two authorize nothing. After the second, get_settings is current.
   Task<S3Status> locate_volume();
   Task<S3Status> refresh_settings(Step step = Step::boundary);

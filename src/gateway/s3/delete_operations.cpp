@@ -114,8 +114,15 @@ std::vector<std::vector<Deletion*>> group_deletions(std::span<Deletion> deletion
   return groups;
 }
 
-// Sets the result of each deletion, and the status of those that a lock or a quota refuses.
+// Sets the result of each deletion, and the status of those that a lock, a quota or authorize_condition refuses.
 Task<S3Status> delete_group(Context& context, std::vector<Deletion*> group, bool& has_deleted) {
+  Deletion& first = *group.front();
+  S3Status authorized = co_await context.bucket.authorize_condition(first.condition, first.key, first.version_text);
+  if (!authorized) {
+    if (!authorized.error().has_kind(kAccessDenied)) co_return authorized;
+    first.status = std::move(authorized);
+    co_return S3Status();
+  }
   // The deletions of one key keep their order, which is that of their addresses.
   std::ranges::sort(group, {},
                     [](const Deletion* deletion) { return std::pair(std::string_view(deletion->key), deletion); });

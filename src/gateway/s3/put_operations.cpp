@@ -152,6 +152,7 @@ Task<S3Result<bucket::ObjectInfo>> store_object(Context& context, Content conten
                                                 InPlaceSource source) {
   const std::string& key = context.request.key;
   FHV_TRY_VALUE(co_return, condition, parse_write_condition(context.request));
+  FHV_TRY(co_return, co_await context.bucket.authorize_condition(condition, key));
   if (source.info != nullptr && source.must_be_current) {
     condition.if_unchanged = *source.info;
     if (condition.if_match.value_or("*") == "*") condition.if_match = source.info->attributes.etag;

@@ -142,6 +142,7 @@ Task<S3Result<bucket::ObjectInfo>> publish_upload(Context& context, std::vector<
   const S3Request& request = context.request;
   FHV_TRY_VALUE(co_return, condition, parse_write_condition(request));
   FHV_TRY_VALUE(co_return, upload, co_await fetch_all_parts(context));
+  FHV_TRY(co_return, co_await context.bucket.authorize_condition(condition, request.key));
   const std::string part_list_digest = compute_part_list_digest(parts);
   FHV_TRY_VALUE(co_return, size, resolve_parts(parts, upload.parts));
   FHV_TRY_VALUE(co_return, checksum, compute_upload_checksum(request, upload.attributes.checksum, parts));
