@@ -17,7 +17,9 @@ class RequestBill {
     if constexpr (std::is_same_v<Operation, GetObject>) billing.omits_request |= operation.is_access_check;
     if (kCountsAsRequest<Operation> && !billing.omits_request)
       billing.omits_request = std::exchange(is_request_counted, true);
-    if (kIsOneOf<Operation, WriteChunk, WriteShardChunk>) billing.omits_bytes = true;
+    // StageBlob has no content. Its result shows whether the owner of the key will count `staged_bytes`.
+    if (std::is_same_v<Operation, StageBlob>) billing.omits_bytes = true;
+    if (kIsOneOf<Operation, WriteChunk, WriteShardChunk>) billing.omits_bytes = is_staging_counted_;
     if (kIsOneOf<Operation, PutObject, PutPart>) billing.staged_bytes = staged_bytes_;
     return billing;
   }
@@ -33,12 +35,16 @@ class RequestBill {
     if constexpr (std::is_same_v<Operation, WriteChunk>) {
       if (result->reply.redirect) return;
     }
-    if (std::is_same_v<Operation, StageBlob>) staged_bytes_ = 0;
+    if (std::is_same_v<Operation, StageBlob>) {
+      staged_bytes_ = 0;
+      is_staging_counted_ = result->has_omitted_bytes;
+    }
     if (result->has_omitted_bytes) staged_bytes_ += data_size;
   }
 
  private:
   std::uint64_t staged_bytes_ = 0;
+  bool is_staging_counted_ = false;  // An owner of release 0.5 ignores Billing.
 };
 
 }  // namespace fhv::s3
