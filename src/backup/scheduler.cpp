@@ -30,6 +30,17 @@ std::vector<Configuration> list_root_configurations(const FleetView& view) {
   return configurations;
 }
 
+// False only if `transport`'s cluster has no bucket that S3 knows as `name`.
+Task<bool> may_have_bucket(Transport& transport, std::string name) {
+  for (const std::string& volume_name : std::vector{name, make_displaced_name(name)}) {
+    const Result<LocatedVolume> located = co_await find_volume_members(transport, volume_name);
+    if (located ? located->get_configuration().properties.kind == VolumeKind::bucket
+                : located.error().code != ErrorCode::not_found)
+      co_return true;
+  }
+  co_return false;
+}
+
 }  // namespace
 
 BackupScheduler::BackupScheduler(BackupSite source, BackupSite standby, BackupPolicy policy,
@@ -62,7 +73,9 @@ Task<Status> BackupScheduler::start_pass() {
       is_complete = false;
     } else {
       configurations.push_back(located->get_configuration());
+      if (located->get_configuration().properties.kind == VolumeKind::bucket) continue;
     }
+    is_complete &= co_await add_displaced_bucket(name, configurations);
   }
   if (is_complete) listing_time_ = get_time();
   for (Configuration& configuration : configurations) {
@@ -79,6 +92,25 @@ Task<Status> BackupScheduler::start_pass() {
     scope_.spawn(run_checks());
   }
   co_return Status();
+}
+
+// A name that has selected a bucket keeps selecting it after a disk or a file tree has taken that name (R25). Yields
+// false if such a bucket may be missing from `configurations`.
+Task<bool> BackupScheduler::add_displaced_bucket(std::string name, std::vector<Configuration>& configurations) {
+  const std::string displaced_name = make_displaced_name(name);
+  if (is_displaced_name(name) || displaced_name.size() > kMaxVolumeNameLength) co_return true;
+  const Result<LocatedVolume> bucket = co_await find_unique_volume(source_.transport, displaced_name);
+  const bool is_absent = !bucket && bucket.error().code == ErrorCode::not_found;
+  if (is_absent || !co_await may_have_bucket(standby_.transport, name)) {
+    if (const auto found = volumes_.find(displaced_name); found != volumes_.end()) found->second.is_listed = false;
+    co_return true;
+  }
+  if (!bucket) {
+    record_failure(displaced_name, bucket.error());
+    co_return false;
+  }
+  configurations.push_back(bucket->get_configuration());
+  co_return true;
 }
 
 Task<> BackupScheduler::wait_until_idle() {

@@ -41,6 +41,7 @@ class BackupScheduler {
     bool is_listed = false;
   };
 
+  Task<bool> add_displaced_bucket(std::string name, std::vector<Configuration>& configurations);
   Task<> run_revocation_copy();
   Task<> run_checks();
   Task<Status> check_volume(VolumeState& state);
