@@ -1,5 +1,6 @@
 #include "orchestrator/import_requests.h"
 
+#include "base/log.h"
 #include "base/try.h"
 #include "fleet/tenant_scan.h"
 #include "fleet/tenant_scope.h"
@@ -20,6 +21,7 @@ class TenantImport final : public backup::ImportAdmission {
   Task<Result<StreamHeader>> run_import(backup::StreamInput& input, VolumeSpec spec, backup::ImportOptions options) {
     options.admission = this;
     Result<StreamHeader> header = co_await backup::import_stream(transport_, input, std::move(spec), options);
+    if (header && !revoked_keys_.empty()) co_await record_revocations();
     if (!account_ || !has_growth_) co_return header;
     std::vector<std::string> bucket_names(properties_.kind == VolumeKind::bucket && header ? 1 : 0, properties_.name);
     co_await account_->complete_growth(/*is_fully_used=*/false, std::move(bucket_names), options.initiator);
@@ -30,14 +32,18 @@ class TenantImport final : public backup::ImportAdmission {
   Task<Status> admit_header(StreamHeader& header, VolumeSpec spec) override {
     const std::unique_ptr<Client> client = create_client(transport_, kClientOptions);
     const std::set<std::string> tenants{header.tenant, spec.properties.tenant};
-    const Status status = co_await s3::mark_revoked_keys(transport_, *client, spec.properties.name,
-                                                         header.base.has_value(), tenants, header.bucket_settings.keys);
-    if (status) co_return status;
-    co_return make_error(ErrorCode::unreachable, "cannot check whether the stream's access keys are revoked: {}",
-                         status.error().message);
+    Result<std::vector<s3::AccessKey>> revoked_keys = co_await s3::merge_revocations(
+        transport_, *client, spec.properties.name, header.base.has_value(), tenants, header.bucket_settings.keys);
+    if (!revoked_keys) {
+      co_return make_error(ErrorCode::unreachable, "cannot check whether the stream's access keys are revoked: {}",
+                           revoked_keys.error().message);
+    }
+    revoked_keys_ = std::move(*revoked_keys);
+    co_return Status();
   }
 
   Task<Status> admit_volume(VolumeProperties& properties, std::optional<std::uint64_t> current_size) override {
+    tenant_ = properties.tenant;
     has_growth_ = current_size != properties.size_bytes || properties.kind != VolumeKind::block;
     if (properties.tenant.empty() || !has_growth_) co_return Status();
     Result<std::unique_ptr<TenantAccount>> account =
@@ -77,6 +83,18 @@ class TenantImport final : public backup::ImportAdmission {
   }
 
  private:
+  // The stream's revocations must outlast the bucket, whose earlier streams have those keys as active.
+  Task<> record_revocations() {
+    const std::unique_ptr<Client> client = create_client(transport_, kClientOptions);
+    for (const s3::AccessKey& key : revoked_keys_) {
+      const Status status = co_await s3::record_key_revocation(transport_, *client, key, tenant_);
+      if (status) continue;
+      log_message(LogLevel::warning, "only the bucket '{}' stores the stream's revocations, such as that of {}: {}",
+                  key.name, s3::format_access_key(key), status.error().message);
+      break;
+    }
+  }
+
   bool is_limited() const {
     if (!is_refusable_ || !account_) return false;
     return (properties_.kind == VolumeKind::bucket ? account_->get_limit() : account_->get_quota().total_quota) != 0;
@@ -116,6 +134,8 @@ class TenantImport final : public backup::ImportAdmission {
   std::unique_ptr<TenantAccount> account_;
   Status growth_refusal_;  // An error if there is no `account_`, but may be a quota.
   VolumeProperties properties_;
+  std::string tenant_;
+  std::vector<s3::AccessKey> revoked_keys_;
   bool has_growth_ = false;         // False for an increment that keeps a disk's size.
   std::uint64_t stored_bytes_ = 0;  // By a tree, before an increment.
 };

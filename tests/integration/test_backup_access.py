@@ -20,6 +20,11 @@ def export_stream(cluster, snapshot_name, *arguments):
     return path
 
 
+def import_stream(cluster, path):
+    with path.open("rb") as stream:
+        cluster.run("snapshot", "import", "photos", stdin=stream)
+
+
 def list_access_keys(cluster):
     return [key["access_key"] for key in cluster.run_json("key", "list", "--volume", "photos")["keys"]]
 
@@ -46,14 +51,39 @@ def test_import_revives_no_revoked_key(create_cluster, revoker):
     if revoker != "operator_after_deletion":
         cluster.run("volume", "delete", "photos", "--force")
     for path in full_stream, increment:
-        with path.open("rb") as stream:
-            cluster.run("snapshot", "import", "photos", stdin=stream)
+        import_stream(cluster, path)
         assert list_access_keys(cluster) == [kept_key["access_key"]]
     endpoint = S3Endpoint(cluster, *RETRY_OPTIONS)
     assert endpoint.create_client(kept_key).list_objects_v2(Bucket="photos")["KeyCount"] == 0
     for key in full_key, increment_key:
         with expect_s3_error("InvalidAccessKeyId"):
             endpoint.create_client(key).list_objects_v2(Bucket="photos")
+
+
+def test_stream_from_before_the_buckets_tenant_revives_no_revoked_key(create_cluster):
+    cluster = create_cluster(3, orchestrator=True)
+    cluster.run("volume", "create", "photos", "--kind", "bucket")
+    kept_key, revoked_key = (cluster.run_json("key", "create", "--volume", "photos") for _ in range(2))
+    full_stream = export_stream(cluster, "monday")
+    cluster.run("volume", "set-tenant", "photos", "acme")
+    create_tenant_api(cluster).call("delete", KEY, name="photos", access_key=revoked_key["access_key"])
+    cluster.run("volume", "delete", "photos", "--force")
+    import_stream(cluster, full_stream)
+    assert list_access_keys(cluster) == [kept_key["access_key"]]
+
+
+@pytest.mark.parametrize("options", [(), ("--tenant", "acme")], ids=["no_tenant", "tenant"])
+def test_revocation_from_a_stream_outlasts_the_bucket(create_cluster, options):
+    primary, standby = create_sites(create_cluster)
+    primary.run("volume", "create", "photos", "--kind", "bucket", *options)
+    kept_key, revoked_key = (primary.run_json("key", "create", "--volume", "photos") for _ in range(2))
+    full_stream = export_stream(primary, "monday")
+    primary.run("key", "revoke", revoked_key["access_key"])
+    for path in full_stream, export_stream(primary, "tuesday", "--since", "monday"):
+        import_stream(standby, path)
+    standby.run("volume", "delete", "photos", "--force")
+    import_stream(standby, full_stream)
+    assert list_access_keys(standby) == [kept_key["access_key"]]
 
 
 @pytest.mark.parametrize("names", [(), ("photos",)], ids=["all", "named"])

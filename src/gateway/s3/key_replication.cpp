@@ -4,6 +4,7 @@
 #include "client/snapshot_client.h"
 #include "fleet/names.h"
 #include "fleet/revocations.h"
+#include "fleet/scan.h"
 #include "fleet/tenant_scope.h"
 #include "gateway/s3/bucket_lookup.h"
 #include "gateway/s3/key_management.h"
@@ -51,6 +52,19 @@ Task<Status> revoke_learned_key(Transport& transport, Client& client, std::strin
   if (volume->get_configuration().properties.tenant != key.name) co_return Status();
   FHV_TRY(co_return, co_await activate_name_entry(transport, volume->get_configuration()));
   co_return co_await revoke_access_key(transport, client, std::move(key));
+}
+
+// Yields the tenants of all buckets that have or had `name`. The record of a deleted one keeps its last tenant.
+Task<std::set<std::string>> fetch_bucket_tenants(Transport& transport, std::string name) {
+  const ScanOptions options{.names = {name}, .includes_archived = true, .waits_for_all = true};
+  const FleetView view = co_await scan_fleet(transport, options);
+  std::set<std::string> tenants;
+  for (const auto& [id, volume] : view.volumes) {
+    const VolumeProperties& properties = volume.configuration.properties;
+    if (properties.kind == VolumeKind::bucket && get_original_name(properties.name) == name)
+      tenants.insert(properties.tenant);
+  }
+  co_return tenants;
 }
 
 // A key that the standby lacks stays pending, since an import that is running can still add it.
@@ -115,28 +129,36 @@ Task<Status> record_key_revocation(Transport& transport, Client& client, AccessK
   co_return Status();
 }
 
-Task<Status> mark_revoked_keys(Transport& transport, Client& client, std::string name, bool is_increment,
-                               std::set<std::string> tenants, std::vector<bucket::ImportSettings::Key>& keys) {
+Task<Result<std::vector<AccessKey>>> merge_revocations(Transport& transport, Client& client, std::string name,
+                                                       bool is_increment, std::set<std::string> tenants,
+                                                       std::vector<bucket::ImportSettings::Key>& keys) {
   const std::string bucket_name(get_original_name(name));
+  std::map<std::string, KeyState> bucket_states;
+  if (is_increment && !keys.empty()) {
+    FHV_TRY_VALUE(co_return, states, co_await fetch_key_states(client, bucket_name));
+    bucket_states = std::move(states);
+  }
+  std::vector<AccessKey> revoked_keys;
   std::map<std::string, bool*> added_keys;  // The value is `is_revoked`.
   for (bucket::ImportSettings::Key& entry : keys) {
     const std::optional<AccessKey> key = parse_access_key(entry.access_key);
-    if (key && key->name == bucket_name && !entry.is_revoked) added_keys.emplace(entry.access_key, &entry.is_revoked);
+    if (!key || key->scope != AccessKey::Scope::bucket || key->name != bucket_name) continue;
+    const auto stored = bucket_states.find(entry.access_key);
+    const bool is_stored = stored != bucket_states.end();
+    if (entry.is_revoked && (!is_stored || stored->second != KeyState::revoked)) revoked_keys.push_back(*key);
+    if (!entry.is_revoked && !is_stored) added_keys.emplace(entry.access_key, &entry.is_revoked);
   }
-  if (is_increment && !added_keys.empty()) {
-    FHV_TRY_VALUE(co_return, states, co_await fetch_key_states(client, bucket_name));
-    std::erase_if(added_keys, [&](const auto& entry) { return states.contains(entry.first); });
-  }
-  if (added_keys.empty()) co_return Status();
+  if (added_keys.empty()) co_return revoked_keys;
   FHV_TRY_VALUE(co_return, revocations, co_await fetch_revocations(transport));
   for (const auto& [access_key, is_revoked] : added_keys)
     *is_revoked = std::ranges::binary_search(revocations.token_names, make_revocation_name(access_key));
+  tenants.merge(co_await fetch_bucket_tenants(transport, bucket_name));
   for (const std::string& tenant : tenants) {
     if (!validate_tenant_name(tenant)) continue;
     FHV_TRY_VALUE(co_return, states, co_await fetch_key_states(client, get_key_volume_name(tenant)));
     for (const auto& [access_key, is_revoked] : added_keys) *is_revoked |= states.contains(access_key);
   }
-  co_return Status();
+  co_return revoked_keys;
 }
 
 Task<Status> copy_access_keys(Client& source, Transport& standby_transport, Client& standby, Configuration volume) {

@@ -18,10 +18,13 @@ Task<Status> revoke_key_at_all_sites(Transport& transport, Client& client, Acces
 Task<Status> record_key_revocation(Transport& transport, Client& client, AccessKey key,
                                    std::string requesting_tenant = {});
 
-// Sets `is_revoked` in those `keys` of a stream whose revocation an operator or one of `tenants` has recorded in this
-// cluster. `name` is the bucket that imports them. With `is_increment` it exists, and has the state of its own keys.
-Task<Status> mark_revoked_keys(Transport& transport, Client& client, std::string name, bool is_increment,
-                               std::set<std::string> tenants, std::vector<bucket::ImportSettings::Key>& keys);
+// Sets `is_revoked` in those `keys` of a stream whose revocation this cluster has recorded: for an operator, one of
+// `tenants`, or the tenant of any bucket that had `name`. `name` is the bucket that imports them. With `is_increment`
+// it exists, and has the state of its own keys. Yields the keys that only the stream revokes, which the caller records
+// once it is imported.
+Task<Result<std::vector<AccessKey>>> merge_revocations(Transport& transport, Client& client, std::string name,
+                                                       bool is_increment, std::set<std::string> tenants,
+                                                       std::vector<bucket::ImportSettings::Key>& keys);
 
 // Gives the standby cluster the keys that `volume` of the source lists as its own, and their revocations. It never
 // undoes a revocation, and removes no key of the standby. A tenant's key volume is created as needed. A bucket gets
