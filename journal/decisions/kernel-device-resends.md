@@ -61,7 +61,7 @@ servers have recorded, and any further transmission makes the request a possible
 
 Linux 6.12 waits for the requests in progress with the generic netlink mutex and the device's `config_lock`. A new socket, a disconnection and
 every ioctl need one of those, and `nbd_xmit_timeout` ends no request while the socket's cookie is unchanged. These options were examined in
-`drivers/block/nbd.c` of 6.12.124, and none was built:
+`drivers/block/nbd.c` of 6.12.124, and only the last was built:
 
 | option | why not |
 |---|---|
@@ -70,6 +70,14 @@ every ioctl need one of those, and `nbd_xmit_timeout` ends no request while the 
 | Drain the queue through a write to sysfs first | That freeze ends before the resize begins, and new requests enter in between |
 | Keep that freeze pending with one unanswered request, which a child answers after it has started the resize | It narrows the window. A request that has entered the queue but has not been sent is invisible to the server, and reopens it |
 | A child that keeps the socket and fails the requests | It needs their cookies and the position in the stream, and one wrong cookie ends the connection |
+| A child that makes the change, and keeps the socket and that position for the successor | Chosen |
+
+No signal ends the child while it waits in the kernel, so its descriptors outlast a kill of every process. The successor finds it by a lock, and copies them with `pidfd_getfd`.
+Recording every request would cost a copy of each. So the server first finishes those in progress, and then serves one at a time, from memory that the child shares. `recvmmsg` stores the
+received size there, as `sendmmsg` does for the replies. A successor executes an unanswered request again under its recorded id, or sends the rest of its reply.
+
+In a guest with 12 writers and readers of 2 MiB, three resizes met 11 kills of the server, one of them with its supervisor. No request failed, and all data was right.
+The cost is that one slow request delays the others during a resize, on Linux 6.1 too. Outside a resize, each request sets one more flag.
 
 ## Whether the kernel has the reply
 

@@ -111,6 +111,38 @@ def test_growth_lets_no_write_run_twice(cluster):
         assert int(sample.split()[1]) == count_completed_writes()
 
 
+@pytest.mark.parametrize("signal_name", ["KILL", "TERM"])
+def test_device_outlasts_the_end_of_its_server_during_a_resize(cluster, signal_name):
+    cluster.create_volume("data", size="16M")
+    other = connect_export(cluster.start_gateway("nbd"), "data")
+    with ClientHost(cluster, kernel_directory=fetch_recent_kernel(), cpu_count=2) as host:
+        device = host.run("fhv map data --retry-timeout 10m")
+        server_pid = get_server_pid(host, device)
+        host.run(f"""for index in $(seq 8); do
+          (until [ -e /tmp/stop ]; do
+             busybox head -c 8192 /dev/urandom >/tmp/data-$index
+             busybox dd if=/tmp/data-$index of={device} bs=8k seek=$index oflag=direct status=none || touch /tmp/failed
+             busybox dd if={device} bs=8k skip=$index count=1 iflag=direct status=none |
+               busybox cmp - /tmp/data-$index || touch /tmp/failed
+           done; touch /tmp/stopped-$index) >/dev/null 2>&1 &
+        done""")
+        wait_until(lambda: any(other.pread(8192, 8192)), "the first write", 120)
+        # The kernel waits for up to 8 requests, of which one ends per second.
+        cluster.run("volume", "limit", "data", "--iops", "1")
+        host.run("until [ $(awk '{print $1 + $2}' /sys/block/nbd0/inflight) -ge 4 ]; do sleep 0.1; done")
+        cluster.run("volume", "resize", "data", "--size", "32M")
+        host.run(f"""until [ $(cat /sys/block/nbd0/size) = 65536 ]; do
+          children=$(cat /proc/{server_pid}/task/*/children)
+          for pid in {server_pid} $children; do ! grep -qs freeze /proc/$pid/task/*/stack || break 2; done
+        done; kill -{signal_name} {server_pid}; kill -{signal_name} $children || true""")
+        cluster.run("volume", "limit", "data", "--iops", "0")
+        wait_until(lambda: host.run("cat /sys/block/nbd0/size") == "65536", "the device to grow", 120)
+        host.run("touch /tmp/stop; until [ $(ls /tmp | grep -c stopped-) = 8 ]; do sleep 0.1; done")
+        host.run("[ ! -e /tmp/failed ]")
+        assert host.run("dmesg | grep 'I/O error'", expected_status=1) == ""
+        host.run(f"fhv unmap {device}")
+
+
 @contextlib.contextmanager
 def drop_incoming_packets(host):
     host.run("echo 0 >/proc/sys/net/ipv4/ip_early_demux; ip rule add pref 1 lookup local; ip rule delete pref 0;"

@@ -1,7 +1,6 @@
 # Growing a mapped disk deadlocked on Linux 6.12
 
-**Status:** fixed, unless the server is killed during the resize. That case is an expected failure in
-`tests/known_bugs/test_connector_limits.py`.
+**Status:** fixed.
 
 **Found by:** model-run testing of the connectors, with QEMU guests.
 
@@ -10,11 +9,10 @@
 **Cause:** The server closed the socket, and sent the new size and the new socket in one netlink message. `nbd_set_size`
 freezes the queue, and so waited for requests that waited for that socket.
 
-**Fix:** The socket stays open. Another thread sends the size, and writes the queue's attributes. A termination signal
-waits for that thread.
+**Fix:** The socket stays open. Children send the size and write the queue's attributes. A termination signal
+waits for them.
 
-**Cost:** A server that is killed during the freeze leaves it waiting with the generic netlink mutex, which the
-successor's socket needs. The driver has no call that ends this.
+**Cost:** None beyond that of [the fix for a crash](map_crash_during_resize_blocks_driver.md).
 
 **Test:** `test_ext4_stays_intact_through_a_drain_a_failover_restarts_and_growth[6.12]` in
 `tests/integration/test_map.py`.

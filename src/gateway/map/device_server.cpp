@@ -1,5 +1,6 @@
 #include "gateway/map/device_server.h"
 
+#include <fcntl.h>
 #include <sys/socket.h>
 
 #include <array>
@@ -73,17 +74,24 @@ class DeviceServer {
     FHV_TRY_VALUE(co_return, journal, RequestJournal::open_journal(journal_path, mapping_.client_id));
     // The kernel closes a socket at once if it has not yet seen the end of the previous one.
     for (;; co_await sleep_for(kReconnectInterval)) {
-      FHV_TRY_VALUE(co_return, sockets, create_socket_pair());
+      SocketPair sockets;
+      FHV_TRY_VALUE(co_return, resize, PendingResize::adopt_process(mapping_.request, sockets.server_end));
+      if (!resize) {
+        FHV_TRY_VALUE(co_return, new_sockets, create_socket_pair());
+        sockets = std::move(new_sockets);
+      }
       const std::unique_ptr<Stream> stream = adopt_socket(std::move(sockets.server_end));
       nbd::DiskAccess disk(context_, *stream, get_access_options(*stream));
-      if (const Status opened = co_await disk.open_export(); !opened)
-        FHV_TRY(co_return, handle_open_failure(opened.error()));
-      Status status = give_socket(std::move(sockets.kernel_end), disk, journal);
-      if (status) {
-        TaskScope scope;
-        scope.spawn(configure_device(disk));
-        status = co_await serve_requests(*stream, disk, journal, retry_timeout_);
+      Status status;
+      // Netlink blocks until the resize ends, which needs replies even if the disk does not open.
+      if (resize) {
+        journal.resume_connection(device_->has_stable_tags());
+      } else {
+        if (const Status opened = co_await disk.open_export(); !opened)
+          FHV_TRY(co_return, handle_open_failure(opened.error()));
+        status = give_socket(std::move(sockets.kernel_end), disk, journal);
       }
+      if (status) status = co_await serve_socket(*stream, disk, journal, std::move(resize));
       stream->shut_down();
       const bool is_closed = status || !device_ || !device_->is_connected();
       co_await disk.close_export(is_closed);
@@ -131,24 +139,35 @@ class DeviceServer {
     return {};
   }
 
-  Task<> configure_device(nbd::DiskAccess& disk) {
-    start_change(std::bind_front(&KernelDevice::configure_queue, *device_));
-    co_await device_change_;
-    if (!std::exchange(has_served_, true)) options_.report_device(device_->get_path());
-    for (std::uint64_t size = 0;; co_await sleep_for(kGrowthPollInterval)) {
-      if (!disk.is_open() && !co_await disk.open_export()) continue;
-      co_await disk.follow_growth();
-      if (std::exchange(size, disk.get_size()) == disk.get_size()) continue;
-      start_change(std::bind_front(&KernelDevice::set_size, *device_, size));
-      co_await device_change_;
-    }
+  Task<Status> serve_socket(Stream& stream, nbd::DiskAccess& disk, RequestJournal& journal,
+                            std::optional<PendingResize> resize) {
+    UniqueDescriptor output(::fcntl(stream.get_descriptor(), F_DUPFD_CLOEXEC, 0));
+    if (!output) co_return make_system_error(errno, "duplicate the socket of a device");
+    RequestServer server(stream, std::move(output), disk, journal, retry_timeout_);
+    TaskScope scope;
+    scope.spawn(configure_device(disk, server));
+    const Status status = co_await server.serve_requests(std::move(resize));
+    resize_end_.set_value({});
+    co_return status;
   }
 
-  void start_change(std::function<Status()> change) {
-    if (outcome_.is_ready()) return;
-    device_change_ = EventLoop::get_current().run_blocking([run_change = std::move(change)] {
-      if (const Status status = run_change(); !status) log_message(LogLevel::warning, "{}", status.error().message);
+  Task<> configure_device(nbd::DiskAccess& disk, RequestServer& server) {
+    if (outcome_.is_ready()) co_return;
+    device_change_ = EventLoop::get_current().run_blocking([device = *device_] {
+      if (const Status status = device.configure_queue(); !status)
+        log_message(LogLevel::warning, "{}", status.error().message);
     });
+    co_await device_change_;
+    if (!std::exchange(has_served_, true)) options_.report_device(device_->get_path());
+    for (std::uint64_t size = device_->read_size();; co_await sleep_for(kGrowthPollInterval)) {
+      if (!disk.is_open() && !co_await disk.open_export()) continue;
+      co_await disk.follow_growth();
+      if (std::exchange(size, disk.get_size()) == disk.get_size() || outcome_.is_ready()) continue;
+      device_change_ = resize_end_ = Future<Done>();
+      const MappedDevice mapped{mapping_, *device_};
+      co_await server.resize_device(mapped, size);
+      resize_end_.set_value({});
+    }
   }
 
   const DeviceServerOptions options_;
@@ -160,6 +179,7 @@ class DeviceServer {
   std::optional<KernelDevice> device_;
   bool has_served_ = false;
   Future<Done> device_change_ = Future<Done>::make_ready({});
+  Future<Done> resize_end_;
   Future<Result<ServerOutcome>> outcome_;
 };
 

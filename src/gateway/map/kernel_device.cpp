@@ -17,6 +17,7 @@
 
 #include "base/try.h"
 #include "gateway/nbd/wire.h"
+#include "ownership/configuration.h"
 
 namespace fhv::map {
 namespace {
@@ -127,6 +128,12 @@ Status KernelDevice::replace_socket(int socket, Duration reconnect_timeout) cons
 Status KernelDevice::set_size(std::uint64_t size_bytes) const {
   return reconfigure_device(index_, identifier_,
                             [&](nl_msg* request) { nla_put_u64(request, NBD_ATTR_SIZE_BYTES, size_bytes); });
+}
+
+std::uint64_t KernelDevice::read_size() const {
+  std::uint64_t sector_count = 0;
+  std::ifstream(fmt::format("/sys/block/nbd{}/size", index_)) >> sector_count;
+  return sector_count * kSectorSize;
 }
 
 Status KernelDevice::set_disconnect_on_close(bool is_enabled) const {

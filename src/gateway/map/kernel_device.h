@@ -31,9 +31,12 @@ class KernelDevice {
   // The kernel closes `socket` instead, and this still succeeds, unless it has seen the end of the previous one. It
   // resends the previous one's unanswered requests, within 3 s after configure_queue.
   Status replace_socket(int socket, Duration reconnect_timeout) const;
-  // These two can wait until every request in progress has been answered, so another thread must serve the socket.
+  // These two can wait until every request in progress has been answered, so another thread or process must serve the
+  // socket.
   Status configure_queue() const;
   Status set_size(std::uint64_t size_bytes) const;
+  // Returns 0 if the size cannot be read.
+  std::uint64_t read_size() const;
   // Whether a request keeps its tag until it ends. That holds without an I/O scheduler, which configure_queue removes.
   bool has_stable_tags() const;
   // Sends NBD_CMD_DISC, and fails all unanswered and later requests.

@@ -37,8 +37,8 @@ std::string format_key(const MappingRequest& request) {
   return fmt::format("{:.128}.{:016x}.{}", request.path, hash, request.is_read_only ? "ro" : "rw");
 }
 
-Result<UniqueDescriptor> open_lock_file(const MappingRequest& request) {
-  FHV_TRY_VALUE(return, path, make_runtime_path(request, "lock"));
+Result<UniqueDescriptor> open_lock_file(const MappingRequest& request, std::string_view extension) {
+  FHV_TRY_VALUE(return, path, make_runtime_path(request, extension));
   UniqueDescriptor file(::open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
   if (!file) return make_system_error(errno, "open " + path);
   return file;
@@ -60,8 +60,12 @@ std::vector<MappedDevice> list_mapped_devices() {
 }
 
 std::optional<MappedDevice> find_mapped_device(const MappingRequest& request) {
-  for (MappedDevice& mapped : list_mapped_devices()) {
-    if (format_key(mapped.mapping.request) == format_key(request)) return std::move(mapped);
+  for (KernelDevice& device : KernelDevice::list_devices()) {
+    std::optional<Mapping> mapping = parse_identifier(device.get_identifier());
+    if (!mapping || format_key(mapping->request) != format_key(request)) continue;
+    // Netlink blocks until the resize has a server.
+    if (find_server_pid(request, kResizeLock).value_or(std::nullopt) || device.is_connected())
+      return MappedDevice{std::move(*mapping), std::move(device)};
   }
   return std::nullopt;
 }
@@ -72,16 +76,16 @@ Result<std::string> make_runtime_path(const MappingRequest& request, std::string
   return fmt::format("{}/{}.{}", kRuntimeDirectory, format_key(request), extension);
 }
 
-Result<UniqueDescriptor> try_lock_mapping(const MappingRequest& request) {
-  FHV_TRY_VALUE(return, file, open_lock_file(request));
+Result<UniqueDescriptor> try_lock_mapping(const MappingRequest& request, std::string_view extension) {
+  FHV_TRY_VALUE(return, file, open_lock_file(request, extension));
   const struct flock range = {.l_type = F_WRLCK};
   if (::fcntl(file.get(), F_SETLK, &range) == 0) return std::move(file);
   if (errno == EAGAIN || errno == EACCES) return UniqueDescriptor();
   return make_system_error(errno, "lock the mapping of " + request.path);
 }
 
-Result<std::optional<pid_t>> find_server_pid(const MappingRequest& request) {
-  FHV_TRY_VALUE(return, file, open_lock_file(request));
+Result<std::optional<pid_t>> find_server_pid(const MappingRequest& request, std::string_view extension) {
+  FHV_TRY_VALUE(return, file, open_lock_file(request, extension));
   struct flock range = {.l_type = F_WRLCK};
   if (::fcntl(file.get(), F_GETLK, &range) != 0) return make_system_error(errno, "test the lock of " + request.path);
   return range.l_type == F_UNLCK ? std::nullopt : std::optional(range.l_pid);

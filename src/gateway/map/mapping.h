@@ -33,14 +33,16 @@ struct MappedDevice {
 std::string format_identifier(const Mapping& mapping);
 // Returns the devices of `fhv map` that are connected.
 std::vector<MappedDevice> list_mapped_devices();
-// Ignores `request.holder`.
+// Ignores `request.holder`. It does not wait for a pending resize of that device.
 std::optional<MappedDevice> find_mapped_device(const MappingRequest& request);
 
 // Returns the path of the lock, the log or the request journal of a mapping, in a directory that this creates.
 Result<std::string> make_runtime_path(const MappingRequest& request, std::string_view extension);
-// Takes the lock that the server of a mapping holds. The result has no descriptor if another process holds it.
-Result<UniqueDescriptor> try_lock_mapping(const MappingRequest& request);
+// The extensions of the locks that the server of a mapping and the process of its PendingResize hold.
+inline constexpr std::string_view kServerLock = "lock", kResizeLock = "resize";
+// Takes such a lock. The result has no descriptor if another process holds it.
+Result<UniqueDescriptor> try_lock_mapping(const MappingRequest& request, std::string_view extension = kServerLock);
 // Returns the holder of that lock, without taking it. Precondition: this process does not hold it.
-Result<std::optional<pid_t>> find_server_pid(const MappingRequest& request);
+Result<std::optional<pid_t>> find_server_pid(const MappingRequest& request, std::string_view extension = kServerLock);
 
 }  // namespace fhv::map

@@ -47,6 +47,7 @@ struct RequestJournal::File {
   std::uint64_t sent_size = 0;
   mmsghdr message{};
   std::array<Record, kSlotCount> records{};
+  std::uint64_t next_sent_size = 0;  // The same sum while `message.msg_len` is being added to `sent_size`.
 };
 
 Result<RequestJournal> RequestJournal::open_journal(const std::string& path, std::uint64_t device_id) {
@@ -60,7 +61,11 @@ Result<RequestJournal> RequestJournal::open_journal(const std::string& path, std
   return RequestJournal(file);
 }
 
-void RequestJournal::start_connection(bool has_stable_tags, Duration reconnect_timeout) {
+std::uint64_t RequestJournal::get_sent_size() const {
+  return std::max(file_->sent_size + file_->message.msg_len, file_->next_sent_size);
+}
+
+void RequestJournal::resume_connection(bool has_stable_tags) {
   has_stable_tags_ = has_stable_tags;
   free_slots_.clear();
   inherited_slots_.clear();
@@ -73,13 +78,32 @@ void RequestJournal::start_connection(bool has_stable_tags, Duration reconnect_t
       continue;
     }
     record.reply_end = 0;
+    inherited_slots_.push_back(slot);
+  }
+  add_message_length();
+}
+
+void RequestJournal::start_connection(bool has_stable_tags, Duration reconnect_timeout) {
+  file_->next_sent_size = 0;  // A server without this field can have had a connection since.
+  resume_connection(has_stable_tags);
+  for (const Slot slot : inherited_slots_) {
+    Record& record = file_->records[slot];
     ++record.later_connection_count;
     record.is_ambiguous |= !has_stable_tags || get_time() >= record.earliest_failure_time;
     record.earliest_failure_time = std::min(record.earliest_failure_time, get_time() + reconnect_timeout);
-    inherited_slots_.push_back(slot);
   }
   nbd::order_stores();
-  file_->sent_size = file_->message.msg_len = 0;
+  file_->sent_size = file_->next_sent_size = 0;
+}
+
+// In this order, the sum is never too high, and get_sent_size is exact.
+void RequestJournal::add_message_length() {
+  nbd::order_stores();
+  file_->next_sent_size = get_sent_size();
+  nbd::order_stores();
+  file_->message.msg_len = 0;
+  nbd::order_stores();
+  file_->sent_size = file_->next_sent_size;
 }
 
 // Returns the parts that earlier connections have recorded for `request`, in the order of their offsets.
@@ -178,11 +202,8 @@ Result<std::size_t> RequestJournal::send_bytes(int socket, std::span<iovec> buff
     free_slot(answered_slots_.front());
     answered_slots_.pop_front();
   }
-  // In this order, the sum is never too high.
-  nbd::order_stores();
-  const std::size_t size = std::exchange(message.msg_len, 0);
-  nbd::order_stores();
-  file_->sent_size = sent_size;
+  const std::size_t size = message.msg_len;
+  add_message_length();
   return size;
 }
 

@@ -31,6 +31,10 @@ class RequestJournal {
 
   // Must precede each socket that the kernel gets. The arguments are as in KernelDevice.
   void start_connection(bool has_stable_tags, Duration reconnect_timeout);
+  // Replaces start_connection for the socket of an earlier server. Its unanswered request then counts as a resend.
+  void resume_connection(bool has_stable_tags);
+  // The count of the bytes that the connection has sent.
+  std::uint64_t get_sent_size() const;
   // Returns the parts of a modification, and none for another request. A resend keeps the slots of its earlier
   // transmissions, and each range that the kernel has merged into it since is a new part. Every request must be passed,
   // in the order of arrival.
@@ -49,6 +53,7 @@ class RequestJournal {
   std::vector<Part> take_inherited_parts(const nbd::Request& request);
   Part record_part(const nbd::Request& request, std::uint64_t offset, std::uint64_t end);
   void free_slot(Slot slot);
+  void add_message_length();
 
   std::shared_ptr<File> file_;
   bool has_stable_tags_ = false;       // For the requests of `inherited_slots_`.
