@@ -42,6 +42,11 @@ The guest's requests wait for up to one pass, or until the migration ends if ano
 killed too, or if the gateway dies within its handling of another message. That fix belongs in `vhost_user_async_close`, which clears `started` before the log
 is read, in 7.2 as in QEMU's current branch.
 
+A second attempt kept the socket open without any process: the child sent QEMU its own descriptor with an out-of-band byte, which QEMU never reads. With both processes killed,
+QEMU 7.2 then saw no close, but hung at the guest's stop, with its monitor, since nothing answered `GET_VRING_BASE`. No later gateway can reach that socket without the right to trace QEMU, so the guest is lost.
+Without the byte, the same run gave the destination 917,504 outdated bytes. Queuing the reply in advance fails while the gateway lives, since QEMU would take it for the reply to its next request.
+A descriptor store of systemd hangs QEMU in the same way until a gateway returns, and a gateway that returns needs no store.
+
 In 1 of 12 runs of the script, the guest's kernel panicked on the destination with a corrupt timer list, which the gateway never writes. QEMU
 before 9.0 can miss an emulated CPU's stores after a pass (its commit 03bfc2188f06), and the extra pass exposes that. This cause was not confirmed.
 

@@ -1,6 +1,6 @@
 # A restarted vhost gateway executed a write again
 
-**Status:** fixed on one host, and open across a migration.
+**Status:** fixed, and [across a migration](vhost_destination_repeats_write.md) too.
 
 **Found by:** a review of the vhost gateway, after the same bug in `fhv map`.
 
@@ -14,4 +14,3 @@ another machine's later write.
 **Cost:** A file of 32 bytes for each entry of a queue.
 
 **Test:** `test_restarted_gateway_does_not_repeat_a_write_that_has_taken_effect` in `tests/integration/test_vhost.py`.
-The open case is an expected failure in `tests/known_bugs/test_connector_limits.py`.
