@@ -89,7 +89,7 @@ class NfsEndpoint final : public PipelinedEndpoint {
   Task<Result<Bytes>> call_procedure(std::uint32_t program, std::uint32_t procedure, std::string arguments,
                                      Bytes data = {}) {
     const bool was_idle = get_time() - std::exchange(last_call_time_, get_time()) >= kMinIdleTime;
-    if (is_closed() && !was_idle && !std::exchange(has_reported_close_, true))
+    if (is_closed() && !was_idle && reconnection_.is_ready() && !std::exchange(has_reported_close_, true))
       co_return make_error(ErrorCode::unreachable, "the gateway has closed a connection that was in use");
     if (is_closed()) {
       if (reconnection_.is_ready()) reconnection_ = start_task(scope_, connect_gateway());

@@ -91,7 +91,8 @@ std::string describe_pending_work(SimulatedCluster& cluster, Oracle& oracle, con
   for (const auto& [id, history] : oracle.get_volumes()) {
     if (is_unadopted_shard(oracle.get_volumes(), history))
       return "an orphan remains: " + format_configuration(history.get_latest());
-    if (history.get_latest().is_deleted && !history.has_lost_deletion && oracle.count_deletion_records(id) < 3)
+    const std::size_t record_count = oracle.count_deletion_records(id);
+    if (history.get_latest().is_deleted && record_count < 3 && !(history.has_lost_deletion && record_count == 0))
       return "a deletion lacks records: " + format_configuration(history.get_latest());
   }
   return disk_loss.has_corruption() ? "corruption remains: the scrub did not repair it" : "";
