@@ -6,7 +6,7 @@
 
 **Fix.** A repair keeps 64 KiB of its host's window and a merge 512 KiB, and their chunks are at least that large. The cost is that much queue on a slow link: 15 ms at 35 Mbit/s during a repair.
 
-On a very slow receiver, every call to the node waits in that queue: about 10 s during a merge at 50 KiB/s. That cost remains. A bound of the reserved bytes to what the host receives in a fixed time failed,
+On a very slow receiver, every call to the node waits in that queue: about 10 s during a merge at 50 KiB/s. [A later fix](merge_delays_calls_on_slow_link.md) ended that. A bound of the reserved bytes to what the host receives in a fixed time failed,
 since a starved transfer has a low rate too: 1 s left the share below at 2.1%, 1.4 s at 5.3%, and from 2 s the slow receiver's calls were late again. A bound needs to tell the transfer's own queue from the tenants'.
 
 **Test.** `PullWindowTest.ReservedBytesKeepAShareOfASourceLinkThatTenantsFill`: the share rises from 1.9% to 9.5% of a link on which tenants have priority. `SilentHosts.FailNoWriteWithARetryTimeout` now also passes without the watch that ends a merge when the former owner returns.

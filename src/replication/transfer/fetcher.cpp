@@ -79,10 +79,15 @@ void Fetcher::stop_requests(Fetch& fetch) {
   std::erase_if(fetches_, [&](const auto& other) { return other.get() == &fetch; });
 }
 
+// Every call to the host waits behind the reserved bytes, so they are bounded by the link's rate.
+std::size_t Fetcher::get_request_size(const Flow& flow) const {
+  return window_.get_request_size(flow.reserved_bytes, burst_meter_.get_queue_limit());
+}
+
 void Fetcher::request_fragments() {
   if (std::exchange(is_requesting_, true)) return;
   while (std::shared_ptr<Fetch> fetch = choose_fetch()) {
-    const std::size_t fragment_size = window_.get_request_size(fetch->flow->reserved_bytes);
+    const std::size_t fragment_size = get_request_size(*fetch->flow);
     if (fetch->order->is_abandoned) {
       fail_fetch(*fetch, {ErrorCode::busy, "the fetch was abandoned"});
     } else {
@@ -98,9 +103,8 @@ std::shared_ptr<Fetcher::Fetch> Fetcher::choose_fetch() const {
   const auto tolerated_latency = static_cast<double>(window_.get_reply_target().count()) * kToleratedPart;
   const bool has_space = window_.get_request_size() > 0;
   const auto is_eligible = [&](const Fetch& fetch) {
-    const std::size_t reserved_bytes = fetch.flow->reserved_bytes;
     return fetch.path.overdue_count == 0 &&
-           (has_space || (reserved_bytes > 0 && window_.get_request_size(reserved_bytes) > 0));
+           (has_space || (fetch.flow->reserved_bytes > 0 && get_request_size(*fetch.flow) > 0));
   };
   const auto count_tickets = [&](const Fetch& fetch) {
     if (!is_eligible(fetch)) return 0.0;
@@ -212,6 +216,7 @@ void Fetcher::record_probe(Path& path, const TransitTimes& times) {
 
 void Fetcher::record_latency(Path& path, const PullWindow::Request& request, Duration latency, bool is_overdue) {
   const Instant now = get_time();
+  burst_meter_.record_arrival(request.byte_count, now);
   if (now - short_queue_time_ > kBaseLifetime) {
     for (auto& [source_name, other] : paths_) other.probes = other.replies = {};
     least_round_trip_ = Duration::max();

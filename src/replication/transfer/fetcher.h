@@ -5,6 +5,7 @@
 #include <map>
 
 #include "protocol/peer_messages.h"
+#include "replication/transfer/burst_meter.h"
 #include "replication/transfer/path_delay.h"
 #include "replication/transfer/pull_window.h"
 #include "store/payload_stream.h"
@@ -57,6 +58,7 @@ class Fetcher {
   };
   struct Fetch;
 
+  std::size_t get_request_size(const Flow& flow) const;
   void request_fragments();
   std::shared_ptr<Fetch> choose_fetch() const;
   void stop_requests(Fetch& fetch);
@@ -70,6 +72,7 @@ class Fetcher {
 
   Transport& transport_;
   PullWindow& window_;
+  BurstMeter burst_meter_;
   std::map<std::string, Path> paths_;
   std::list<std::shared_ptr<Fetch>> fetches_;  // With bytes left to request, oldest first.
   Instant next_probe_time_;

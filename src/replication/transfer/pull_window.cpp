@@ -90,8 +90,10 @@ Duration PullWindow::limit_outlier(Duration queue_delay) const {
   return is_noisy ? std::min(queue_delay, to_duration(kMaxCountedTargets * to_seconds(target))) : queue_delay;
 }
 
-std::size_t PullWindow::get_request_size(std::size_t reserved_bytes) const {
-  const double limit = std::max(window_bytes_, share_ * static_cast<double>(reserved_bytes));
+std::size_t PullWindow::get_request_size(std::size_t reserved_bytes, std::size_t max_reserved_part) const {
+  const double reserved_part =
+      std::min(share_ * static_cast<double>(reserved_bytes), static_cast<double>(max_reserved_part));
+  const double limit = std::max(window_bytes_, reserved_part);
   const double size = std::max(kMinimumFragmentBytes, std::min(get_fragment_size(), limit));
   const bool has_space = outstanding_bytes_ == 0 || static_cast<double>(outstanding_bytes_) + size / 2 <= limit;
   return has_space ? static_cast<std::size_t>(size) : 0;

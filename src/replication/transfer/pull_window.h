@@ -30,8 +30,9 @@ class PullWindow {
   };
 
   // The size of the next request, or 0 if the window is full. For that request, the host's window is at least
-  // `reserved_bytes`: tenants who fill a source's link cause a queue that closes it otherwise.
-  std::size_t get_request_size(std::size_t reserved_bytes = 0) const;
+  // `reserved_bytes`: tenants who fill a source's link cause a queue that closes it otherwise. This node's part of
+  // those is at most `max_reserved_part`.
+  std::size_t get_request_size(std::size_t reserved_bytes = 0, std::size_t max_reserved_part = SIZE_MAX) const;
   Request start_request(std::size_t byte_count);
   // Returns the bytes of a request to the window, whether or not its reply has arrived.
   void release_request(const Request& request) { outstanding_bytes_ -= request.byte_count; }

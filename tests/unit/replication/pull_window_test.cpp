@@ -318,6 +318,17 @@ TEST_F(PullWindowTest, ReservedBytesKeepAShareOfASourceLinkThatTenantsFill) {
   EXPECT_GT(measure_utilization(20s), 3 * unreserved_share);
 }
 
+TEST_F(PullWindowTest, ReservedBytesDoNotDelayCallsOnASlowLink) {
+  create_nodes(16 * kMegabit, 200us, 1);
+  rate_ = 50 * kKiB;
+  network_->set_link_rate("d0", rate_);
+  start_tenant(100, 100ms);
+  receivers_[0].start_flow(0);
+  receivers_[0].flows[0]->reserved_bytes = 512 * kKiB;
+  EXPECT_GT(measure_utilization(1min), 0.85);
+  EXPECT_LT(std::ranges::max(latencies_) / 1ms, 1000);
+}
+
 TEST(PullWindowAllowance, IsBoundedInTimeOnASlowLink) {
   PullWindow window;
   const Duration initial_target = window.get_queue_target();
