@@ -363,6 +363,15 @@ void GapFill::update_weights() {
     pipeline.flow->weight = preference / std::pow(latency, kLatencyExponent);
     total += pipeline.pull_count > 0 ? pipeline.flow->weight.load() : 0;
   }
+  // On a slow link, a small weight alone would delay the chunk at the cursor until a takeover discards it.
+  if (const Chunk* first = chunks_.empty() ? nullptr : chunks_.front().get();
+      first != nullptr && first->worker != nullptr && get_time() > first->claim_time + kFastChunkTime &&
+      std::ranges::any_of(chunks_, &Chunk::is_received)) {
+    Flow& flow = *first->worker->pipeline.flow;
+    const double increase = std::max(total - 2 * flow.weight, 0.0);
+    flow.weight += increase;
+    total += increase;
+  }
   const double job_weight = engine_.compute_weight(job_);
   for (Pipeline& pipeline : pipelines_)
     pipeline.flow->weight = job_weight * std::clamp(pipeline.flow->weight / total, kMinimumSourceShare, 1.0);
