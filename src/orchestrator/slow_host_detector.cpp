@@ -5,6 +5,7 @@
 
 #include "base/log.h"
 #include "protocol/admin_messages.h"
+#include "protocol/slow_mark.h"
 
 namespace fhv {
 namespace {
@@ -32,7 +33,7 @@ constexpr std::size_t kPeerCount = 6, kMinPeerCount = 2, kLinkPeerCount = 3, kLo
 constexpr Duration kMaxPeerSampleAge = 1500ms;  // From the start of the sample.
 // Between the starts of the samples that confirm a finding. Storage that hosts share slows them down together.
 constexpr Duration kMaxSampleOffset = 50ms;
-// An added load delays the peers' tenants. This is below kInitialHealthyPeriod, so that one sample ends no mark.
+// An added load delays the peers' tenants. This is below get_healthy_period, so that one sample ends no mark.
 constexpr Duration kMaxLoadedPeerSampleAge = 10s;
 // Bursts delay the peers' tenants, so their link rate is measured again only before a verdict, or after a long time.
 constexpr Duration kMaxLinkRateAgeForMark = 5s, kMaxLinkRateAge = 1min;
@@ -40,12 +41,6 @@ constexpr Duration kMaxLinkRateAgeForMark = 5s, kMaxLinkRateAge = 1min;
 constexpr std::size_t kHostsPerMarkedHost = 33;
 constexpr Duration kMarkVisibilityDelay = 15s;
 constexpr CallOptions kMarkCall{.timeout = 10s};
-constexpr Duration kInitialHealthyPeriod = 15s;
-constexpr std::uint32_t kMaxHealthyPeriodDoublings = 10;
-
-Duration get_healthy_period(const Slowness& slowness) {
-  return kInitialHealthyPeriod * (1 << std::min(slowness.relapse_count, kMaxHealthyPeriodDoublings));
-}
 
 bool is_cpu_shortage(const SlowNode& node) { return node.cause == SlowCause::cpu; }
 

@@ -16,6 +16,7 @@
 #include "ownership/successor.h"
 #include "placement/topology.h"
 #include "protocol/scan_cache.h"
+#include "protocol/slow_mark.h"
 #include "protocol/space_messages.h"
 #include "replication/verify.h"
 #include "rpc/node_directory.h"
@@ -26,6 +27,7 @@ namespace {
 constexpr Duration kAuthorityTimeout = 1s;
 constexpr Duration kClaimResolutionTimeout = 20s;
 constexpr Duration kRelayedIntentTimeout = 3s;
+constexpr Duration kMaxBurstInterval = 30min;
 constexpr std::uint64_t kRelapseWindowMs = 24h / 1ms;
 
 // Each volume that needs a new member sends this request, so thousands can arrive together.
@@ -47,13 +49,21 @@ Task<Result<NodeSpace>> handle_reserve_space(HandlerContext& context, ReserveSpa
 void update_slowness(Slowness& slowness, SlowCause cause) {
   const bool was_slow = std::exchange(slowness.cause, cause) != SlowCause::none;
   if (was_slow == (cause != SlowCause::none)) return;
+  const std::uint64_t now_ms = get_unix_milliseconds();
   if (was_slow) {
-    slowness.end_time_ms = get_unix_milliseconds();
-  } else {
-    const bool is_relapse =
-        slowness.end_time_ms != 0 && get_unix_milliseconds() < slowness.end_time_ms + kRelapseWindowMs;
-    slowness.relapse_count = is_relapse ? slowness.relapse_count + 1 : 0;
+    slowness.end_time_ms = now_ms;
+    return;
   }
+  if (slowness.end_time_ms == 0 || now_ms >= slowness.end_time_ms + kRelapseWindowMs) {
+    slowness.relapse_count = 0;
+    return;
+  }
+  const Duration healthy_time = get_healthy_period(slowness) + (now_ms - std::min(now_ms, slowness.end_time_ms)) * 1ms;
+  ++slowness.relapse_count;
+  // Other processes take the CPUs in bursts. This mark outlasts the pause between those, since each further one would
+  // copy the node's data again.
+  if (cause != SlowCause::cpu || healthy_time > kMaxBurstInterval) return;
+  while (get_healthy_period(slowness) < 2 * healthy_time) ++slowness.relapse_count;
 }
 
 Task<Result<NodeStatus>> handle_set_intent(HandlerContext& context, SetIntentRequest request) {

@@ -242,6 +242,19 @@ TEST_F(SlowHost, MarkLastsUntilTheHostHasFreeCpuTime) {
   EXPECT_LT(measure_time_until_cleared(), 30s);
 }
 
+TEST_F(SlowHost, RecurringShortageOfCpuTimeIsMarkedAtMostTwice) {
+  for (int index = 0; index < 4; ++index) {
+    const bool is_marked = is_slow(get_status("n1").intent);
+    ASSERT_EQ(is_marked, index >= 2) << "before shortage " << index;
+    starve_process(10s);
+    ASSERT_EQ(format_marks(), "n1 cpu;");
+    run_for(90s);
+  }
+  EXPECT_LT(measure_time_until_cleared(), 4min);
+  run_for(15s);
+  EXPECT_EQ(count_copies("n1"), initial_copy_count);
+}
+
 TEST_F(SlowHost, NothingIsMarkedSoonAfterAnOutageOfSeveralHosts) {
   for (const char* name : {"n3", "n4"}) cluster->get_host(name).get_process().freeze(/*stops_clock=*/false);
   run_for(6s);
