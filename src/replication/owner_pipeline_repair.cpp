@@ -1,5 +1,8 @@
 // The owner pipeline's repair of the damage that a request meets (R14).
 
+#include <set>
+
+#include "protocol/client_messages.h"
 #include "replication/intact_changes.h"
 #include "replication/owner_pipeline.h"
 #include "replication/repair.h"
@@ -10,6 +13,7 @@ namespace {
 // Checksums cover up to this many bytes, so damage can extend this far beyond a read.
 constexpr std::uint64_t kRepairMargin = 4 * kKiB;
 constexpr Duration kEvacuationTimeout = 5s;
+constexpr CallOptions kLocateCall{.timeout = 1s};
 
 // A former copy keeps its data until it has offered its sectors (R6), which can be after any number of generations.
 bool may_witness_have_data(const Configuration& configuration) {
@@ -18,6 +22,25 @@ bool may_witness_have_data(const Configuration& configuration) {
          std::ranges::any_of(configuration.history, [&](const HistoryEntry& entry) {
            return entry.owner == witness.name || entry.mirror == witness.name;
          });
+}
+
+// Yields the former copies in the history that are no members or backfill sources, and answer that they have data. One
+// that is unresponsive has usually been released, so no read waits for it.
+Task<std::vector<Member>> find_unreleased_copies(Transport& transport, const Configuration& configuration) {
+  std::set<std::string> names;
+  for (const HistoryEntry& entry : configuration.history) names.insert({entry.owner, entry.mirror});
+  for (const Member* member : {&configuration.owner, &configuration.mirror, &configuration.witness})
+    names.erase(member->name);
+  for (const Member& source : configuration.backfill_sources) names.erase(source.name);
+  std::vector<Task<Result<VolumeStatus>>> calls;
+  calls.reserve(names.size());
+  for (const std::string& name : names)
+    calls.push_back(transport.call(name, LocateRequest{.volume = configuration.volume}, kLocateCall));
+  std::vector<Member> copies;
+  for (const Result<VolumeStatus>& status : co_await await_all(std::move(calls))) {
+    if (status && status->has_data) copies.push_back(status->node);
+  }
+  co_return copies;
 }
 
 }  // namespace
@@ -61,6 +84,9 @@ Task<OwnerPipeline::RepairOutcome> OwnerPipeline::repair_addresses(AddressRange 
   const Member& witness = configuration_.witness;
   if (may_witness_have_data(configuration_) && std::ranges::count(holders, witness.id, &Member::id) == 0)
     holders.push_back(witness);
+  if (!is_unanswered && priority == Priority::tenant) {
+    for (Member& copy : co_await find_unreleased_copies(transport_, configuration_)) holders.push_back(std::move(copy));
+  }
   if (!was_mirror_complete) holders.insert(holders.begin(), configuration_.mirror);
   for (const Member& member : holders) {
     // A restore checks the former copies itself, and reports the one that it waits for.

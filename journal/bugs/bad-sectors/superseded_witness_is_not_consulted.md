@@ -11,6 +11,6 @@
 **Fix:** A read also consults a witness that the volume's history shows as a copy.
 
 **Cost:** While such a witness is down and not replaced, the read of a sector that both copies have lost is refused as `busy`, even if that node has deleted its copy.
-A former copy that is neither the witness nor a backfill source is still not consulted.
+A former copy that is neither the witness nor a backfill source was [added later](former_copy_is_not_consulted.md).
 
 **Test:** `DegradedRead.SupersededWitnessIsConsultedInLaterGenerations` and `FailureIsFinalOnceTheWitnessHasDeletedItsCopy`.

@@ -87,6 +87,27 @@ TEST_F(DegradedRead, SupersededWitnessIsConsultedInLaterGenerations) {
   expect_readable_block();
 }
 
+TEST_F(DegradedRead, UnreleasedCopyOfAFormerMemberSuppliesTheBlock) {
+  report_filter.is_rejected = [](const ReceivedCall& call) {
+    return call.method == std::to_underlying(Method::release_copy);
+  };
+  cluster->network.set_call_filter(&report_filter);
+  replace_mirror();
+  cluster->simulator.run_for(2min);
+  const Configuration replaced = get_view().configuration;
+  const SimulatedHost& witness = *std::ranges::find_if(cluster->hosts, [&](const SimulatedHost& host) {
+    return find_role(replaced, host.get_member()->id) == Role::none;
+  });
+  const VerbRequest request{
+      .target = get_owner_target(replaced), .verb = Verb::replace_witness, .node_name = witness.get_name()};
+  ASSERT_TRUE(caller->call_node(replaced.owner.name, request));
+  cluster->simulator.run_for(1min);
+  ASSERT_TRUE(get_view().configuration.backfill_sources.empty());
+  damage_block(replaced.owner, kBlockCount - 1);
+  damage_block(replaced.mirror, kBlockCount - 1);
+  expect_readable_block();
+}
+
 TEST_F(DegradedRead, FailureIsFinalOnceTheWitnessHasDeletedItsCopy) {
   replace_mirror();
   cluster->simulator.run_for(5min);
