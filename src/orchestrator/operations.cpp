@@ -200,17 +200,22 @@ Task<Result<std::size_t>> abort_moves(Transport& transport, std::function<bool(c
   co_return aborted_moves.size();
 }
 
-// Counts the moves that have ended without a copy on their destination.
-std::size_t count_failed_moves(const Planner& planner, const MoveLog& moves) {
-  const FleetView& view = planner.get_input().view;
-  return std::ranges::count_if(moves, [&](const auto& entry) {
-    const auto found = view.volumes.find(entry.first);
-    if (found == view.volumes.end() || !is_live(found->second)) return false;
-    const Configuration& configuration = found->second.configuration;
-    const std::string& name = entry.second.destination_name;
-    return configuration.owner.name != name && configuration.mirror.name != name;
-  });
-}
+// The moves of a rebalance that have not been seen to succeed. An eviction can take a placed copy away again.
+class UnconfirmedMoves {
+ public:
+  void add_move(VolumeId volume, const MovePlan& plan) { moves_.emplace(volume, plan); }
+  void update_moves(const FleetView& view) {
+    std::erase_if(moves_, [&](const auto& entry) {
+      const auto found = view.volumes.find(entry.first);
+      return found == view.volumes.end() || !is_live(found->second) ||
+             has_copy_on(found->second.configuration, entry.second.destination_name);
+    });
+  }
+  std::size_t get_count() const { return moves_.size(); }
+
+ private:
+  MoveLog moves_;
+};
 
 // The volumes whose copies have changed their nodes within kMinCopyAge, as far as this process has seen.
 class RecentMoves {
@@ -329,13 +334,15 @@ Task<Status> rebalance_fleet(Transport& transport, std::uint64_t rate_limit, Pro
   Reconciler reconciler(transport, {});
   ProgressTracker tracker(std::move(observer));
   MoveLog moves;
+  UnconfirmedMoves unconfirmed_moves;
   std::size_t failure_count = 0;
   Instant progress_time = get_time();
   while (true) {
     const bool is_full_scan = co_await reconciler.update_view();
     const Plan& plan = reconciler.update_plan([&](Planner& planner) {
+      unconfirmed_moves.update_moves(planner.get_input().view);
       if (supervise_rebalance(planner, moves)) return;
-      failure_count = count_failed_moves(planner, moves);
+      failure_count = unconfirmed_moves.get_count();
       if (failure_count > 0) return;
       plan_rebalance(planner, moves);
       if (rate_limit > 0) planner.limit_move_rates(rate_limit);
@@ -343,7 +350,10 @@ Task<Status> rebalance_fleet(Transport& transport, std::uint64_t rate_limit, Pro
     reconciler.send_actions();
 
     for (const PlannedAction& action : plan.actions) {
-      if (const auto* seed = std::get_if<SeedRequest>(&action.request)) moves.emplace(action.volume, seed->plan);
+      const auto* seed = std::get_if<SeedRequest>(&action.request);
+      if (seed == nullptr) continue;
+      moves.emplace(action.volume, seed->plan);
+      unconfirmed_moves.add_move(action.volume, seed->plan);
     }
     const Progress progress = tracker.report_progress(reconciler.get_view(), plan);
     const auto is_blocked = [](const PendingVolume& pending) { return !pending.cause.empty(); };

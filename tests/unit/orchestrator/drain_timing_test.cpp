@@ -1,5 +1,6 @@
 // What a drain and a rebalance cost in time and bytes, on a virtual clock.
 
+#include "fleet/move.h"
 #include "simulated_fleet.h"
 
 namespace fhv {
@@ -173,6 +174,27 @@ TEST_F(DrainTiming, RebalanceKeepsItsRateLimit) {
   EXPECT_EQ(count_rack_bytes() / kMiB, 12);
   EXPECT_GE(duration / 1s, 4 * kMiB / kRateLimit - 4);
   EXPECT_LE(duration / 1s, 3 * 4 * kMiB / kRateLimit);
+}
+
+// As the orchestrator's eviction does in a nearly full fleet.
+TEST_F(DrainTiming, RebalanceSucceedsIfAPlacedCopyIsMovedAgain) {
+  data_size = kMiB;
+  start_cluster(6, 6, 24);
+  drain_and_uncordon_rack();
+  const auto find_placed_volume = [&]() -> std::optional<Configuration> {
+    for (const auto& [id, volume] : scan().volumes) {
+      if (has_copy_on(volume.configuration, "n0") && is_redundant(volume)) return volume.configuration;
+    }
+    return std::nullopt;
+  };
+  start_operation([&](Transport& transport) { return rebalance_fleet(transport, 64 * kKiB, {}); });
+  std::optional<Configuration> placed;
+  while (!(placed = find_placed_volume())) cluster->simulator.run_for(1s);
+  cluster->simulator.run_for(2s);
+  ASSERT_FALSE(result.is_ready());
+  ASSERT_TRUE(caller->run_task(move_volume(get_transport(), {placed->properties.name, placed->witness.name, "n0"})));
+  wait_for_operation();
+  EXPECT_TRUE(result.get_value()) << result.get_value().error().message;
 }
 
 TEST_F(DrainTiming, CancelledRebalanceEndsAndStartsNoFurtherMove) {
