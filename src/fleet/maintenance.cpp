@@ -56,7 +56,8 @@ Status check_other_members(const FleetView& view, const Member& node, const std:
   return {};
 }
 
-bool is_pending(const VolumeView& volume, const Topology& topology, const Member& node, bool is_enabled) {
+bool is_pending(const FleetView& view, const VolumeView& volume, const Topology& topology, const Member& node,
+                bool is_enabled) {
   const Configuration& configuration = volume.configuration;
   const Role role = find_role(configuration, node.id);
   // The restart of a claim's copy would fail its import or clone.
@@ -67,10 +68,12 @@ bool is_pending(const VolumeView& volume, const Topology& topology, const Member
         owner != nullptr && owner->state != LocalState::attached && owner->state != LocalState::detached;
     return is_copy(role) || (role == Role::witness && is_changing);
   }
-  // A node on the owner's host regains no role.
-  const bool is_returning =
+  // A node on the owner's host regains no role, and a slow one none until its mark has ended.
+  const NodeStatus* status = view.nodes.find_status(node);
+  const bool may_return =
       is_displaced(configuration, node.id) && !topology.is_same_host(node.name, configuration.owner.name);
-  return is_returning || (role != Role::none && !is_redundant(volume));
+  if (may_return && (status == nullptr || !is_slow(status->intent))) return true;
+  return (may_return || role != Role::none) && !is_redundant(volume);
 }
 
 // Fails if another command has reversed the intent of one of `members`.
@@ -127,8 +130,8 @@ Task<Status> set_maintenance(Transport& transport, std::vector<NodeEntry> nodes,
   if (members.empty()) co_return Status();
   const Topology topology(transport.list_nodes());
   const auto is_volume_pending = [&](const VolumeView& volume) {
-    return std::ranges::any_of(members,
-                               [&](const Member& member) { return is_pending(volume, topology, member, is_enabled); });
+    return std::ranges::any_of(
+        members, [&](const Member& member) { return is_pending(view, volume, topology, member, is_enabled); });
   };
   Instant answer_time = get_time();
   Instant majority_time = get_time();

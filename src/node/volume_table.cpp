@@ -198,9 +198,12 @@ Task<NodeStatus> VolumeTable::compute_deferred_status() const {
 }
 
 VolumeTable::SeedCapacity VolumeTable::get_seed_capacity() {
-  SeedCapacity capacity{static_cast<std::uint32_t>(node_.seeded_volumes.size()), node_.store.get_usage().free_bytes};
-  for (const VolumeId id : node_.seeded_volumes)
-    capacity.free_bytes -= std::min(capacity.free_bytes, volumes_.at(id)->get_destination().get_reserved_bytes());
+  SeedCapacity capacity{.free_bytes = node_.store.get_usage().free_bytes};
+  for (const VolumeId id : node_.seeded_volumes) {
+    Volume& volume = *volumes_.at(id);
+    capacity.incoming_move_count += is_return(*volume.get_record().incoming_move) ? 0 : 1;
+    capacity.free_bytes -= std::min(capacity.free_bytes, volume.get_destination().get_reserved_bytes());
+  }
   return capacity;
 }
 

@@ -43,7 +43,7 @@ class VolumeTable {
   Task<NodeStatus> fetch_node_status();
   // These fields of get_node_status, without a visit of every volume.
   struct SeedCapacity {
-    std::uint32_t incoming_move_count = 0;
+    std::uint32_t incoming_move_count = 0;  // Without returns, which no limit refuses.
     std::uint64_t free_bytes = 0;
   };
   SeedCapacity get_seed_capacity();

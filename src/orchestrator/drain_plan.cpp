@@ -147,6 +147,23 @@ bool is_witness_overdue(const Planner& planner, const VolumeView& volume) {
   return planner.has_outlasted_brief_outage(witness);
 }
 
+// A return lasts as long as its host is overloaded or unreachable, and saves no bytes once both copies are complete.
+// Returns false if the volume has no such move.
+bool end_needless_return(Planner& planner, const VolumeView& volume) {
+  if (!volume.move || !is_return(volume.move->plan)) return false;
+  constexpr std::string_view kReason = "whose return would delay a drain";
+  if (!volume.configuration.displacement) {
+    planner.add_abort(volume, kReason);
+  } else if (volume.complete_copies.size() >= 2) {
+    // After an abort, the node would start the next return.
+    planner.add_verb(volume, {.verb = Verb::end_displacement, .initiator = std::string(kDrainInitiator)},
+                     fmt::format("end the displacement of {}, {}", volume.move->plan.destination_name, kReason));
+  } else {
+    return false;
+  }
+  return true;
+}
+
 void plan_volume(Planner& planner, ClearanceSearch& clearances, const VolumeView& volume) {
   const Configuration& configuration = volume.configuration;
   const Member& witness = configuration.witness;
@@ -167,6 +184,7 @@ void plan_volume(Planner& planner, ClearanceSearch& clearances, const VolumeView
   if (is_witness_overdue(planner, volume)) return plan_witness(planner, clearances, volume);
   if (const std::string cause = describe_pause(planner, configuration); !cause.empty())
     return planner.add_pending(volume, cause);
+  if (end_needless_return(planner, volume)) return planner.add_pending(volume);
   if (volume.move) {
     std::string cause = planner.supervise_move(volume);
     if (cause.empty()) cause = describe_pause(planner, configuration, volume.move->plan.source);

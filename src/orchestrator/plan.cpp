@@ -49,18 +49,27 @@ Planner::Planner(const PlanInput& input)
     retired_nodes_.insert(intent.retired_nodes.begin(), intent.retired_nodes.end());
     retired_nodes_.insert(intent.excluded_nodes.begin(), intent.excluded_nodes.end());
   }
-  for (const VolumeView* volume : active_volumes_->get_volumes()) {
-    const Configuration& configuration = volume->configuration;
-    // A stopped node cannot report its intent, but the volumes that it was rotated out of do.
-    if (is_live(*volume) && is_witness_displaced(configuration) && configuration.displacement->is_planned &&
-        is_unresponsive(configuration.witness)) {
-      maintenance_nodes_.insert(configuration.witness.name);
-    }
-  }
+  infer_maintenance_nodes();
   has_mass_outage_ = count_silent_hosts() >= kMassOutageHostCount;
   count_copies();
   if (!input.crashed_nodes.empty()) count_recopied_bytes();
   if (!is_drain_limited(input)) typical_rate_ = set_receive_rates(placement_, input.receive_rates);
+}
+
+// A stopped node cannot report its intent, but the volumes that it was rotated out of do. They also show a node that
+// has failed after the end of its maintenance.
+void Planner::infer_maintenance_nodes() {
+  std::set<std::string> names, returned_names;
+  for (const VolumeView* volume : active_volumes_->get_volumes()) {
+    const Configuration& configuration = volume->configuration;
+    const Member& witness = configuration.witness;
+    if (!is_live(*volume) || !is_witness_displaced(configuration) || !configuration.displacement->is_planned ||
+        !is_unresponsive(witness))
+      continue;
+    const bool has_returned = input_.return_delays.contains(configuration.volume) || has_repair_to(*volume, witness);
+    (has_returned ? returned_names : names).insert(witness.name);
+  }
+  std::ranges::set_difference(names, returned_names, std::inserter(maintenance_nodes_, maintenance_nodes_.end()));
 }
 
 // A node's status can predate the moves that earlier passes started, and omits what its backfills still lack.
@@ -437,13 +446,6 @@ std::string Planner::supervise_move(const VolumeView& volume) {
     return "the destination of " + move_name + " is unreachable";
   }
 
-  // With two complete copies, a return saves no bytes, and it lasts as long as its host is overloaded.
-  if (plan.is_repair && is_displaced(volume.configuration, destination->status->node.id) &&
-      volume.complete_copies.size() >= 2 && has_draining_member(volume)) {
-    add_verb(volume, {.verb = Verb::end_displacement, .initiator = std::string(kDrainInitiator)},
-             fmt::format("end {}, which would delay a drain", move_name));
-    return {};
-  }
   if (input_.cut_off_moves.contains(plan.id)) {
     // A user has chosen that destination, and a returning node would only start its move again.
     if (is_planned_move(plan) && !has_mass_outage_) add_abort(volume, "which the owner cannot reach");

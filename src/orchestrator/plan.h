@@ -178,6 +178,7 @@ class Planner {
   bool defer_relocation(const VolumeView& volume, Role role);
 
  private:
+  void infer_maintenance_nodes();
   void count_copies();
   void count_recopied_bytes();
   std::size_t count_silent_hosts() const;

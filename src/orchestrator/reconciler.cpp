@@ -115,7 +115,7 @@ void defer_excess_seeds(const ActiveVolumes& active_volumes, std::vector<Planned
   if (actions.empty()) return;
   std::map<std::string, std::uint32_t> move_counts;
   for (const VolumeView* volume : active_volumes.get_volumes()) {
-    if (volume->move) ++move_counts[volume->move->plan.destination_name];
+    if (volume->move && !is_return(volume->move->plan)) ++move_counts[volume->move->plan.destination_name];
   }
   std::erase_if(actions, [&](const PlannedAction& action) {
     return std::holds_alternative<SeedRequest>(action.request) &&
@@ -613,18 +613,22 @@ Task<> Reconciler::run_action(PlannedAction action, Duration delay) {
   ++attempts.count;
   ++attempts.running_count;
   auto* seed = std::get_if<SeedRequest>(&action.request);
+  // A node whose return or resync has been ended retains the data, so placement would prefer it as the next
+  // destination.
+  const auto* verb = std::get_if<VerbRequest>(&action.request);
+  const bool ends_displacement = verb != nullptr && verb->verb == Verb::end_displacement;
+  const Member* displaced = return_wait_times_.contains(action.volume) ? find_displaced_member(volume) : nullptr;
+  if (ends_displacement && displaced != nullptr) {
+    overdue_return_times_[{volume.configuration.owner.name, displaced->name}] = get_time();
+  } else if (volume.move && (ends_displacement || (action.preceding_abort && volume.move->resync_ms > 0))) {
+    overdue_return_times_[{volume.configuration.owner.name, volume.move->plan.destination_name}] = get_time();
+  }
   if (seed != nullptr) {
     seed->plan.id = draw_id<MoveId>();
     if (!action.preceding_abort) own_moves_.erase(action.volume);
     own_moves_.emplace(action.volume, seed->plan.id);
     attempts.unconfirmed_move = seed->plan;
     volume.move = MoveStatus{seed->plan};
-  }
-  // A node whose return is overdue retains the data, so placement would prefer it as the next destination.
-  const auto* verb = std::get_if<VerbRequest>(&action.request);
-  if (verb != nullptr && verb->verb == Verb::end_displacement && return_wait_times_.contains(action.volume)) {
-    if (const Member* displaced = find_displaced_member(volume))
-      overdue_return_times_[{volume.configuration.owner.name, displaced->name}] = get_time();
   }
   const std::pair peers(volume.configuration.owner.name, get_joining_node(action));
   const bool is_last_resort = peer_failure_times_.contains(peers);

@@ -52,7 +52,11 @@ class RedirectPlanner {
       return !node.status && !planner_.is_in_maintenance(member) && !planner_.has_outlasted_brief_outage(member);
     });
     collect_moves();
-    if (planner_.get_typical_rate()) mean_seconds_ = get_mean_seconds();
+    if (planner_.get_typical_rate()) {
+      mean_seconds_ = get_mean_seconds(0);
+      mean_seconds_without_returns_ = get_mean_seconds(return_bytes_);
+    }
+    restart_overdue_resyncs();
     collect_backfills();
     if (!planner_.get_typical_rate()) return;
     std::vector<Host*> late_hosts;
@@ -105,6 +109,7 @@ class RedirectPlanner {
       const MovePlan& plan = volume.move->plan;
       hosts_[placement.find_host(plan.destination_name)].is_receiving |= volume.move->phase == MovePhase::seeding;
       const Candidate* destination = placement.find_candidate(plan.destination_name);
+      if (is_return(plan) && destination != nullptr) return_bytes_ += get_uncopied_bytes(volume);
       if (plan.initiator != kDrainInitiator || !input.own_moves.contains(plan.id) || destination == nullptr) continue;
       own_bytes += static_cast<double>(get_planned_bytes(volume));
       // A failover can replace the source while the destination still reports the move.
@@ -133,21 +138,45 @@ class RedirectPlanner {
     }
   }
 
-  // A return saves a backfill, but takes as long as its host is overloaded. The drain waits for it while it has other
-  // bytes to copy, and for at least as long as that backfill would take.
+  // The update of an outdated copy saves `saved_bytes`, but shows no progress, and takes as long as its host is
+  // overloaded. The drain waits for it while it has other bytes to copy, and for at least the time of `saved_bytes`.
+  bool is_update_overdue(Duration delay, std::uint64_t saved_bytes) const {
+    const double seconds = static_cast<double>(saved_bytes) / planner_.get_typical_rate().value_or(kAssumedRate);
+    return delay > kMinReturnDelay + seconds * 1s && mean_seconds_without_returns_ < add_tolerance(seconds);
+  }
+
+  void restart_overdue_resyncs() {
+    for (const PendingVolume& pending : planner_.get_pending_volumes()) {
+      const VolumeView& volume = planner_.get_input().view.volumes.at(pending.volume);
+      if (!volume.move || volume.move->plan.initiator != kDrainInitiator || volume.move->phase >= MovePhase::ready ||
+          !is_copy(get_source_role(volume)) || !may_add_action(volume) ||
+          !is_update_overdue(volume.move->resync_ms * 1ms, get_planned_bytes(volume)))
+        continue;
+      Candidate* destination = planner_.get_placement().find_candidate(volume.move->plan.destination_name);
+      if (destination == nullptr) continue;
+      // Its host would otherwise look idle, and be chosen again.
+      Placement::add_incoming_bytes(*destination, get_planned_bytes(volume) - get_uncopied_bytes(volume));
+      const Host* host = destination->host;
+      const std::optional<Relocation> relocation = choose_other_host(volume, *host);
+      if (!relocation) continue;
+      planner_.add_redirect(volume, *relocation);
+      planned_volumes_.insert(pending.volume);
+      std::erase(hosts_[host].started, &volume);
+      std::erase(hosts_[host].unstarted, &volume);
+    }
+  }
+
   bool is_return_overdue(const VolumeView& volume) const {
     const PlanInput& input = planner_.get_input();
     const auto delay = input.return_delays.find(volume.configuration.volume);
     if (delay == input.return_delays.end()) return false;
     const Member& displaced = *find_displaced_member(volume);
     if (planner_.is_in_maintenance(displaced) || (volume.move && !has_repair_to(volume, displaced))) return false;
-    const double seconds =
-        static_cast<double>(get_backfill_bytes(volume)) / planner_.get_typical_rate().value_or(kAssumedRate);
-    return delay->second > kMinReturnDelay + seconds * 1s && mean_seconds_ < add_tolerance(seconds);
+    return is_update_overdue(delay->second, get_backfill_bytes(volume));
   }
 
-  // The time in which all hosts would finish together.
-  double get_mean_seconds() const {
+  // The time in which all hosts would finish together, if they did not receive `omitted_bytes`.
+  double get_mean_seconds(std::uint64_t omitted_bytes) const {
     std::set<const Host*> hosts;
     double total_bytes = 0;
     double total_rate = 0;
@@ -156,7 +185,7 @@ class RedirectPlanner {
       total_bytes += static_cast<double>(candidate.host->incoming_bytes);
       total_rate += candidate.host->receive_rate;
     }
-    return total_bytes / total_rate;
+    return (total_bytes - static_cast<double>(omitted_bytes)) / total_rate;
   }
 
   bool is_late(const Host& host) const { return host.get_receive_seconds() > add_tolerance(mean_seconds_); }
@@ -275,6 +304,8 @@ class RedirectPlanner {
   std::set<VolumeId> planned_volumes_;  // Those that had an action before.
   bool has_brief_outage_ = false;       // The delays that it causes may end with it, so nothing is discarded meanwhile.
   double mean_seconds_ = 0;
+  double mean_seconds_without_returns_ = 0;
+  std::uint64_t return_bytes_ = 0;  // Uncopied.
 };
 
 }  // namespace

@@ -42,6 +42,11 @@ struct MovePlan {
   std::uint64_t rate_limit = 0;  // Bytes per second for the copy; 0 is unlimited.
 };
 
+// True for the move with which a displaced node takes its role back.
+inline bool is_return(const MovePlan& plan) {
+  return plan.is_repair && !plan.keeps_seed && plan.initiator == plan.destination_name;
+}
+
 // Precondition: `plan` is a move of the volume of `configuration`.
 inline bool is_owner_changed(const Configuration& configuration, const MovePlan& plan) {
   return plan.source == configuration.owner.id || plan.makes_owner;

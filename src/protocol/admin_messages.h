@@ -154,7 +154,7 @@ struct VerbRequest {
   // For erase: the caller has reserved the volume's name. Without that, the erase of a disk fails with `fenced` if a
   // TCP client can reconnect.
   bool is_name_reserved = false;
-  bool allows_return = false;   // For replace_witness: a displaced node may still take its role back.
+  bool allows_return = false;   // For replace_witness and end_displacement: a displaced node may still return.
   bool is_copy_slow = false;    // With `is_planned`: that copy may be failing, so it gets only the usual grace period.
   bool checks_clients = false;  // With `deletes_snapshots`, which otherwise also erases a volume that is in use.
   bool skips_settling = false;  // The reply need not wait for the next owner to serve.

@@ -29,6 +29,8 @@ struct MoveStatus {
   std::uint64_t idle_ms = 0;  // Time since copied_bytes last grew.
   std::string last_error;
   std::uint64_t disconnected_ms = 0;  // For how long the destination and the owner have failed to reach each other.
+  // The age of a move that began with an outdated copy, or 0. Its copied_bytes include that copy, and show no progress.
+  std::uint64_t resync_ms = 0;
 };
 
 // Beyond this, a move whose destination and owner both run is taken to be cut by a partition.

@@ -10,7 +10,7 @@
 **Cause:** That failover replaces the displacement, but not the move. `RoleReturn::check_space` ignored a node that was no longer displaced, so the job
 kept its `min_free_bytes`, and its 30 s never ran out.
 
-**Fix:** A return whose node is not displaced has failed, and is aborted. `min_free_bytes` is derived anew at each subscription.
+**Fix:** The owner [ends a return](../limits/drain_waits_for_returns.md) whose node is not displaced. `min_free_bytes` is derived anew at each subscription.
 
 **Cost:** None.
 

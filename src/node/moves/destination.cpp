@@ -25,6 +25,11 @@ bool is_final_refusal(const Error& error) {
   return !error.detail.empty() && (error.code == ErrorCode::not_found || error.code == ErrorCode::busy);
 }
 
+// False for a partial seed, whose bytes show its progress.
+bool holds_outdated_data(const CopyState& copy) {
+  return copy.allocated_bytes > 0 && (copy.gaps.empty() || copy.gaps.front().after > 0);
+}
+
 }  // namespace
 
 void Destination::start(bool is_subscribed) {
@@ -73,6 +78,7 @@ void Destination::begin_move(const MovePlan& plan, std::uint64_t total_bytes) {
   job_ = {.total_bytes = total_bytes, .start_time = get_time(), .last_progress = get_time()};
   limits_.begin_move(plan);
   errors_ = {};
+  is_resync_ = holds_outdated_data(volume_.get_copy());
   timeline_.start_move();
   machine_.begin_move(role_return_.find_retained_sequence());
   volume_.update_record([&](Record& record) { record.incoming_move = plan; });
@@ -127,7 +133,8 @@ std::optional<MoveStatus> Destination::get_move_status() const {
       .total_bytes = job_.total_bytes,
       .idle_ms = static_cast<std::uint64_t>(errors_.get_idle_time(job_, copy, get_time()) / 1ms),
       .last_error = node_.is_cordoned() ? "the destination is cordoned or in maintenance" : errors_.get_message(),
-      .disconnected_ms = static_cast<std::uint64_t>(errors_.get_disconnected_time(get_time()) / 1ms)};
+      .disconnected_ms = static_cast<std::uint64_t>(errors_.get_disconnected_time(get_time()) / 1ms),
+      .resync_ms = is_resync_ ? static_cast<std::uint64_t>((get_time() - job_.start_time) / 1ms) : 0};
 }
 
 std::uint64_t Destination::get_reserved_bytes() const {
@@ -143,6 +150,7 @@ Task<> Destination::run_move(bool is_subscribed) {
   if (job_.last_progress == Instant()) {
     job_.start_time = job_.last_progress = get_time();
     limits_.begin_move(get_plan());
+    is_resync_ = holds_outdated_data(volume_.get_copy());
   }
   // Each rollback logs a record, so a hung disk causes at most one.
   sync_latency_ = co_await node_.health.run_timed_sync();
@@ -200,6 +208,8 @@ void Destination::record_subscription(const SubscribeRequest& request, const Res
             : !reply.error().detail.empty() && !is_move_obsolete(request.move, volume_.get_configuration());
   errors_.record_connection_state(is_connected, get_time());
   errors_.set_subscription_error(reply ? "" : reply.error().message);
+  // A return cannot end without its owner, and must leave the node's transfer slots and link to the other jobs.
+  if (is_return(request.move.plan)) job_.is_paused = !reply;
   if (!reply) return;
   job_.total_bytes = reply->allocated_bytes;
   limits_.handle_subscription_reply(*reply);

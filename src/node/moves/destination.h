@@ -85,6 +85,7 @@ class Destination {
   RoleReturn role_return_{volume_};
   SupersededCopy superseded_copy_{volume_};
   Duration sync_latency_{};  // At the move's start, or at the seed's end.
+  bool is_resync_ = false;   // See MoveStatus::resync_ms.
   Signal changed_;
   TaskScope sync_scope_;
   TaskScope transfer_scope_;

@@ -12,10 +12,6 @@ bool may_wait(const MovePlan& plan) { return plan.keeps_seed && !plan.is_repair 
 
 }  // namespace
 
-bool is_return(const MovePlan& plan, const Member& destination, NodeId displaced_node) {
-  return plan.is_repair && destination.id == displaced_node;
-}
-
 const OutgoingMove* MoveMachine::get_move() const {
   if (const auto* seeding = std::get_if<Seeding>(&state_)) return &seeding->move;
   if (const auto* ready = std::get_if<Ready>(&state_)) return &ready->move;
@@ -47,20 +43,18 @@ SubscriptionEffects MoveMachine::handle_subscription(const SubscribeRequest& req
   const OutgoingMove* current = get_move();
   const bool is_current =
       current != nullptr && current->status.plan.id == plan.id && current->destination.id == request.destination.id;
-  if (!context.are_hosts_separate && !is_handing_off) {
+  if (!context.is_plan_valid && !is_handing_off) {
     // The destination ends its move on this verdict, and the volume could get no other one until the watch noticed.
     if (is_current && !context.is_operation_running) effects.aborted_move = abort_move().status.plan.id;
-    return conclude(Verdict::shared_host);
+    return conclude(Verdict::invalid_plan);
   }
   if (current != nullptr && !is_current) {
     const bool is_abandoned =
         context.time - current->last_contact > kAbandonedMoveAge || context.stream == Stream::rejected;
-    const bool is_preempting = is_return(plan, request.destination, context.displaced_node) &&
-                               !context.is_mirror_complete && may_wait(current->status.plan) &&
+    const bool is_preempting = is_return(plan) && !context.is_mirror_complete && may_wait(current->status.plan) &&
                                std::holds_alternative<Seeding>(state_);
     if (!(is_abandoned || is_preempting) || context.is_operation_running) {
-      const bool must_wait =
-          may_wait(plan) && is_return(current->status.plan, current->destination, context.displaced_node);
+      const bool must_wait = may_wait(plan) && is_return(current->status.plan);
       return conclude(must_wait ? Verdict::wrong_state : Verdict::other_move);
     }
     const MoveId replaced_move = abort_move().status.plan.id;

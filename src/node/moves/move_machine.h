@@ -22,17 +22,16 @@ struct SubscriptionContext {
 
   Instant time;
   Stream stream = Stream::none;
-  bool are_hosts_separate = true;  // After the requested move.
+  bool is_plan_valid = true;  // It keeps the hosts separate, and the displacement of a return still exists.
   bool is_operation_running = false;
   bool is_detached = false;
   bool is_mirror_complete = false;
   std::optional<MoveId> detaching_move;
-  NodeId displaced_node;  // The node that a failover has rotated out, or 0.
 };
 
 // The caller applies the fields in this order, and then answers with the verdict.
 struct SubscriptionEffects {
-  enum class Verdict : std::uint8_t { accepted, unchanged, shared_host, other_move, wrong_state };
+  enum class Verdict : std::uint8_t { accepted, unchanged, invalid_plan, other_move, wrong_state };
 
   std::optional<MoveId> aborted_move;  // Start its abort, which is an operation. Excludes `detaches`.
   bool starts_watch = false;
@@ -40,9 +39,6 @@ struct SubscriptionEffects {
   bool detaches = false;
   Verdict verdict = Verdict::accepted;
 };
-
-// True for the move with which `displaced_node` takes its role back.
-bool is_return(const MovePlan& plan, const Member& destination, NodeId displaced_node);
 
 // The states of the owner's one move. It performs no I/O and reads no clock.
 //

@@ -109,34 +109,36 @@ Result<SubscribeReply> MoveSource::handle_subscribe(const SubscribeRequest& requ
   // The destination has checked this too, but a failover or an edit of the inventory can change it. `not_found` ends
   // the move.
   const Configuration& configuration = volume_.get_configuration();
-  const Status separated =
+  Status validity =
       Topology(node_.transport.list_nodes(), configuration, {plan.destination_name}).check_move(plan, configuration);
+  // A displacement can end before this owner has heard of its return.
+  if (is_return(plan) && !is_displaced(configuration, request.destination.id))
+    validity = make_error(ErrorCode::not_found, "node {} is no longer displaced", plan.destination_name);
   const SubscriptionEffects effects =
-      machine_.handle_subscription(request, make_subscription_context(separated.has_value()));
+      machine_.handle_subscription(request, make_subscription_context(validity.has_value()));
   SubscribeReply reply{.allocated_bytes = volume_.get_copy().allocated_bytes,
                        .has_new_stream = effects.stream_action == StreamAction::restart,
                        .commit_latency_us = static_cast<std::uint64_t>(pipeline_.get_commit_latency() / 1us),
                        .is_mirror_complete = pipeline_.is_mirror_complete()};
   apply_effects(effects, request);
   using Verdict = SubscriptionEffects::Verdict;
-  if (effects.verdict == Verdict::shared_host)
-    return volume_.refuse(ErrorCode::not_found, "{}", separated.error().message);
+  if (effects.verdict == Verdict::invalid_plan)
+    return volume_.refuse(ErrorCode::not_found, "{}", validity.error().message);
   if (effects.verdict == Verdict::other_move) return refuse_as_busy();
   if (effects.verdict == Verdict::wrong_state) return volume_.refuse_in_state("seed");
   if (effects.verdict == Verdict::accepted) move_changed_.notify_all();
   return reply;
 }
 
-SubscriptionContext MoveSource::make_subscription_context(bool are_hosts_separate) const {
+SubscriptionContext MoveSource::make_subscription_context(bool is_plan_valid) const {
   using Stream = SubscriptionContext::Stream;
   const Record& record = volume_.get_record();
   SubscriptionContext context{.time = get_time(),
-                              .are_hosts_separate = are_hosts_separate,
+                              .is_plan_valid = is_plan_valid,
                               .is_operation_running = changer_.is_operation_running(),
                               .is_detached = record.is_detached,
                               .is_mirror_complete = pipeline_.is_mirror_complete()};
   if (record.detaching_move) context.detaching_move = record.detaching_move->id;
-  if (record.configuration.displacement) context.displaced_node = record.configuration.displacement->node;
   if (const SeedStream* stream = pipeline_.get_seed_stream()) {
     context.stream = stream->is_broken() ? Stream::broken : Stream::running;
     if (stream->is_rejected()) context.stream = Stream::rejected;

@@ -33,7 +33,7 @@ class MoveSource {
   std::unexpected<Error> refuse_as_busy() const;
 
  private:
-  SubscriptionContext make_subscription_context(bool are_hosts_separate) const;
+  SubscriptionContext make_subscription_context(bool is_plan_valid) const;
   void apply_effects(const SubscriptionEffects& effects, const SubscribeRequest& request);
   Status check_current_move(MoveId move) const;
   void record_start(MoveId move);

@@ -56,13 +56,6 @@ void RoleReturn::check_space(TransferJob& job) {
   has_failed_ |= deferral_time_ && get_time() > *deferral_time_ + kReturnSpaceTimeout;
 }
 
-// A failover to a spare ends the displacement but not its return, which would delay that of the next displaced node.
-bool RoleReturn::has_failed() const {
-  const std::optional<MovePlan>& plan = volume_.get_record().incoming_move;
-  const bool is_returning = plan && plan->is_repair && plan->initiator == node_.self.name;
-  return has_failed_ || (is_returning && !is_displaced(volume_.get_configuration(), node_.self.id));
-}
-
 void RoleReturn::record_transfer_failure(const Error& error, Duration idle_time) {
   has_failed_ |= is_displaced(volume_.get_configuration(), node_.self.id) && error.code == ErrorCode::no_space &&
                  idle_time > kReturnSpaceTimeout;
@@ -90,9 +83,9 @@ bool RoleReturn::can_reclaim_role() const {
 
 Task<> RoleReturn::run_displacement_watch() {
   const Configuration& configuration = volume_.get_configuration();
-  const VerbRequest request{.target = {configuration.volume, configuration.owner.id, configuration.generation},
-                            .verb = Verb::end_displacement,
-                            .initiator = node_.self.name};
+  VerbRequest request{.target = {configuration.volume, configuration.owner.id, configuration.generation},
+                      .verb = Verb::end_displacement,
+                      .initiator = node_.self.name};
   const bool is_planned = configuration.displacement->is_planned;
   // A volume has one displacement at a time, so a node that stays slow must not keep it.
   const Instant slowness_deadline = get_time() + kMaintenanceGraceFactor * node_.options.backfill_grace;
@@ -104,7 +97,9 @@ Task<> RoleReturn::run_displacement_watch() {
     must_end |= (is_slow(node_.intent) || is_overloaded_) && get_time() >= slowness_deadline;
     // Until the backfill has ended, the end of a cordon would save it.
     if (!must_end && is_only_cordoned) must_end = co_await is_replacement_complete(volume_);
-    if (!must_end) continue;
+    // A slow mark that follows the maintenance postpones the return, but not the backfill.
+    request.allows_return = !must_end && is_planned && is_slow(node_.intent) && !node_.intent.is_in_maintenance;
+    if (!must_end && !request.allows_return) continue;
     co_await node_.transport.call(configuration.owner.name, request);
     co_await volume_.get_peers().find_later_generation();
   }

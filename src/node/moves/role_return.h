@@ -25,8 +25,8 @@ class RoleReturn {
   // For each subscription of a repair. Defers a return whose growth does not fit, which would otherwise fill the node.
   void check_space(TransferJob& job);
   void record_transfer_failure(const Error& error, Duration idle_time);
-  // True if a return has failed for lack of space during the current displacement, or has outlasted its own.
-  bool has_failed() const;
+  // True if a return has failed for lack of space during the current displacement.
+  bool has_failed() const { return has_failed_; }
   // Returns the sequence up to which a displaced node has kept its own data, or 0 for any other node.
   Sequence find_retained_sequence() const;
 

@@ -149,7 +149,7 @@ Task<Status> OwnerVerbs::run_verb(VerbRequest request) {
     case Verb::update:
       co_return co_await run_update(request.properties, with_cause(Cause::update));
     case Verb::end_displacement:
-      co_return co_await run_displacement_end(with_cause(Cause::update));
+      co_return co_await run_displacement_end(request.allows_return, with_cause(Cause::update));
     case Verb::erase:
       co_return co_await run_deletion(std::move(request));
     default:
@@ -157,17 +157,18 @@ Task<Status> OwnerVerbs::run_verb(VerbRequest request) {
   }
 }
 
-Task<Status> OwnerVerbs::run_displacement_end(Provenance provenance) {
+// With `allows_return`, only the long grace period of a maintenance ends.
+Task<Status> OwnerVerbs::run_displacement_end(bool allows_return, Provenance provenance) {
   const Configuration& configuration = volume_.get_configuration();
   if (!configuration.displacement) co_return volume_.refuse_in_state("end a displacement of");
   std::optional<MoveId> ended_return;
   if (const OutgoingMove* move = moves_.get_move()) {
-    if (!is_return(move->status.plan, move->destination, configuration.displacement->node))
-      co_return moves_.refuse_as_busy();
+    if (!is_return(move->status.plan)) co_return moves_.refuse_as_busy();
     ended_return = move->status.plan.id;
   }
   co_return co_await changer_.change_generation(std::move(provenance), [&](Configuration& next) {
-    next.displacement.reset();
+    if (!allows_return) next.displacement.reset();
+    if (next.displacement) next.displacement->is_planned = false;
     if (ended_return) next.ended_moves.push_back(*ended_return);
   });
 }

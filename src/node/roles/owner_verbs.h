@@ -17,7 +17,7 @@ class OwnerVerbs {
  private:
   Task<Status> run_resolution(Provenance provenance, bool activates);
   Task<Status> run_verb(VerbRequest request);
-  Task<Status> run_displacement_end(Provenance provenance);
+  Task<Status> run_displacement_end(bool allows_return, Provenance provenance);
   Task<Status> run_deletion(VerbRequest request);
   Task<Status> run_swap(MoveId move, Provenance provenance);
   Task<Status> run_witness_replacement(std::string node_name, bool allows_return, Provenance provenance);

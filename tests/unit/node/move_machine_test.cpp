@@ -55,15 +55,18 @@ TEST(MoveMachine, ReplacesOnlyAnAbandonedMove) {
 }
 
 TEST(MoveMachine, ReturnOfADisplacedNodeSuspendsOnlyAPlannersSeedingMove) {
-  const SubscriptionContext context{.stream = Stream::running, .displaced_node = NodeId{2}};
+  const SubscriptionContext context{.stream = Stream::running};
   SubscribeRequest returning = make_request(2, MovePhase::seeding);
   returning.move.plan.is_repair = true;
+  returning.move.plan.initiator = returning.move.plan.destination_name = "n2";
+  SubscribeRequest other_repair = returning;
+  other_repair.move.plan.initiator = "repair";
   for (const bool is_planned : {false, true}) {
     SubscribeRequest first = make_request(1, MovePhase::seeding);
     first.move.plan.keeps_seed = is_planned;
     MoveMachine machine;
     std::ignore = machine.handle_subscription(first, {});
-    EXPECT_EQ(machine.handle_subscription(returning, {.stream = Stream::running}).verdict, Verdict::other_move);
+    EXPECT_EQ(machine.handle_subscription(other_repair, context).verdict, Verdict::other_move);
     const SubscriptionEffects effects = machine.handle_subscription(returning, context);
     EXPECT_EQ(effects.verdict, is_planned ? Verdict::accepted : Verdict::other_move);
     EXPECT_FALSE(effects.aborted_move);
@@ -75,8 +78,8 @@ TEST(MoveMachine, ReturnOfADisplacedNodeSuspendsOnlyAPlannersSeedingMove) {
 TEST(MoveMachine, SubscriptionDoesNotChangeAHandoff) {
   MoveMachine machine = make_ready_machine();
   machine.begin_handoff();
-  const SubscriptionEffects effects = machine.handle_subscription(
-      make_request(1, MovePhase::seeding), {.stream = Stream::broken, .are_hosts_separate = false});
+  const SubscriptionEffects effects = machine.handle_subscription(make_request(1, MovePhase::seeding),
+                                                                  {.stream = Stream::broken, .is_plan_valid = false});
   EXPECT_EQ(effects.verdict, Verdict::unchanged);
   EXPECT_EQ(effects.stream_action, StreamAction::keep);
   EXPECT_EQ(machine.get_move()->status.phase, MovePhase::handing_off);

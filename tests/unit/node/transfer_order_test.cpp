@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "fleet/maintenance.h"
 #include "protocol/peer_messages.h"
 #include "volume_fixture.h"
 
@@ -85,6 +86,29 @@ TEST_F(TransferOrder, DrainPrecedesReturnsOfRedundantVolumes) {
   expect_prompt_drain_to("n3");
 }
 
+// Each parameter is a number of returns. They occupy the node's running jobs, or exceed kMaxIncomingMoveCount.
+class DisconnectedReturns : public TransferOrder, public testing::WithParamInterface<int> {};
+
+TEST_P(DisconnectedReturns, DoNotDelayADrainToTheirNode) {
+  data_size = 64 * kKiB;
+  for (const char* name : {"n0", "n1", "n2"}) set_node_intent(name, {.is_cordoned = true});
+  add_volumes(GetParam(), "n4", "n3");
+  write_volumes();
+  set_node_intent("n3", {.is_in_maintenance = true});
+  run_for(30s);
+  write_volumes();
+  filter.is_rejected = [](const ReceivedCall& call) { return call.method == std::to_underlying(Method::pull_changes); };
+  set_node_intent("n3", {.is_in_maintenance = false});
+  run_for(90s);
+  ASSERT_EQ(scan().nodes.get_status("n3")->incoming_move_count, GetParam());
+  for (const char* name : {"n4", "n5"}) cluster->network.block_link(name, "n3");
+  filter.is_rejected = {};
+  run_for(10s);
+  expect_prompt_drain_to("n3");
+}
+
+INSTANTIATE_TEST_SUITE_P(FewAndMany, DisconnectedReturns, testing::Values(128, 300));
+
 TEST_F(TransferOrder, BusyVolumeReturnsAfterWaitingForAnIdleOne) {
   add_volumes(1, "n4", "n1");
   write_volumes();
@@ -163,6 +187,18 @@ TEST_F(Rebuild, StartsAtOnceAfterASlowMark) {
   EXPECT_EQ(get_view().complete_copies.size(), 2);
 }
 
+TEST_F(Rebuild, StartsIfASlowMarkOutlastsAMaintenance) {
+  ASSERT_TRUE(caller->run_task(set_maintenance(get_transport(), get_entries("n1"), /*is_enabled=*/true, {})));
+  mark_mirror();
+  const Instant start_time = cluster->simulator.get_time();
+  ASSERT_TRUE(caller->run_task(set_maintenance(get_transport(), get_entries("n1"), /*is_enabled=*/false, {})));
+  EXPECT_LT((cluster->simulator.get_time() - start_time) / 1s, 15);
+  EXPECT_EQ(get_view().complete_copies.size(), 2);
+  set_node_intent("n1", {.slow_cause = SlowCause::none});
+  run_for(15s);
+  EXPECT_EQ(format_members(), "n0 n1 n2");
+}
+
 TEST_F(Rebuild, SlowNodeKeepsACopyThatFitsNowhereElse) {
   limit_witness(kDataSize * 21 / 20);
   mark_mirror();
@@ -225,6 +261,26 @@ TEST_F(Rebuild, FormerOwnerTakesOverFromASlowNodeThatMerges) {
   run_for(10s);
   EXPECT_EQ(format_members(), "n0 n2 n1");
   expect_redundant_data();
+}
+
+// tests/known_bugs runs the disabled tests.
+TEST_F(Rebuild, DISABLED_ServesSoonAfterTheOwnerIsLost) {
+  crash_owner_during_backfill();
+  const bool is_served = has_expected_data();
+  EXPECT_TRUE(is_served);
+}
+
+TEST_F(TransferOrder, FailoverDoesNotWaitForASlowOutsider) {
+  cluster->network.set_cpu_costs("n5", {.message = 200ms});
+  stop_node("n0");
+  EXPECT_LT(time_write(), 3s);
+}
+
+TEST_F(TransferOrder, DISABLED_FailoverDoesNotWaitForASlowWitness) {
+  cluster->network.set_cpu_costs("n2", {.message = 200ms});
+  stop_node("n0");
+  const bool is_served = has_expected_data();
+  EXPECT_TRUE(is_served);
 }
 
 TEST_F(Rebuild, MergeContinuesIfTheFormerOwnerFailsAgain) {

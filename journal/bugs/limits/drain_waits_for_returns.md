@@ -1,0 +1,25 @@
+# A drain waited for minutes while a host took its roles back
+
+**Status:** fixed.
+
+**Found by:** [drains on separate hosts](../../decisions/filling-the-links.md#packets-of-1500-bytes), and then a sweep in the simulator.
+
+**Symptom:** A drain stayed at its last volumes with `0 blocked`. The sweep has 12 nodes and 240 volumes, whose drain takes 3 s. One node returns from a slow mark, a crash or a maintenance behind
+a link of 100 KiB/s, with one of six faults, at one of three times. 28 of the 54 drains took over 30 s, and three had not ended after 400 s. Now the longest takes 28 s.
+
+| cause | longest drain | fix |
+|---|---|---|
+| A return was recognized by its node's displacement. That can end before the owner has heard of the return, which then ran as an ordinary move | 149 s | The plan itself identifies a return. The owner refuses one without a displacement, and a drain aborts it |
+| A drain ended a return only if its node answered and a member was draining | 65 s | It ends the return of every volume that it waits for and that has two complete copies |
+| Placement preferred the same host for the drain's own move, for its outdated copy. That copy counted as copied, so the move looked finished and was never redirected | 207 s | The destination reports the age of such a move, and the limit of an overdue return applies to it |
+| A node that failed after its maintenance counted as still in it | Over 400 s | Its returns show that the maintenance has ended |
+| The bytes of returns counted as the drain's other work, during which no return is overdue | Not measured | They are omitted |
+| Returns counted towards a node's 256 incoming moves, so it refused a drain's | Not measured | They do not count |
+
+A return whose subscription fails now also pauses, since it cannot end and would keep one of the node's 16 running transfers.
+
+**Cost:** `MoveStatus` has a further field. A restarted move copies the whole volume, after waiting at least as long as that takes.
+
+**Not fixed:** Why the returning host was unreachable on 100 hosts is not known. The fix has not run on separate hosts.
+
+**Tests:** `StuckReturns.*` and `DisconnectedReturns.*`.
