@@ -145,3 +145,15 @@ A displacement stays in the configuration if its node never takes its role back.
 started from nothing long afterwards, and waited for that node's grace period, which is up to 30 minutes after a
 maintenance. The volume served, but with one complete copy. Both seeds pass now that `Volume::get_backfill_start` skips the grace
 period when the displaced node is no longer a backfill source.
+
+## Three errors in the checks
+
+Of 6,000 seeds at `01b6c4b8`, four failed. One was [a bug](../bugs/moves/displaced_node_polls_former_owner.md).
+
+| seed | violation | cause | change |
+|---|---|---|---|
+| 5007 | wrong content of the restored bucket | A restore rightly removed the first part of an open upload. The simulated client then completed the upload with whatever parts were listed. An S3 client names its parts, and gets `InvalidPart`: `test_upload_cannot_be_completed_with_a_part_that_a_restore_has_removed` shows that on real processes | The client gives up if a part is missing and a restore has overlapped its upload. Any other missing part still yields a malformed object |
+| 3269 | two successors | A node crashed between writing a chosen deletion to its position file and saving its record, so the oracle first saw the restated one | The oracle takes the original from the votes, if two hosts have stored the same one with that generation and time |
+| 1799 | idle nodes send requests | Two of four nodes were marked as slow, and the others shared a host. The orchestrator was stopped after 1 s, before it could clear a mark, so a slow node kept asking to be replaced | A slow node that keeps a copy counts as pending work, which the orchestrator must end |
+
+The requests of seed 1799 stay, every 2.5 to 5 s per copy: nothing else tells a slow node that another has gained room, and a longer interval would keep tenants on the slow host.

@@ -163,6 +163,25 @@ def test_upload_that_is_completed_again_after_a_restore_is_not_served_from_the_c
     complete_upload(os.urandom(OBJECT_SIZE))
 
 
+def test_upload_cannot_be_completed_with_a_part_that_a_restore_has_removed(endpoint):
+    bucket = SplittingBucket(endpoint, "removed-part")
+    client, address = bucket.client, {"Bucket": "removed-part", "Key": "key"}
+    upload = {**address, "UploadId": client.create_multipart_upload(**address)["UploadId"]}
+    bucket.create_snapshot("open")
+
+    def upload_part(number):
+        etag = client.upload_part(**upload, PartNumber=number, Body=os.urandom(PART_SIZE))["ETag"]
+        return {"PartNumber": number, "ETag": etag}
+
+    removed_part = upload_part(1)
+    bucket.restore_snapshot("open")
+    parts = [removed_part, upload_part(2)]
+    with expect_s3_error("InvalidPart"):
+        client.complete_multipart_upload(**upload, MultipartUpload={"Parts": parts})
+    with expect_s3_error("NoSuchKey"):
+        client.get_object(**address)
+
+
 def test_restore_is_refused_while_the_bucket_is_in_use_or_a_later_version_is_locked(endpoint):
     cluster, bucket = endpoint.cluster, SplittingBucket(endpoint, "locked")
     client, name = bucket.client, {"Bucket": "locked"}

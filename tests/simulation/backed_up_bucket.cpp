@@ -48,7 +48,8 @@ Task<> BackedUpBucket::change_content(std::shared_ptr<VolumeClient> root) {
   } else {
     const CellRequest request{
         .operation = {.type = Type::write, .value = random_.draw_chance(0.25) ? 0 : ++last_value_},
-        .first_cell = random_.draw_below(kModelledObjectCount)};
+        .first_cell = random_.draw_below(kModelledObjectCount),
+        .overlaps_restore = watch_restores()};
     std::ignore = co_await gateway_->access_object(*root, request);
   }
 }

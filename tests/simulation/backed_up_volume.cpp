@@ -35,9 +35,7 @@ Task<> BackedUpVolume::run_clients() {
   while (!is_stopping_) {
     co_await sleep_for(draw_jitter(scenario_.fault_phase_duration / 30));
     if (base_ && random_.draw_chance(0.1)) {
-      const snapshot::Restore command{base_->info.name, base_->info.id};
-      co_await change_catalog(*root, command);
-      co_await wait_for_settled_catalog(*root);
+      co_await run_restore(*root, base_->info);
       increment_counter("restores");
     } else if (base_ || standby_count_ < kMaxStandbyCount) {
       co_await run_backup();

@@ -3,6 +3,8 @@
 // Maps register operations to the commands of each kind of volume. A block or an object holds a value, and a file
 // counts its appends.
 
+#include <functional>
+
 #include "client/block_client.h"
 #include "simulation/linearizability.h"
 #include "volume/bucket/commands.h"
@@ -19,6 +21,8 @@ struct CellRequest {
   CallerConnection* connection = nullptr;
   // For a modification of blocks. Without it, the request opens the disk itself, and removes any holder.
   block::DiskClient* disk = nullptr;
+  // For a put. Returns true if a restore has run since the request began, and so may have removed parts of its upload.
+  std::function<bool()> overlaps_restore;
 };
 
 // The bytes depend on the cell, so data at a wrong address is malformed.

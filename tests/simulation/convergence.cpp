@@ -3,6 +3,7 @@
 #include "fleet/intent.h"
 #include "fleet/scan.h"
 #include "fleet/volumes.h"
+#include "node/metadata.h"
 #include "orchestrator/draining_peers.h"
 #include "protocol/peer_drain.h"
 #include "replication/quarantine.h"
@@ -53,6 +54,10 @@ Task<> run_operator(SimulatedCluster& cluster, Oracle& oracle, Transport& transp
   }
 }
 
+bool has_slow_mark(const SimulatedHost& host) {
+  return is_slow(decode<NodeMetadata>(host.get_image().metadata.at("node")).value().intent);
+}
+
 // Returns what `host` has yet to do for the volume, or nothing.
 std::string_view find_pending_work(Oracle& oracle, const SimulatedHost& host, const VolumeHistory& history) {
   const Configuration& latest = history.get_latest();
@@ -77,6 +82,8 @@ std::string_view find_pending_work(Oracle& oracle, const SimulatedHost& host, co
   if (is_sealed(*record)) return "a member is sealed";
   if (role == Role::witness) return {};
   if (!copy.gaps.empty()) return "a copy has gaps";
+  // It asks to be replaced until that is possible, or until an orchestrator clears its mark.
+  if (has_slow_mark(host)) return "a slow node keeps a copy";
   return copy.get_last_sequence() < history.last_sequence ? "a copy is behind" : "";
 }
 

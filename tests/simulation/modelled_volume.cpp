@@ -43,6 +43,18 @@ Task<std::optional<Status>> ModelledVolume::run_or_kill(Task<Status> command, st
   co_return status;
 }
 
+Task<> ModelledVolume::run_restore(VolumeClient& root, snapshot::SnapshotInfo source) {
+  ++started_restore_count_;
+  const snapshot::Restore command{source.name, source.id};
+  co_await change_catalog(root, command);
+  co_await wait_for_settled_catalog(root);
+  ++finished_restore_count_;
+}
+
+std::function<bool()> ModelledVolume::watch_restores() const {
+  return [this, finished_count = finished_restore_count_] { return started_restore_count_ > finished_count; };
+}
+
 void enable_modelled_volume(Scenario& scenario, ModelledKind kind) {
   scenario.modelled_kind = kind;
   scenario.released_node_probability = 0;

@@ -39,6 +39,10 @@ class ModelledVolume {
   void run_check(Task<> check, std::string_view description);
   // Yields nothing if it has killed `command`.
   Task<std::optional<Status>> run_or_kill(Task<Status> command, std::string counter_prefix);
+  // Yields once the volume has returned to `source`.
+  Task<> run_restore(VolumeClient& root, snapshot::SnapshotInfo source);
+  // The result returns true if run_restore has been in progress at any time since this call.
+  std::function<bool()> watch_restores() const;
 
   SimulatedCluster& cluster_;
   Simulator& random_ = cluster_.simulator;
@@ -50,6 +54,7 @@ class ModelledVolume {
 
  private:
   bool has_stopped_ = false;
+  std::size_t started_restore_count_ = 0, finished_restore_count_ = 0;
   Duration last_command_duration_ = 100ms;
 };
 

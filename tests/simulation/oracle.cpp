@@ -204,17 +204,40 @@ void Oracle::observe_record(SimulatedHost& host, VolumeId volume) {
     for (const Sequence sequence : host.get_image().get_copy(volume).state.snapshots.sequences)
       volumes_[volume].snapshots[sequence] = volumes_[volume].content;
   }
+  if (record->vote && record->vote->successor.is_deleted) {
+    std::vector<Configuration>& votes = volumes_[volume].deletion_votes[host.get_name()];
+    if (std::ranges::count(votes, record->vote->successor) == 0) votes.push_back(record->vote->successor);
+  }
   observe_configuration(volumes_[volume], record->configuration);
   check_authority(volume);
   volumes_[volume].is_unobserved = lists_exempt_pair(volumes_[volume].get_latest());
   if (record_listener) record_listener(host, volume);
 }
 
+// Returns the deletion with the generation and time of `restated` if two hosts have voted for it, or else nullptr.
+const Configuration* VolumeHistory::find_chosen_deletion(const Configuration& restated) const {
+  const Configuration* first_vote = nullptr;
+  for (const auto& [host_name, votes] : deletion_votes) {
+    for (const Configuration& vote : votes) {
+      if (vote.generation != restated.generation || vote.history.back().unix_ms != restated.history.back().unix_ms)
+        continue;
+      if (first_vote != nullptr && *first_vote == vote) return first_vote;
+      if (first_vote == nullptr) first_vote = &vote;
+    }
+  }
+  return nullptr;
+}
+
 void Oracle::observe_configuration(VolumeHistory& history, const Configuration& configuration) {
-  const auto [known, is_new] = history.configurations.try_emplace(configuration.generation, configuration);
   // A node that restates a deletion from its position file has only its generation and time, and must invent none.
   const bool is_restated_deletion =
       configuration.is_deleted && configuration.history.back().initiator == "position file";
+  // The node can have crashed before it saved the original in its record.
+  if (is_restated_deletion && !history.configurations.contains(configuration.generation)) {
+    if (const Configuration* chosen = history.find_chosen_deletion(configuration))
+      observe_configuration(history, *chosen);
+  }
+  const auto [known, is_new] = history.configurations.try_emplace(configuration.generation, configuration);
   const bool is_known = is_restated_deletion
                             ? !is_new && known->second.is_deleted &&
                                   known->second.history.back().unix_ms == configuration.history.back().unix_ms

@@ -19,6 +19,7 @@ struct VolumeHistory {
   std::map<std::pair<Sequence, std::size_t>, std::set<std::string>> durable_holders;
   std::map<Generation, std::set<std::string>> complete_copies;    // The hosts that have been durably complete.
   std::set<std::pair<std::string, Sequence>> resynchronizations;  // The host and the end of each gap after older data.
+  std::map<std::string, std::vector<Configuration>> deletion_votes;  // By the host that has stored them.
   std::map<Generation, Sequence> acknowledged_sequences;
   // Those whose owners have confirmed a detach, or begun to prepare a destination.
   std::set<Generation> detached_generations;
@@ -33,6 +34,7 @@ struct VolumeHistory {
   const Configuration& get_latest() const { return configurations.rbegin()->second; }
   bool is_live() const { return get_latest().generation > 0 && !get_latest().is_deleted; }
   bool is_discarded(Sequence sequence) const;
+  const Configuration* find_chosen_deletion(const Configuration& restated) const;
 };
 
 // Follows every store, and checks the invariants on records and copies at each modification.

@@ -64,8 +64,9 @@ Task<> RestoredBucket::run_second_client() {
     co_await sleep_for(draw_jitter(scenario_.fault_phase_duration / 300));
     const std::size_t cell = random_.draw_below(kCellCount + kUnmodelledCellCount);
     if (cell >= kCellCount && random_.draw_chance(0.7)) {
-      std::ignore =
-          co_await second_client_->process.access_object(*root, make_request(Type::write, cell, ++last_value_));
+      CellRequest request = make_request(Type::write, cell, ++last_value_);
+      request.overlaps_restore = watch_restores();
+      std::ignore = co_await second_client_->process.access_object(*root, request);
       continue;
     }
     const std::size_t first_version = acknowledged_version_;
@@ -132,9 +133,7 @@ Task<> RestoredBucket::restore_snapshot(VolumeClient& root) {
   const Snapshot source = random_.draw_element(snapshots_);
   versions_.push_back(source.content);
   log_message(LogLevel::debug, "the restored bucket returns to the snapshot {}", source.info.name);
-  const snapshot::Restore command{source.info.name, source.info.id};
-  co_await change_catalog(root, command);
-  co_await wait_for_settled_catalog(root);
+  co_await run_restore(root, source.info);
   ++acknowledged_version_;
   report_.increment_counter("bucket_snapshots.restores");
   if (random_.draw_chance(0.5)) co_await compare_objects(*writer_, root);

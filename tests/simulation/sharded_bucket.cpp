@@ -68,7 +68,8 @@ Task<s3::S3Result<std::uint64_t>> list_object(s3::BucketHandle& handle, std::str
   }
 }
 
-Task<s3::S3Status> upload_parts(s3::BucketHandle& handle, bucket::CompleteUpload& completion, Bytes content) {
+Task<s3::S3Status> upload_parts(s3::BucketHandle& handle, bucket::CompleteUpload& completion, Bytes content,
+                                const CellRequest& request) {
   const std::array<Bytes, kUploadPartCount> parts{content.slice(0, kSectorSize), content.slice(kSectorSize)};
   for (std::uint32_t index = 0; index < parts.size(); ++index) {
     s3::ContentWriter writer(handle);
@@ -80,17 +81,20 @@ Task<s3::S3Status> upload_parts(s3::BucketHandle& handle, bucket::CompleteUpload
     writer.mark_published();
   }
   FHV_TRY_VALUE(co_return, listed, co_await handle.execute(bucket::ListParts{completion.key, completion.upload}));
+  // The gateway refuses such a completion. Without a restore, the missing part yields a malformed object.
+  if (listed.reply.parts.size() < parts.size() && request.overlaps_restore && request.overlaps_restore())
+    co_return s3::make_s3_error(s3::kInvalidPart, "A restore has removed a part of the upload.");
   completion.revision = listed.reply.revision;
   for (const bucket::Part& part : listed.reply.parts) completion.segments.push_back(part.segment);
   co_return s3::S3Status();
 }
 
 Task<s3::S3Result<std::uint64_t>> upload_object(s3::BucketHandle& handle, bucket::PutObject put, Bytes content,
-                                                bool& may_take_effect) {
+                                                const CellRequest& request, bool& may_take_effect) {
   FHV_TRY_VALUE(co_return, created, co_await handle.execute(bucket::CreateUpload{put.key}));
   bucket::CompleteUpload completion{
       .key = put.key, .upload = created.reply.blob, .attributes = put.attributes, .condition = put.condition};
-  FHV_TRY(co_return, co_await upload_parts(handle, completion, content));
+  FHV_TRY(co_return, co_await upload_parts(handle, completion, content, request));
   may_take_effect = true;
   FHV_TRY(co_return, co_await handle.execute(completion));
   co_return 1;
@@ -104,7 +108,7 @@ Task<s3::S3Result<std::uint64_t>> put_object(s3::BucketHandle& handle, std::stri
   FHV_TRY(co_return, co_await handle.open_volume());
   const std::size_t size = get_object_size(handle, operation.value);
   if (may_split(handle.get_volume()->get_configuration().properties) && operation.value % 3 == 0)
-    co_return co_await upload_object(handle, put, encode_cell(operation.value, request.first_cell, size),
+    co_return co_await upload_object(handle, put, encode_cell(operation.value, request.first_cell, size), request,
                                      may_take_effect);
   s3::ContentWriter writer(handle);
   BytesSource source(encode_cell(operation.value, request.first_cell, size));
