@@ -48,6 +48,11 @@ void Destination::stop() {
   machine_.drop_stream();
 }
 
+void Destination::forget_seed() {
+  superseded_copy_.forget_move();
+  role_return_.reset();
+}
+
 void Destination::log_completed_move(const Configuration& next) {
   if (!volume_.get_record().incoming_move || next.history.empty() || next.history.back().move != get_plan().id) return;
   if (const std::optional<std::string> steps = timeline_.finish_move()) {

@@ -21,8 +21,8 @@ class Destination {
   // owner has just accepted a subscription of the move.
   void start(bool is_subscribed = false);
   void stop();
-  // For each generation in which the node is a copy.
-  void forget_seed() { superseded_copy_.forget_move(); }
+  // For each generation in which the node is a copy. It also forgets the returns of an earlier displacement.
+  void forget_seed();
   // Logs the steps of the incoming move, if `next` completes it.
   void log_completed_move(const Configuration& next);
   void notify_intent_change() { changed_.notify_all(); }

@@ -141,8 +141,15 @@ Task<Result<ExchangeReply>> RoleReturn::check_contact(TaskScope& admitted_check)
   admitted_check.cancel();
   if (reply)
     co_return make_error(ErrorCode::busy, "the round trip to {} exceeds {} ms", owner.name, kMaxRoundTrip / 1ms);
+  // A node without a role or a copy hears of no later generation, which can have another owner.
+  TaskScope search;
+  search.spawn(volume_.get_peers().find_later_generation());
   // The volumes of a silent owner would otherwise occupy the window.
-  if (is_connection_failure(reply.error().code)) co_await node_.monitor.wait_for_answer(owner);
+  if (is_connection_failure(reply.error().code)) {
+    co_await node_.monitor.wait_for_answer(owner);
+  } else {
+    co_await search.join();
+  }
   co_return reply;
 }
 

@@ -25,6 +25,28 @@ class DisplacedNode : public VolumeFixture {
     host.store_options.capacity_bytes = host.get_image().get_copy(volume_id).state.allocated_bytes + kKiB;
     start_node(name);
   }
+
+  // Leaves n0 without its copy, and displaced by a record whose owner n1 has given its role away and is stopped.
+  void replace_owner_while_node_is_slow() {
+    set_node_intent("n2", {.is_cordoned = true});
+    set_node_intent("n0", {.slow_cause = SlowCause::disk});
+    run_for(1min);
+    ASSERT_EQ(cluster->get_host("n0").get_image().get_copy(volume_id).state.get_last_sequence(), 0);
+    move_copy("n1", get_configuration().mirror.name == "n4" ? "n5" : "n4");
+    stop_node("n1");
+    ASSERT_LT(get_stored_generation("n0"), get_configuration().generation);
+  }
+
+  void expect_current_record_after_recovery() {
+    set_node_intent("n0", {.slow_cause = SlowCause::none});
+    run_for(1min);
+    EXPECT_EQ(get_stored_generation("n0"), get_configuration().generation);
+    expect_redundant_data();
+  }
+
+  Generation get_stored_generation(const std::string& name) {
+    return caller->call_node(name, LocateRequest{.volume = volume_id}).value().configuration.generation;
+  }
 };
 
 TEST_F(DisplacedNode, RegainsItsRoleAfterAnotherMoveIsAborted) {
@@ -56,6 +78,36 @@ TEST_F(DisplacedNode, IsReplacedIfTheChangesDoNotFit) {
   expect_redundant_data();
 }
 
+TEST_F(DisplacedNode, RegainsItsRoleAlthoughTheReturnOfAnEarlierDisplacementHasFailed) {
+  ASSERT_TRUE(run_maintenance("n0", true));
+  MemoryStore& store = cluster->get_host("n0").get_store();
+  store.set_full(true);
+  data_size *= 4;
+  ASSERT_TRUE(write_data());
+  // The failover of n2 makes n0 a copy before it can end its displacement.
+  filter.is_rejected = [](const ReceivedCall& call) {
+    return call.method == std::to_underlying(Method::verb) &&
+           decode<VerbRequest>(call.body).value().verb == Verb::end_displacement;
+  };
+  set_node_intent("n0", {.is_in_maintenance = false});
+  run_for(1min);
+  ASSERT_EQ(format_members(), "n1 n2 n0");
+  store.set_full(false);
+  run_for(30min);
+  set_node_intent("n2", {.is_cordoned = true});
+  stop_node("n2");
+  ASSERT_TRUE(write_data());
+  run_for(2min);
+  ASSERT_EQ(format_members(), "n1 n0 n2");
+  filter.is_rejected = nullptr;
+  start_node("n2");
+  run_for(1min);
+  ASSERT_FALSE(get_configuration().displacement);
+  ASSERT_TRUE(run_maintenance("n0", true));
+  EXPECT_TRUE(run_maintenance("n0", false));
+  EXPECT_EQ(get_configuration().mirror.name, "n0");
+}
+
 TEST_F(DisplacedNode, EndOfMaintenanceWaitsForANodeThatASpareReplaced) {
   set_node_intent("n2", {.is_cordoned = true});
   ASSERT_TRUE(run_maintenance("n0", true));
@@ -63,6 +115,18 @@ TEST_F(DisplacedNode, EndOfMaintenanceWaitsForANodeThatASpareReplaced) {
   cluster->network.set_link_rate("n0", kDataSize);
   EXPECT_TRUE(run_maintenance("n0", false));
   EXPECT_EQ(format_members(), "n0 n1 n2");
+}
+
+TEST_F(DisplacedNode, StopsWaitingForAFormerOwnerThatIsDown) {
+  ASSERT_NO_FATAL_FAILURE(replace_owner_while_node_is_slow());
+  expect_current_record_after_recovery();
+}
+
+TEST_F(DisplacedNode, StopsWaitingForAFormerOwnerWithANewDisk) {
+  ASSERT_NO_FATAL_FAILURE(replace_owner_while_node_is_slow());
+  cluster->get_host("n1").replace_disk({});
+  start_node("n1");
+  expect_current_record_after_recovery();
 }
 
 TEST_F(DisplacedNode, DrainOfANodeThatASpareReplacedStartsTheBackfill) {
