@@ -52,10 +52,17 @@ Task<Status> charge_bucket_cut(Transport& transport, TenantAccount& account, Vol
 Task<Result<QuotaDemand>> measure_restore_growth(VolumeClient& root, const snapshot::SnapshotPath& path) {
   FHV_TRY_VALUE(co_return, catalog, co_await snapshot::fetch_catalog(root));
   FHV_TRY_VALUE(co_return, source, snapshot::select_snapshot(catalog, path));
-  // Only a restore makes a bucket that is being restored serve again.
-  if (catalog.state.restore || !is_complete(source)) co_return QuotaDemand{};
+  const std::optional<snapshot::PendingRestore>& pending = catalog.state.restore;
+  if ((pending && pending->source.id == source.id) || !is_complete(source)) co_return QuotaDemand{};
   FHV_TRY_VALUE(co_return, restored_bytes, co_await measure_bucket_cut(root, source.cut, source.shard_count));
-  FHV_TRY_VALUE(co_return, current_bytes, co_await measure_bucket(root));
+  // A locked bucket counts with the source of its restore, which can be blocked because that source is unreadable.
+  std::uint64_t current_bytes = 0;
+  if (pending) {
+    current_bytes = (co_await measure_bucket_cut(root, pending->source.cut, pending->source.shard_count)).value_or(0);
+  } else {
+    FHV_TRY_VALUE(co_return, used_bytes, co_await measure_bucket(root));
+    current_bytes = used_bytes;
+  }
   co_return QuotaDemand{.object_bytes = restored_bytes - std::min(restored_bytes, current_bytes),
                         .hold_id = make_restore_hold_id(root.get_configuration().volume, source.id)};
 }

@@ -115,6 +115,26 @@ def test_concurrent_api_restores_fit_the_quota(create_cluster, quota_option):
     assert read_used_bytes(cluster) == 2 * MIB
 
 
+def test_restore_that_follows_a_running_one_fits_the_quota(create_cluster):
+    cluster = create_cluster(orchestrator=True)
+    client = create_bucket(cluster, "source", 2 * MIB)
+    full = export_snapshot(cluster, "source@large")
+    client.delete_object(Bucket="source", Key="first")
+    empty = export_snapshot(cluster, "source@empty", "--since", "large")
+    assert import_stream(cluster, "copy", full) is import_stream(cluster, "copy", empty) is None
+    cluster.run("tenant", "quota", "acme", "--size", "1M")
+    api = DescribedApi(cluster)
+
+    def request_restore(snapshot_name):
+        reply = api.call("post", SNAPSHOT + "/restore", {}, expected_status=None, name="copy", snapshot=snapshot_name)
+        return "error" not in reply
+
+    for _ in range(30):
+        wait_until(lambda: request_restore("empty"), "the restore of the empty snapshot")
+        assert not request_restore("large")
+    assert read_used_bytes(cluster) == 0
+
+
 def test_disk_imports_count_and_fit(cluster):
     create_disk(cluster, "disk", "2M")
     full = export_snapshot(cluster, "disk@first")
