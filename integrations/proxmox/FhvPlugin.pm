@@ -313,9 +313,10 @@ sub volume_snapshot_rollback ($class, $scfg, $storeid, $image, $snapshot, @) {
     return;
 }
 
+# Another host can have left the snapshot mapped, or have crashed while it read it. Its reads then fail.
 sub volume_snapshot_delete ($class, $scfg, $storeid, $image, $snapshot, @) {
     $class->deactivate_volume($storeid, $scfg, $image, $snapshot);
-    run_fhv($scfg, 'snapshot', 'delete', format_disk_name($scfg, $image, $snapshot));
+    run_fhv($scfg, 'snapshot', 'delete', format_disk_name($scfg, $image, $snapshot), '--force');
     return;
 }
 

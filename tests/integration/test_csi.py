@@ -256,6 +256,26 @@ def test_disk_with_a_read_error_near_its_end_is_not_formatted(tmp_path):
     assert image.read_bytes() == content
 
 
+def test_xfs_whose_creation_was_interrupted_is_formatted_again(tmp_path):
+    def run_xfs_db(*commands):
+        options = [f"-c{command}" for command in ("sb 0", *commands)]
+        return subprocess.run(["xfs_db", "-x", "-F", *options, image], text=True, capture_output=True).stdout
+
+    with (image := tmp_path / "image").open("wb") as file:
+        file.truncate(320 * MIB)
+    prepare_file_system(str(image), "xfs", is_read_only=False)
+    identity = run_xfs_db("print uuid")
+    prepare_file_system(str(image), "xfs", is_read_only=False)
+    assert run_xfs_db("print uuid") == identity
+
+    run_xfs_db("write inprogress 1")  # Only the last write of mkfs.xfs clears it.
+    with pytest.raises(CsiError, match="has no file system"):
+        prepare_file_system(str(image), "xfs", is_read_only=True)
+    prepare_file_system(str(image), "xfs", is_read_only=False)
+    assert run_xfs_db("print inprogress") == "inprogress = 0\n"
+    image.unlink()
+
+
 def create_ntfs_image(path, has_file_table):
     """Has what blkid examines, with the file table beyond the first and the last 8 MiB."""
     size, table_offset = 64 * MIB, 32 * MIB

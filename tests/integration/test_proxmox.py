@@ -128,3 +128,20 @@ def test_device_outlasts_the_service_that_has_activated_it(cluster):
         assert '"server_pid":null' not in host.run("fhv device list --json")
         write_block(host, "content")
         assert host.run(READ_BLOCK) == "content"
+
+
+def test_snapshot_that_another_host_has_left_mapped_is_deleted(cluster):
+    disk = "pve.vm-103-disk-0"
+    cluster.create_volume(disk, size="1M")
+    cluster.run("snapshot", "create", f"{disk}@daily")
+    configuration = f'{{"fhv-prefix" => "pve", "fhv-cluster" => "{CLUSTER_DIRECTORY}"}}'
+    plugin = f"{PERL} -MFhvPlugin -e 'PVE::Storage::Custom::FhvPlugin"
+    activation = f"""{plugin}->activate_volume("store", {configuration}, "vm-103-disk-0", "daily")'"""
+    with ClientHost(cluster) as host, ClientHost(cluster) as other_host:
+        other_host.run(activation)
+        host.run(f"""{plugin}->volume_snapshot_delete({configuration}, "store", "vm-103-disk-0", "daily")'""")
+        call_plugin(host, "activate_volume")
+        write_block(host, "newer")
+        cluster.run("snapshot", "create", f"{disk}@daily")
+        other_host.run(activation)
+        assert other_host.run(READ_BLOCK.replace(DEVICE, f"{DEVICE}@daily")) == "newer"

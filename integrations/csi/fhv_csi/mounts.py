@@ -9,6 +9,7 @@ from fhv_csi.protocol import CsiError, StatusCode
 
 SIGNATURE_AREA_SIZE = 8 << 20  # At each end of a device. LUKS has the last one that blkid reads, at 4 MiB.
 SECTOR_SIZE = 512
+XFS_IN_PROGRESS_OFFSET = 126  # Of sb_inprogress in the superblock.
 
 
 def find_mount(path: str) -> Any:
@@ -72,15 +73,25 @@ def identify_content(device_path: str) -> str | None:
                 or ("unknown data in sector 0" if has_boot_sector else None))
 
 
+def is_xfs_incomplete(device_path: str) -> bool:
+    """mkfs.xfs writes the signature first, and clears this flag last. Linux mounts no file system that has it."""
+    with open(device_path, "rb") as device:
+        superblock: bytes = device.read(SECTOR_SIZE)
+    return superblock[XFS_IN_PROGRESS_OFFSET] == 1
+
+
 def prepare_file_system(device_path: str, file_system: str, is_read_only: bool) -> None:
     """Formats an empty device, and refuses one that has other content than `file_system`."""
     content = identify_content(device_path)
+    force_options = []
+    if content == file_system == "xfs" and is_xfs_incomplete(device_path):
+        content, force_options = None, ["-f"]
     if content == file_system:
         return
     if content or is_read_only:
         raise CsiError(StatusCode.FAILED_PRECONDITION,
                        f"{device_path} has {content or 'no file system'}; expected {file_system}")
-    run_program(f"mkfs.{file_system}", "-q", device_path)
+    run_program(f"mkfs.{file_system}", "-q", *force_options, device_path)
 
 
 def grow_file_system(path: str) -> None:
