@@ -126,7 +126,7 @@ Task<Result<Catalog>> list_snapshots(Transport& transport, std::string volume_na
 }
 
 Task<Result<SnapshotInfo>> create_snapshot(Transport& transport, SnapshotPath path, SnapshotId id, bool is_backup_base,
-                                           std::uint64_t charged_bytes) {
+                                           std::uint64_t charged_bytes, Charging charging) {
   FHV_TRY(co_return, validate_snapshot_name(path.snapshot_name));
   if (!id) id = draw_id<SnapshotId>();
   FHV_TRY_VALUE(co_return, root, co_await open_root(transport, path));
@@ -134,13 +134,13 @@ Task<Result<SnapshotInfo>> create_snapshot(Transport& transport, SnapshotPath pa
     FHV_TRY(co_return, check_snapshots_allowed(path.volume_name));
   FHV_TRY_VALUE(co_return, initial_catalog, co_await fetch_catalog(*root.volume));
   FHV_TRY(co_return, check_no_open_import(initial_catalog, path));
-  FHV_TRY(co_return,
-          co_await execute_command(*root.volume, Create{path.snapshot_name, id, is_backup_base, charged_bytes}));
+  FHV_TRY(co_return, co_await execute_command(*root.volume,
+                                              Create{path.snapshot_name, id, is_backup_base, charged_bytes, charging}));
 
   const std::string text = format_snapshot_path(path);
   const auto has_ended = [&](const Catalog& catalog) {
     const auto found = std::ranges::find(catalog.snapshots, id, &SnapshotInfo::id);
-    return found == catalog.snapshots.end() || is_complete(*found);
+    return found == catalog.snapshots.end() || is_complete(*found) || lacks_charge(*found);
   };
   FHV_TRY_VALUE(co_return, catalog,
                 co_await poll_catalog(*root.volume, fmt::format("the creation of '{}'", text), has_ended));

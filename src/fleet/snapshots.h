@@ -13,9 +13,10 @@ namespace fhv::snapshot {
 Task<Result<Catalog>> list_snapshots(Transport& transport, std::string volume_name, VolumeId volume_id = {});
 
 // Yields once the snapshot is complete. Without `id`, it draws one. Fails with `unsupported` until every node is
-// upgraded. The last two parameters are as in SnapshotInfo.
+// upgraded. The last three parameters are as in Create. A snapshot that `lacks_charge` is yielded while incomplete.
 Task<Result<SnapshotInfo>> create_snapshot(Transport& transport, SnapshotPath path, SnapshotId id = {},
-                                           bool is_backup_base = false, std::uint64_t charged_bytes = 0);
+                                           bool is_backup_base = false, std::uint64_t charged_bytes = 0,
+                                           Charging charging = Charging::none);
 
 // The copies free the space in the background. Unless `is_forced`, it fails with `busy` if a client has the snapshot
 // open.

@@ -26,27 +26,17 @@ Task<Result<std::uint64_t>> measure_snapshot_charge(Transport& transport, Volume
 // Creates the snapshot with `charged_bytes`, or raises its charge from `previous_bytes` to that.
 Task<Result<snapshot::SnapshotInfo>> charge_snapshot(Transport& transport, TenantAccount& account,
                                                      const snapshot::SnapshotPath& path, snapshot::SnapshotId id,
-                                                     std::uint64_t previous_bytes, std::uint64_t charged_bytes) {
-  const QuotaDemand demand{.sized_bytes = charged_bytes - previous_bytes, .snapshot_volume = path.volume_id};
+                                                     std::optional<std::uint64_t> previous_bytes,
+                                                     std::uint64_t charged_bytes) {
+  const QuotaDemand demand{.sized_bytes = charged_bytes - previous_bytes.value_or(0),
+                           .snapshot_volume = path.volume_id};
   FHV_TRY(co_return, co_await account.hold_bytes(demand));
+  const auto charging = previous_bytes ? snapshot::Charging::increase : snapshot::Charging::initial;
   Result<snapshot::SnapshotInfo> created =
-      co_await snapshot::create_snapshot(transport, path, id, /*is_backup_base=*/false, charged_bytes);
+      co_await snapshot::create_snapshot(transport, path, id, /*is_backup_base=*/false, charged_bytes, charging);
   // After an unknown outcome the hold expires instead, since the snapshot can still follow a recount.
   if (created || !is_outcome_unknown(created.error().code)) co_await account.end_hold(created.has_value());
   co_return created;
-}
-
-// Charges `info` with the puts that have completed between its measurement and its cut.
-Task<Status> charge_bucket_cut(Transport& transport, TenantAccount& account, VolumeClient& root,
-                               const snapshot::SnapshotPath& path, const snapshot::SnapshotInfo& info) {
-  FHV_TRY_VALUE(co_return, cut_bytes, co_await measure_bucket_cut(root, info.cut, info.shard_count));
-  if (cut_bytes <= info.charged_bytes) co_return Status();
-  const auto raised = co_await charge_snapshot(transport, account, path, info.id, info.charged_bytes, cut_bytes);
-  // An owner of release 0.5 stores no charge.
-  if (!raised) co_return raised.error().code == ErrorCode::exists ? Status() : std::unexpected(raised.error());
-  if (raised->cut == info.cut) co_return Status();
-  co_return make_error(ErrorCode::not_found, "snapshot '{}' was deleted while it was being created",
-                       format_snapshot_path(path));
 }
 
 Task<Result<QuotaDemand>> measure_restore_growth(VolumeClient& root, const snapshot::SnapshotPath& path) {
@@ -90,10 +80,13 @@ Task<Result<snapshot::SnapshotInfo>> create_tenant_snapshot(Transport& transport
                 co_await TenantAccount::open_account(transport, root->get_configuration().properties.tenant));
   FHV_TRY_VALUE(co_return, charged_bytes, co_await measure_snapshot_charge(transport, *root));
   if (!id) id = draw_id<snapshot::SnapshotId>();
-  FHV_TRY_VALUE(co_return, created, co_await charge_snapshot(transport, *account, path, id, 0, charged_bytes));
-  if (root->get_configuration().properties.kind != VolumeKind::bucket) co_return created;
-  const Status charged = co_await charge_bucket_cut(transport, *account, *root, path, created);
-  if (charged) co_return created;
+  FHV_TRY_VALUE(co_return, created,
+                co_await charge_snapshot(transport, *account, path, id, std::nullopt, charged_bytes));
+  // Puts can complete between the measurement and the cut, and a new owner repeats the cut.
+  Result<snapshot::SnapshotInfo> charged = created;
+  while (charged && lacks_charge(*charged))
+    charged = co_await charge_snapshot(transport, *account, path, id, charged->charged_bytes, *charged->required_bytes);
+  if (charged) co_return charged;
   const auto deleted = co_await snapshot::execute_command(*root, snapshot::Delete{created.name, created.id});
   if (deleted || deleted.error().code == ErrorCode::not_found) {
     const Error& error = charged.error();

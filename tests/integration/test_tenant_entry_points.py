@@ -311,6 +311,57 @@ def test_bucket_snapshots_count_the_puts_that_race_with_them(create_cluster):
     assert charged_bytes == read_used_bytes(cluster, "other") > 0
 
 
+@pytest.mark.parametrize("outcome", ["charged", "refused", "crash"])
+def test_bucket_snapshot_completes_only_with_the_charge_of_its_cut(create_cluster, outcome):
+    """The cut waits for a paused data shard, while puts to the root succeed."""
+    cluster = create_cluster(8, orchestrator=True)
+    portal = DescribedApi(cluster).copy_with_token("--tenant", "acme")
+    create_volume(cluster, "bucket", "--kind", "bucket", "--shard-size", "4M")
+    client = S3Endpoint(cluster, "--retry-timeout", "60s").create_client(
+        cluster.run_json("key", "create", "--tenant", "acme"))
+
+    def add_data_shard():
+        client.put_object(Bucket="bucket", Key=os.urandom(4).hex(), Body=os.urandom(3 * MIB))
+        return len(cluster.get_volume("bucket").get("shards") or []) > 1
+
+    wait_until(add_data_shard, "a data shard")
+    volumes = [cluster.get_volume(name) for name in ("bucket", "tenant_keys.acme")]
+    members = {volume[role] for volume in volumes for role in ("owner", "mirror", "witness")}
+    idle_nodes = {f"n{index}" for index in range(8)} - members
+    shard = volumes[0]["shards"][1]
+    copies = [shard["owner"], shard["mirror"]]
+    for index, node in enumerate(copies):
+        if node in members:
+            copies[index] = min(idle_nodes - set(copies))
+            cluster.run("move", "bucket", "--shard", 1, "--from", node, "--to", copies[index])
+    cluster.run("tenant", "quota", "acme", "--total-size", "1G")
+    initial_bytes = read_used_bytes(cluster)
+    if outcome != "charged":
+        cluster.run("tenant", "quota", "acme", "--total-size", 2 * initial_bytes + 3 * 64 * 1024)
+
+    def list_states():
+        return [snapshot["state"] for snapshot in cluster.run_json("snapshot", "list", "bucket")["snapshots"]]
+
+    for node in copies:
+        cluster.pause(node)
+    with concurrent.futures.ThreadPoolExecutor(1) as pool:
+        request = pool.submit(portal.call, "post", SNAPSHOTS, {"name": "daily"}, expected_status=None, name="bucket")
+        wait_until(lambda: list_states() == ["creating"], "the start of the snapshot")
+        if outcome == "crash":
+            cluster.kill("orchestrator")
+        for index in range(2):
+            client.put_object(Bucket="bucket", Key=f"small{index}", Body=os.urandom(64 * 1024))
+        for node in copies:
+            cluster.resume(node)
+    wait_until(lambda: "creating" not in list_states(), "the end of the snapshot", timeout=120)
+    if outcome == "charged":
+        assert request.result()["state"] == "ready"
+        assert read_used_bytes(cluster) == 2 * (initial_bytes + 2 * 64 * 1024)
+    else:
+        assert list_states() == []
+        assert outcome == "crash" or request.result()["error"] == "no_space"
+
+
 def test_refused_put_corrects_overstated_sizes(cluster):
     create_volume(cluster, "tree", "--kind", "file", "--size", "8M")
     path = cluster.mount("tree", "--retry-timeout", "60s") / "file"

@@ -1,5 +1,6 @@
 #include "node/snapshots/snapshot_coordinator.h"
 
+#include "fleet/tenant_sizes.h"
 #include "io/task_pool.h"
 #include "node/snapshots/bucket_restore.h"
 #include "ownership/shards.h"
@@ -12,6 +13,7 @@ namespace {
 constexpr Duration kInitialHoldTime = 250ms;
 // Outlasts several failovers.
 constexpr Duration kCreationTimeout = 30s;
+constexpr Duration kChargePollInterval = 10ms;
 // An importer renews every second. It also bounds how long a disk refuses I/O after its importer was killed.
 constexpr Duration kImportTimeout = 10s;
 constexpr Duration kMinIdleStoreInterval = 5ms;
@@ -126,8 +128,19 @@ Task<Status> Coordinator::attempt_cut(const Catalog& catalog, const SnapshotInfo
     const Status check_status = co_await await_first_failure(std::move(checks), shard_count);
     if (!cut_status || !check_status) co_return cut_status ? check_status : cut_status;
   }
-  co_return co_await discard_reply(
-      execute_command(root_, CommitCut{snapshot.name, snapshot.id, cut, catalog.state.version}));
+  CommitCut commit{snapshot.name, snapshot.id, cut, catalog.state.version};
+  if (snapshot.required_bytes) {
+    FHV_TRY_VALUE(co_return, used_bytes, co_await measure_bucket_cut(root_, cut, shard_count));
+    commit.used_bytes = used_bytes;
+  }
+  // The creator raises the charge by the puts that have completed since its measurement, unless it has crashed.
+  while (true) {
+    FHV_TRY_VALUE(co_return, is_committed, co_await execute_command(root_, commit));
+    if (is_committed) co_return Status();
+    if (get_time() >= creation_.deadline)
+      co_return make_error(ErrorCode::busy, "its {} bytes were not charged to the tenant in time", commit.used_bytes);
+    co_await sleep_for(kChargePollInterval);
+  }
 }
 
 // The next generation continues from the stored idle time. The intervals between its updates start short and double, so

@@ -84,22 +84,22 @@ Status check_creation(const Transaction& transaction, const Catalog& catalog, co
   return {};
 }
 
-// A repetition with a higher `charged_bytes` only raises the charge.
 Result<EmptyReply> run_command(Transaction& transaction, const Create& command) {
-  if (Result<SnapshotInfo> existing = load_snapshot(transaction, command.name, command.id);
-      existing && existing->charged_bytes < command.charged_bytes) {
-    existing->charged_bytes = command.charged_bytes;
-    transaction.put_value(make_key(KeyType::name, command.name), encode(*existing));
+  if (command.charging == Charging::increase) {
+    FHV_TRY_VALUE(return, existing, load_snapshot(transaction, command.name, command.id));
+    existing.charged_bytes = std::max(existing.charged_bytes, command.charged_bytes);
+    transaction.put_value(make_key(KeyType::name, command.name), encode(existing));
     return EmptyReply{};
   }
   FHV_TRY_VALUE(return, catalog, run_command(transaction, List{}));
   FHV_TRY(return, check_creation(transaction, catalog, command.name, command.id));
   if (is_bucket(transaction)) FHV_TRY(return, bucket::check_not_closing(transaction));
-  const SnapshotInfo snapshot{.name = command.name,
-                              .id = command.id,
-                              .created_unix_ms = get_unix_ms(transaction),
-                              .is_backup_base = command.is_backup_base,
-                              .charged_bytes = command.charged_bytes};
+  SnapshotInfo snapshot{.name = command.name,
+                        .id = command.id,
+                        .created_unix_ms = get_unix_ms(transaction),
+                        .is_backup_base = command.is_backup_base,
+                        .charged_bytes = command.charged_bytes};
+  if (command.charging == Charging::initial && is_bucket(transaction)) snapshot.required_bytes = 0;
   transaction.put_value(make_key(KeyType::name, command.name), encode(snapshot));
   // The record also makes the next owner look for incomplete snapshots.
   return store_catalog_state(transaction, catalog.state);
@@ -195,12 +195,19 @@ Result<CutNumber> run_command(Transaction& transaction, const IssueCut&) {
   return state.last_number;
 }
 
-Result<EmptyReply> run_command(Transaction& transaction, const CommitCut& command) {
+Result<bool> run_command(Transaction& transaction, const CommitCut& command) {
   FHV_TRY_VALUE(return, state, load_catalog_state(transaction));
   FHV_TRY_VALUE(return, snapshot, load_snapshot(transaction, command.name, command.id));
   if (is_complete(snapshot) || command.cut != state.last_number) {
     return make_error(ErrorCode::fenced, "cut {} of '{}' was abandoned", command.cut,
                       format_path(transaction, command.name));
+  }
+  if (snapshot.required_bytes) {
+    const bool has_changed = std::exchange(snapshot.required_bytes, command.used_bytes) != command.used_bytes;
+    if (lacks_charge(snapshot)) {
+      if (has_changed) transaction.put_value(make_key(KeyType::name, command.name), encode(snapshot));
+      return false;
+    }
   }
   snapshot.cut = command.cut;
   snapshot.size_bytes = transaction.get_properties().size_bytes;
@@ -209,7 +216,8 @@ Result<EmptyReply> run_command(Transaction& transaction, const CommitCut& comman
   transaction.put_value(make_key(KeyType::name, command.name), encode(snapshot));
   // Only IssueCut has raised the version since, and its cut is now in use.
   if (state.version == command.version + 1) state.synchronized_version = state.version;
-  return store_catalog_state(transaction, state);
+  store_catalog_state(transaction, state);
+  return true;
 }
 
 Result<EmptyReply> run_command(Transaction& transaction, const FailCreation& command) {

@@ -33,8 +33,12 @@ struct SnapshotInfo {
   bool is_backup_base = false;
   // What it counts towards the total quota of the volume's tenant. 0 unless the tenant has requested it.
   std::uint64_t charged_bytes = 0;
+  // Only a tenant's snapshot of a bucket has it: the bytes in its latest cut, or 0 before the first. It stays
+  // incomplete while they exceed `charged_bytes`.
+  std::optional<std::uint64_t> required_bytes;
 };
 
+inline bool lacks_charge(const SnapshotInfo& snapshot) { return snapshot.required_bytes > snapshot.charged_bytes; }
 inline bool is_complete(const SnapshotInfo& snapshot) { return snapshot.cut != 0; }
 
 struct Failure {
@@ -109,6 +113,9 @@ struct List {
   using Reply = Catalog;
 };
 
+// With `increase`, Create only raises the charge of an existing snapshot.
+enum class Charging : std::uint8_t { none, initial, increase };
+
 // Adds an incomplete snapshot. The root's owner completes or removes it.
 struct Create {
   static constexpr Access kAccess = Access::administrator_write;
@@ -117,6 +124,7 @@ struct Create {
   SnapshotId id;
   bool is_backup_base = false;  // As in SnapshotInfo, like the next.
   std::uint64_t charged_bytes = 0;
+  Charging charging = Charging::none;
 };
 
 // Fails with `not_found` unless the snapshot with `name` has `id`, as do the other commands with both.
@@ -189,13 +197,15 @@ struct IssueCut {
   using Reply = CutNumber;
 };
 
+// Replies false, and only records `used_bytes`, if the snapshot's charge must cover them and does not.
 struct CommitCut {
   static constexpr Access kAccess = Access::administrator_write;
-  using Reply = EmptyReply;
+  using Reply = bool;
   std::string name;
   SnapshotId id;
   CutNumber cut = 0;
-  std::uint64_t version = 0;  // Of the catalog that every shard was synchronized with just before IssueCut.
+  std::uint64_t version = 0;     // Of the catalog that every shard was synchronized with just before IssueCut.
+  std::uint64_t used_bytes = 0;  // Of the cut, if the snapshot has `required_bytes`.
 };
 
 struct FailCreation {

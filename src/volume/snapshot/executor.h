@@ -23,7 +23,7 @@ Result<EmptyReply> run_command(Transaction& transaction, const Create& command);
 Result<EmptyReply> run_command(Transaction& transaction, const Delete& command);
 Result<CutNumber> run_command(Transaction& transaction, const Restore& command);
 Result<CutNumber> run_command(Transaction& transaction, const IssueCut& command);
-Result<EmptyReply> run_command(Transaction& transaction, const CommitCut& command);
+Result<bool> run_command(Transaction& transaction, const CommitCut& command);
 Result<EmptyReply> run_command(Transaction& transaction, const FailCreation& command);
 Result<EmptyReply> run_command(Transaction& transaction, const ConfirmSynchronization& command);
 Result<EmptyReply> run_command(Transaction& transaction, const ReportRestoreFailure& command);
