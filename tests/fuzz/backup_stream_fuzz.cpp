@@ -1,11 +1,15 @@
 // Decodes the input as a backup stream: as it is, and with valid checksums, which random mutations would not reach.
+// What an import accepts of it is then stored and read.
 
 #include <cstring>
 
 #include "backup/stream.h"
 #include "base/log.h"
 #include "base/try.h"
+#include "replication/owner_transaction.h"
 #include "store/packed_changes.h"
+#include "support/local_file_tree.h"
+#include "volume/file/consistency.h"
 
 namespace fhv::backup {
 namespace {
@@ -116,6 +120,63 @@ std::string encode_stream(const DecodedStream& stream) {
   return std::string(Bytes::concatenate(output).view());
 }
 
+void apply_operations(MemoryStore& store, VolumeId volume, std::vector<Operation> operations) {
+  const Sequence sequence = store.get_copy(volume).applied + 1;
+  store.append(volume, {sequence, std::move(operations)});
+  store.apply(volume, sequence);
+}
+
+// Imports each version without its chunks, and reads its attributes.
+void use_bucket(const DecodedStream& stream) {
+  const ManualScheduler scheduler;
+  const Configuration configuration{.volume = {1}, .generation = 1, .properties = {"bucket", VolumeKind::bucket}};
+  const PendingKeys no_pending_keys;
+  MemoryStore store;
+  VolumeClock clock;
+  for (const BucketItem& item : stream.items) {
+    const auto* change = std::get_if<bucket::VersionChange>(&item);
+    if (change == nullptr) continue;
+    OwnerTransaction write(store, configuration, &no_pending_keys, kTiB, &clock);
+    if (!execute_import_command(write, bucket::ImportVersions{{*change}}, {})) return;
+    apply_operations(store, configuration.volume, write.take_operations());
+    OwnerTransaction read(store, configuration, nullptr, kTiB, &clock);
+    const bucket::Command command{std::nullopt, bucket::GetObject{.key = change->version.key, .includes_data = false}};
+    FHV_CHECK(execute_bucket_command(read, encode(command), {}).has_value());
+  }
+}
+
+Status validate_tree(const DecodedStream& stream) {
+  file::TreeValidator validator(stream.header.id_bound, stream.header.base.has_value(), /*seed=*/1);
+  for (const StreamExtent& extent : stream.extents) {
+    if (!extent.key.empty()) {
+      FHV_TRY(return, validator.check_record(extent.key, extent.data));
+    } else if (!extent.data.empty()) {
+      FHV_TRY(return, validator.check_written_range({extent.inode, extent.offset, extent.length}));
+    }
+  }
+  return validator.check_references();
+}
+
+// Imports a full stream, and reads and extends the files with the lowest numbers. Each command may fail.
+void use_tree(const DecodedStream& stream) {
+  constexpr file::InodeNumber kLastUsedInode = 32;
+  if (!validate_tree(stream) || stream.header.base) return;
+  file::LocalFileTree tree;
+  for (const StreamExtent& extent : stream.extents) {
+    if (extent.data.empty()) continue;
+    const Operation operation{.type = extent.key.empty() ? Operation::Type::write_extent : Operation::Type::put_key,
+                              .key = extent.key,
+                              .object = extent.inode,
+                              .offset = extent.offset,
+                              .data = extent.data};
+    apply_operations(tree.store, file::LocalFileTree::kVolume, {operation});
+  }
+  for (file::InodeNumber inode = file::kRootInode; inode <= kLastUsedInode; ++inode) {
+    std::ignore = tree.execute({}, file::Read{inode, 0, 64 * kKiB});
+    std::ignore = tree.execute({}, file::Write{inode}, "appended");
+  }
+}
+
 void check_stream(std::string_view input) {
   const Result<DecodedStream> stream = decode_stream(input);
   if (!stream) {
@@ -126,6 +187,8 @@ void check_stream(std::string_view input) {
   FHV_CHECK(recompute_checksums(encoded) == encoded);  // Otherwise every mutation would stop at a checksum.
   const Result<DecodedStream> decoded_again = decode_stream(encoded);
   FHV_CHECK(decoded_again && *decoded_again == *stream);
+  if (stream->header.kind == VolumeKind::bucket) use_bucket(*stream);
+  if (stream->header.kind == VolumeKind::file) use_tree(*stream);
 }
 
 }  // namespace

@@ -1,7 +1,8 @@
 // Sends arbitrary requests through the whole S3 gateway to an in-memory bucket.
 //
 // Form feeds separate requests. Each is "METHOD TARGET", header lines, an empty line and the body. A request without
-// its own signature gets a valid one, so that the input reaches the code behind authentication.
+// its own signature gets a valid one, so that the input reaches the code behind authentication. Fixed
+// requests follow, at gateways without cached settings, so that each setting that was accepted is also loaded and used.
 
 #include <set>
 
@@ -16,6 +17,25 @@ namespace {
 const AccessKey kKey{AccessKey::Scope::bucket, {1}, "bucket"};
 constexpr std::string_view kScope = "19700101/region/s3/aws4_request";
 constexpr std::string_view kTimestamp = "19700101T010000Z";  // The start of ManualScheduler's clock.
+
+constexpr int kInternalErrorStatus = 500;
+// Each is sent with and without a signature, to an S3 gateway and to a website.
+constexpr std::string_view kSettingRequests[] = {
+    "GET /bucket?policy\n\n",
+    "GET /bucket?policyStatus\n\n",
+    "GET /bucket?cors\n\n",
+    "GET /bucket?lifecycle\n\n",
+    "GET /bucket?website\n\n",
+    "GET /bucket?tagging\n\n",
+    "GET /bucket?acl\n\n",
+    "GET /bucket?publicAccessBlock\n\n",
+    "GET /bucket?ownershipControls\n\n",
+    "GET /bucket?object-lock\n\n",
+    "OPTIONS /bucket/a\norigin: https://a.example\naccess-control-request-method: GET\n\n",
+    "PUT /bucket/a/used\nx-amz-tagging: a=b\n\ncontent",
+    "GET /bucket/a/used\norigin: https://a.example\n\n",
+    "GET /a/\nhost: bucket.localhost\n\n",
+};
 
 class SingleBucketCluster final : public Client, public Transport {
  public:
@@ -32,7 +52,7 @@ class SingleBucketCluster final : public Client, public Transport {
 
 class RecordedExchange final : public HttpExchange {
  public:
-  explicit RecordedExchange(std::string_view text) {
+  explicit RecordedExchange(std::string_view text, bool is_signed = true) {
     request_.method = take_token(text, ' ');
     request_.target = take_token(text, '\n');
     for (std::string_view line; !(line = take_token(text, '\n')).empty();) {
@@ -41,7 +61,8 @@ class RecordedExchange final : public HttpExchange {
     }
     request_.content_length = text.size();
     body_ = text;
-    if (!request_.find_header("authorization") && !request_.target.contains("X-Amz-Algorithm")) add_signature();
+    if (is_signed && !request_.find_header("authorization") && !request_.target.contains("X-Amz-Algorithm"))
+      add_signature();
   }
 
   const HttpRequest& get_request() const override { return request_; }
@@ -50,7 +71,8 @@ class RecordedExchange final : public HttpExchange {
     body_.remove_prefix(data.size());
     co_return data;
   }
-  void start_response(const HttpResponse&, std::optional<std::uint64_t> content_length) override {
+  void start_response(const HttpResponse& response, std::optional<std::uint64_t> content_length) override {
+    status_ = response.status;
     unsent_size_ = content_length;
   }
   Task<Status> write_body(ByteChain chain) override {
@@ -59,6 +81,7 @@ class RecordedExchange final : public HttpExchange {
   }
   void abort_response() override {}
 
+  int get_status() const { return status_; }
   bool is_complete() const { return unsent_size_ == 0 || (unsent_size_ && request_.method == "HEAD"); }
 
  private:
@@ -84,7 +107,21 @@ class RecordedExchange final : public HttpExchange {
   HttpRequest request_;
   std::string_view body_;
   std::optional<std::uint64_t> unsent_size_;
+  int status_ = 0;
 };
+
+Task<> use_settings(SingleBucketCluster& cluster, bool is_website) {
+  const GatewayOptions options{
+      .domains = {"localhost"}, .cache = std::make_shared<ObjectCache>(kMiB), .is_website = is_website};
+  Gateway gateway(cluster, cluster, options);
+  for (const std::string_view text : kSettingRequests) {
+    for (const bool is_signed : {true, false}) {
+      RecordedExchange exchange(text, is_signed);
+      co_await serve_request(gateway, exchange);
+      FHV_CHECK(exchange.is_complete() && exchange.get_status() != kInternalErrorStatus);
+    }
+  }
+}
 
 Task<bool> serve_requests(std::string_view input) {
   SingleBucketCluster cluster;
@@ -95,6 +132,7 @@ Task<bool> serve_requests(std::string_view input) {
     co_await serve_request(gateway, exchange);
     FHV_CHECK(exchange.is_complete());
   }
+  for (const bool is_website : {false, true}) co_await use_settings(cluster, is_website);
   co_return true;
 }
 
