@@ -36,10 +36,15 @@ class ReadAssembly {
 };
 
 // All `ranges` are on one shard.
-Task<Status> read_ranges(VolumeClient& root, std::span<const RemoteRange> ranges, ReadAssembly& assembly) {
+Task<Status> read_ranges(VolumeClient& root, std::span<const RemoteRange> ranges, ReadAssembly& assembly,
+                         const ShardAdmission& admit_request) {
+  const std::uint32_t shard_index = get_address_shard(ranges.front().address);
+  const std::shared_ptr<void> admission = admit_request ? admit_request(shard_index) : nullptr;
+  if (admit_request && !admission)
+    co_return make_error(ErrorCode::busy, "too many reads wait for data shard {}", shard_index);
   ReadBlobRanges command;
   for (const RemoteRange& range : ranges) command.ranges.push_back({get_address_offset(range.address), range.length});
-  FHV_TRY_VALUE(co_return, shard, co_await open_data_shard(root, get_address_shard(ranges.front().address)));
+  FHV_TRY_VALUE(co_return, shard, co_await open_data_shard(root, shard_index));
   FHV_TRY_VALUE(co_return, reply, co_await shard->execute(snapshot::make_call(command)));
   FHV_TRY_VALUE(co_return, has_ranges, decode<ReadBlobRanges::Reply>(reply.result));
   assembly.is_complete &= has_ranges;
@@ -62,7 +67,8 @@ Task<Result<std::shared_ptr<VolumeClient>>> open_data_shard(VolumeClient& root, 
 }
 
 Task<Result<std::optional<Bytes>>> assemble_read(VolumeClient& root, const ReadLayout& layout,
-                                                 const std::vector<Bytes>& attachments) {
+                                                 const std::vector<Bytes>& attachments,
+                                                 const ShardAdmission& admit_request) {
   if (attachments.size() != layout.attached_positions.size() || layout.length > kMaxTransferSize) {
     co_return make_error(ErrorCode::corrupt, "the layout of a read of {} bytes does not match its {} attachments",
                          layout.length, attachments.size());
@@ -79,7 +85,7 @@ Task<Result<std::optional<Bytes>>> assemble_read(VolumeClient& root, const ReadL
     const std::size_t range_count =
         std::ranges::lower_bound(remaining, shard_end, {}, &RemoteRange::address) - remaining.begin();
     const std::size_t count = std::clamp<std::size_t>(range_count, 1, kMaxBlobRangeCount);
-    reads.push_back(read_ranges(root, remaining.first(count), assembly));
+    reads.push_back(read_ranges(root, remaining.first(count), assembly, admit_request));
     remaining = remaining.subspan(count);
   }
   FHV_TRY(co_return, co_await await_first_failure(std::move(reads), kMaxConcurrentRequestCount));

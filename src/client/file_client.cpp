@@ -1,7 +1,6 @@
 #include "client/file_client.h"
 
 #include "base/log.h"
-#include "client/data_shard_client.h"
 #include "client/snapshot_client.h"
 
 namespace fhv::file {
@@ -15,7 +14,8 @@ Task<FileResult<HistoryPosition>> FileClient::fetch_position() const {
   co_return HistoryPosition{volume_->get_configuration().generation, reply->committed};
 }
 
-Task<FileResult<Read::Reply>> FileClient::read_file(std::shared_ptr<VolumeClient> volume, Bytes request) {
+Task<FileResult<Read::Reply>> FileClient::read_file(std::shared_ptr<VolumeClient> volume, Bytes request,
+                                                    ShardAdmission admit_request) {
   const auto convert_failure = [&](const Error& error) {
     return std::unexpected(convert_error(*volume, error, /*is_mutation=*/false));
   };
@@ -36,7 +36,7 @@ Task<FileResult<Read::Reply>> FileClient::read_file(std::shared_ptr<VolumeClient
       co_return convert_failure(
           make_error(ErrorCode::corrupt, "a data shard has lost bytes of inode {}", read.attributes.inode).error());
     }
-    Result<std::optional<Bytes>> data = co_await assemble_read(*volume, *layout, reply->data);
+    Result<std::optional<Bytes>> data = co_await assemble_read(*volume, *layout, reply->data, admit_request);
     if (!data) co_return convert_failure(data.error());
     if (*data) {
       read.data = std::move(**data);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "client/client.h"
+#include "client/data_shard_client.h"
 #include "volume/file/commands.h"
 
 namespace fhv::file {
@@ -28,8 +29,7 @@ class FileClient {
       std::vector<PreviousAttributes>* previous_attributes = nullptr) const {
     if (!Request::kIsMutation) request_id.reset();
     if constexpr (std::is_same_v<Request, Read>) {
-      command.accepts_layout = true;
-      return read_file(volume_, encode_request({caller, command}));
+      return execute_read(caller, command, {});
     } else {
       return send<typename Request::Reply>(volume_,
                                            {encode_request({caller, std::move(command)}),
@@ -41,6 +41,11 @@ class FileClient {
                                             awaits_outcome_},
                                            caller.session, previous_attributes);
     }
+  }
+
+  Task<FileResult<Read::Reply>> execute_read(const Caller& caller, Read command, ShardAdmission admit_request) const {
+    command.accepts_layout = true;
+    return read_file(volume_, encode_request({caller, command}), std::move(admit_request));
   }
 
   // Returns a copy whose mutations have IoCall::awaits_outcome.
@@ -84,7 +89,8 @@ class FileClient {
   }
 
   // If a data shard has freed a range since the root's reply, it asks the root again.
-  static Task<FileResult<Read::Reply>> read_file(std::shared_ptr<VolumeClient> volume, Bytes request);
+  static Task<FileResult<Read::Reply>> read_file(std::shared_ptr<VolumeClient> volume, Bytes request,
+                                                 ShardAdmission admit_request);
   // Yields the attributes after the last RecountExtents, or nothing after an error. The file's next change then resumes
   // the count.
   static Task<std::optional<Attributes>> recount_extents(std::shared_ptr<VolumeClient> volume, InodeNumber inode);

@@ -27,6 +27,11 @@ class ShardedTree:
         wait_until(lambda: sum(max(count - MAX_RECORD_BYTES, 0) for count in self.list_shard_bytes()) <= live_bytes,
                    "the data shards to free the unreferenced bytes")
 
+    def move_data_shards(self, owner, mirror):
+        for shard in self.cluster.get_volume(self.name)["shards"][1:]:
+            for role, node_name in ("owner", owner), ("mirror", mirror):
+                self.cluster.run("move", self.name, "--shard", shard["index"], "--from", shard[role], "--to", node_name)
+
     def write_offloaded_file(self, name, size):
         """Returns the content. A later file makes it the oldest data."""
         (self.path / name).write_bytes(data := os.urandom(size))

@@ -20,7 +20,7 @@ from harness.files import LIBC, create_tree
 from harness.mounts import (FALLOC_FL_ZERO_RANGE, call_fallocate, map_beyond_end, mount_in_pid_namespace,
                             needs_shared_mappings, read_with_sendfile)
 from harness.repeated_calls import HANG_TIMEOUT_SECONDS, RepeatedCalls, describe_kernel_stacks
-from harness.sharded_tree import MIB
+from harness.sharded_tree import MIB, ShardedTree
 
 pytestmark = [pytest.mark.root, needs_shared_mappings]
 
@@ -243,15 +243,11 @@ def test_page_read_of_a_down_shard_blocks_no_write(create_cluster):
     cluster = create_cluster(5)
     spare_nodes = ["n3", "n4"]
     cluster.run("node", "cordon", *spare_nodes)
-    cluster.run("volume", "create", "tree", "--kind", "file", "--shard-size", "2M")
-    reader_path, other_path = (cluster.mount("tree", *LONG_TIMEOUTS) / "file" for _ in range(2))
-    other_path.write_bytes(content := os.urandom(MIB))
-    other_path.with_name("filler").write_bytes(os.urandom(3 * MIB))
-    wait_until(lambda: cluster.get_volume("tree")["shards"][0]["allocated_bytes"] < 2.1 * MIB, "the offload")
+    tree = ShardedTree(cluster, "tree")
+    content = tree.write_offloaded_file("file", MIB)
     cluster.run("node", "uncordon", *spare_nodes)
-    for shard in cluster.get_volume("tree")["shards"][1:]:
-        for role, node_name in zip(("owner", "mirror"), spare_nodes):
-            cluster.run("move", "tree", "--shard", shard["index"], "--from", shard[role], "--to", node_name)
+    tree.move_data_shards(*spare_nodes)
+    reader_path, other_path = (cluster.mount("tree", *LONG_TIMEOUTS) / "file" for _ in range(2))
 
     def write_at(path, offset, flags=0):
         os.pwrite(descriptor := os.open(path, os.O_WRONLY | flags), b"new", offset)

@@ -15,6 +15,7 @@ from harness.files import create_tree, send_verb
 from harness.gateway import freeze_gateway
 from harness.mounts import get_cached_mode_and_size
 from harness.nfs_client import NfsClient
+from harness.sharded_tree import ShardedTree
 
 ACCESS, PATHCONF = 4, 20
 ACCESS_READ_AND_LOOKUP, ACCESS_ALL = 0x03, 0x1F
@@ -108,6 +109,48 @@ def test_resends_for_a_limited_tree_do_not_block_another_on_the_next_connection(
     client = NfsClient(gateway)
     resend_calls_and_use_other_tree()
     assert len(unanswered_xids) > 500
+
+
+@pytest.mark.root
+@pytest.mark.parametrize("is_shared", [True, False])
+def test_reads_of_down_shards_block_no_other_call_of_their_tree(create_cluster, is_shared):
+    cluster, spare_nodes, read_count = create_cluster(5), ["n3", "n4"], 400
+    cluster.run("node", "cordon", *spare_nodes)
+    tree, other_tree = ShardedTree(cluster, "tree"), create_tree(cluster)
+    content = tree.write_offloaded_file("file", 8 * MIB)
+    cluster.run("node", "uncordon", *spare_nodes)
+    tree.move_data_shards(*spare_nodes)
+    client = NfsClient(cluster.start_gateway("nfs", "--retry-timeout", "10m"))
+    if is_shared:
+        client.mount(other_tree)
+    root = client.mount("tree")
+    file = nfs.decode_opaque(client.call(nfs.LOOKUP, root, b"file")[1])
+    offsets = {client.next_xid + index: index * len(content) // read_count for index in range(read_count)}
+
+    def receive_read_or_other_result():
+        """Returns the status of any call but those reads."""
+        status, result = client.receive_result()
+        if (offset := offsets.pop(client.reply_xid, None)) is None:
+            return status
+        assert status == nfs.JUKEBOX or (status, result[-4:]) == (nfs.OK, content[offset:offset + 4])
+        return None
+
+    for node_name in spare_nodes:
+        cluster.pause(node_name)
+    try:
+        for offset in offsets.values():
+            client.send_call(nfs.READ, file, 0, offset, 4)
+        for call in (nfs.MKDIR, root, b"directory", *nfs.NO_ATTRIBUTES), (nfs.GETATTR, root):
+            client.send_call(*call)
+            while (status := receive_read_or_other_result()) is None:
+                pass
+            assert status == nfs.OK
+        assert offsets
+    finally:
+        for node_name in spare_nodes:
+            cluster.resume(node_name)
+    while offsets:
+        receive_read_or_other_result()
 
 
 @pytest.mark.parametrize(("rule", "expected_status"), [("127.0.0.1,ro", nfs.ROFS), ("--none", nfs.ACCES)])

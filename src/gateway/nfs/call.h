@@ -48,13 +48,21 @@ class NfsCall {
     is_mutation_ = Request::kIsMutation;
     if (is_mutation_) id_.first_use_bound = peer.resends.find_first_use_bound(arrival_, volume);
     if (must_refuse()) co_return std::unexpected(kRefused);
-    const TreeCalls::Entry entry(peer.tree_calls, volume, is_mutation_);
+    std::optional<TreeCalls::Entry> entry(std::in_place, peer.tree_calls, volume, is_mutation_);
     if (max_result_size > 0)
       result_memory = co_await service.memory->reserve_bytes({volume, peer.address}, max_result_size);
     while (true) {
       const FileResult<FileClient> tree = co_await open_tree();
       FileResult<typename Request::Reply> reply = std::unexpected(tree ? 0 : tree.error());
-      if (tree) reply = co_await tree->execute(caller, command, payload, id_, &previous_attributes_);
+      if constexpr (std::is_same_v<Request, Read>) {
+        ShardAdmission admit_request = [this, &entry](std::uint32_t shard_index) {
+          entry.reset();  // The root has answered.
+          return peer.tree_calls.admit_shard_read({volume, shard_index});
+        };
+        if (tree) reply = co_await tree->execute_read(caller, command, std::move(admit_request));
+      } else if (tree) {
+        reply = co_await tree->execute(caller, command, payload, id_, &previous_attributes_);
+      }
       // Only an admitted client may hold up a deletion or a restore.
       if (tree && (reply || reply.error() != kExportDenied)) tree->get_volume().record_stateless_use();
       if constexpr (requires { reply->restore_sequence; }) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <list>
 #include <map>
+#include <memory>
 
 #include "base/ids.h"
 #include "io/task.h"
@@ -10,7 +11,7 @@
 namespace fhv::file {
 
 // One connection's calls in progress, by tree. Linux shares a connection between its mounts, so the calls that wait for
-// a detached or limited tree must not keep the connection from being read.
+// a detached or limited tree, or for one data shard, must not keep the connection from being read.
 class TreeCalls {
   struct Calls {
     std::list<Instant> start_times;
@@ -23,11 +24,14 @@ class TreeCalls {
  public:
   static constexpr Duration kStallTime = 1s;
 
+  using Shard = std::pair<VolumeId, std::uint32_t>;  // A tree, and the index of one of its data shards.
+
   // A call in progress, for its lifetime.
   class Entry {
    public:
-    Entry(TreeCalls& calls, VolumeId tree, bool is_mutation)
-        : calls_(calls.trees_[tree]),
+    Entry(TreeCalls& calls, VolumeId tree, bool is_mutation) : Entry(calls.trees_[tree], is_mutation) {}
+    Entry(Calls& calls, bool is_mutation)
+        : calls_(calls),
           position_(calls_.start_times.insert(calls_.start_times.end(), get_time())),
           is_mutation_(is_mutation) {
       if (is_mutation_) ++calls_.mutation_count;
@@ -63,7 +67,14 @@ class TreeCalls {
     std::size_t count = 0;
     for (const auto& [tree, calls] : trees_)
       count += is_stalled(tree) || is_unresponsive(tree) ? calls.start_times.size() : 0;
+    for (const auto& [shard, calls] : shards_) count += is_shard_stalled(calls) ? calls.start_times.size() : 0;
     return count;
+  }
+
+  // Returns the Entry of a read that needs `shard`, or null if it is to be refused.
+  std::shared_ptr<void> admit_shard_read(Shard shard) {
+    Calls& calls = shards_[shard];
+    return is_shard_stalled(calls) ? nullptr : std::make_shared<Entry>(calls, /*is_mutation=*/false);
   }
 
   Task<> wait_for_mutations(VolumeId tree) {
@@ -81,7 +92,21 @@ class TreeCalls {
     return calls.start_times.size() >= kMinStalledCallCount && calls.start_times.front() + duration <= get_time();
   }
 
+  // As is_stalled, or on a connection that is not shared as is_unresponsive. The reads of all shards count towards the
+  // minimum, since one pair of nodes can hold many of them.
+  bool is_shard_stalled(const Calls& calls) const {
+    if (calls.start_times.empty()) return false;
+    const Instant stall_time = is_shared()
+                                   ? calls.start_times.front() + kStallTime
+                                   : std::max(calls.start_times.front(), calls.last_end_time) + kUnresponsiveTime;
+    if (get_time() < stall_time) return false;
+    std::size_t read_count = 0;
+    for (const auto& [shard, shard_calls] : shards_) read_count += shard_calls.start_times.size();
+    return read_count >= kMinStalledCallCount;
+  }
+
   std::map<VolumeId, Calls> trees_;
+  std::map<Shard, Calls> shards_;
   bool replaces_shared_connection_ = false;
 };
 
