@@ -84,10 +84,10 @@ def open_on_mounts(mounts, content=b"", name="file"):
 
 
 @contextlib.contextmanager
-def mount_in_pid_namespace(cluster, name, prefix=()):
+def mount_in_pid_namespace(cluster, name, prefix=(), options=()):
     """Yields the path of a mount that cannot identify the calling process, as when the mount runs in a container."""
     (path := cluster.root / f"mount-contained-{name}").mkdir()
-    command = ["unshare", "--pid", "--fork", "--kill-child", *prefix, cluster.binary, "mount", name, path]
+    command = ["unshare", "--pid", "--fork", "--kill-child", *prefix, cluster.binary, "mount", name, path, *options]
     with subprocess.Popen(command, env=cluster.environment, process_group=cluster.cleanup_process.pid) as process:
         try:
             wait_until(path.is_mount, f"the mount of {name}")

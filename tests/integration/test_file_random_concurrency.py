@@ -16,8 +16,9 @@ import time
 import pytest
 
 from harness.files import create_tree, move_owner, send_verb
-from harness.mounts import (FALLOC_FL_KEEP_SIZE, FALLOC_FL_PUNCH_HOLE, FALLOC_FL_ZERO_RANGE, call_fallocate,
-                            map_beyond_end, needs_shared_mappings, read_with_sendfile, unmap_view)
+from harness.mounts import (FALLOC_FL_KEEP_SIZE, FALLOC_FL_PUNCH_HOLE, FALLOC_FL_ZERO_RANGE, WITHOUT_HANDLES,
+                            call_fallocate, map_beyond_end, mount_in_pid_namespace, needs_shared_mappings,
+                            read_with_sendfile, unmap_view)
 from harness.repeated_calls import RepeatedCalls
 
 pytestmark = [pytest.mark.root, needs_shared_mappings]
@@ -195,7 +196,7 @@ class Faults:
         self.cluster.run("volume", "limit", name, "--iops", 0, "--bandwidth", 0)
 
     def pause_mount(self, seconds=None):
-        process = self.random.choice(self.cluster.mounts[:len(self.tree_names) * HOST_COUNT]).process
+        process = self.random.choice(self.cluster.mounts[:len(self.tree_names) * (HOST_COUNT - 1)]).process
         process.send_signal(signal.SIGSTOP)
         time.sleep(seconds or self.random.uniform(0.2, 2))
         process.send_signal(signal.SIGCONT)
@@ -235,12 +236,15 @@ def read_agreed_content(paths):
     return contents.pop() if len(contents) == 1 else None
 
 
-def run_random_calls(cluster, seed, round_count, fault_names=(), may_lose_stores=False):
+def run_random_calls(stack, cluster, seed, round_count, fault_names=(), may_lose_stores=False):
     choices = random.Random(seed)
     tree_names = [create_tree(cluster) for _ in range(2)]
     options = ["--session-timeout", "5s" if may_lose_stores else "10m"]
     hosts = [[cluster.mount(name, *options, "--retry-timeout", choices.choice(["0s", "60s"])) for name in tree_names]
-             for _ in range(HOST_COUNT)]
+             for _ in range(HOST_COUNT - 1)]
+    # The last host can neither identify its callers nor open file handles.
+    hosts.append([stack.enter_context(mount_in_pid_namespace(cluster, name, WITHOUT_HANDLES, options))
+                  for name in tree_names])
     host_paths = [[first / "a", first / "b", second / "c"] for first, second in hosts]
     for path in host_paths[0]:
         path.write_bytes(bytes(MIN_SIZE))
@@ -270,11 +274,13 @@ def run_random_calls(cluster, seed, round_count, fault_names=(), may_lose_stores
 
 @pytest.mark.parametrize("seed", range(2))
 def test_random_calls_return(create_cluster, seed):
-    run_random_calls(create_cluster(3), seed, round_count=4)
+    with contextlib.ExitStack() as stack:
+        run_random_calls(stack, create_cluster(3), seed, round_count=4)
 
 
 def test_random_calls_return_after_short_faults(cluster):
-    run_random_calls(cluster, 2, 4, SHORT_FAULTS)
+    with contextlib.ExitStack() as stack:
+        run_random_calls(stack, cluster, 2, 4, SHORT_FAULTS)
 
 
 @pytest.mark.large
@@ -284,4 +290,6 @@ def test_many_random_calls_return(create_cluster, faults):
     fault_names = [] if faults == "none" else [*SHORT_FAULTS, "restart_copies"]
     fault_names += ["evict_mount", "fill_nodes"] * 2 if faults == "all" else []
     cluster = create_cluster(4, arguments=["--capacity", "128M"])
-    run_random_calls(cluster, seed, 25 if fault_names else 100, fault_names, may_lose_stores=faults == "all")
+    with contextlib.ExitStack() as stack:
+        run_random_calls(stack, cluster, seed, 25 if fault_names else 100, fault_names,
+                         may_lose_stores=faults == "all")

@@ -42,6 +42,18 @@ def test_kernel_has_each_size_and_mode_when_the_change_returns(varied_mounts):
             assert get_cached_mode_and_size(local) == (0o600 + index, size)
 
 
+@needs_shared_mappings
+def test_mode_reaches_a_kernel_whose_size_is_still_too_large(varied_mounts):
+    """A mount with cached pages keeps its capability after a truncation, and the other one needs that to shrink."""
+    with open_on_mounts(varied_mounts, bytes(2 * PAGE_SIZE)) as (local, other), mmap.mmap(other, PAGE_SIZE) as mapping:
+        for index in range(20):
+            os.ftruncate(other, 2 * PAGE_SIZE)
+            mapping[0] = index
+            os.ftruncate(other, PAGE_SIZE)
+            os.fchmod(other, 0o600 + index)
+            assert get_cached_mode_and_size(local)[0] == 0o600 + index
+
+
 def test_truncation_reaches_the_kernels_of_several_mounts(shared_cluster):
     name = create_tree(shared_cluster)
     with open_on_mounts([shared_cluster.mount(name) for _ in range(4)]) as descriptors:

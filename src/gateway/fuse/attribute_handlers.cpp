@@ -39,8 +39,8 @@ Task<> get_attributes(FuseRequest request, InodeNumber inode, fuse_file_info han
     fuse_reply_attr(request.release(), &status, KernelChannel::kReservedDirectoryCacheSeconds);
     co_return;
   }
-  if (const std::shared_ptr<const Probe> probe = mount.channel.find_probe(request.get_thread()))
-    co_return co_await answer_probe(request, *probe, inode);
+  if (const Probe* probe = mount.channel.find_probe(request.get_thread()))
+    co_return answer_probe(request, *probe, inode);
   if (const auto removed = mount.removed_special_files.find(inode); removed != mount.removed_special_files.end()) {
     co_return reply_attributes(request, removed->second);
   }

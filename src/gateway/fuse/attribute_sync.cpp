@@ -341,10 +341,9 @@ void record_setattr_end(MountState& mount, const InodePointer& file) {
   request_sync(mount, file);
 }
 
-Task<> answer_probe(FuseRequest& request, const Probe& probe, InodeNumber inode) {
-  MountState& mount = request.mount;
-  const InodePointer file = mount.inodes.find_inode(inode);
-  if (!file || probe.is_abandoned) co_return request.reply_status(EIO);
+void answer_probe(FuseRequest& request, const Probe& probe, InodeNumber inode) {
+  const InodePointer file = request.mount.inodes.find_inode(inode);
+  if (!file || probe.is_abandoned) return request.reply_status(EIO);
   const bool keeps_size = probe.action == Probe::Action::apply_permissions;
   const bool is_target =
       (keeps_size || probe.action == Probe::Action::apply_attributes) && probe.attributes.inode == inode;
@@ -353,11 +352,9 @@ Task<> answer_probe(FuseRequest& request, const Probe& probe, InodeNumber inode)
   Attributes attributes = is_target ? probe.attributes : file->latest;
   if (is_target && keeps_size) {
     // The kernel ignores the reply if its size changes after the request, so only a size from after that will do.
-    const std::shared_ptr<Probe> reader = make_probe(mount, Probe::Action::read_size, attributes);
-    const Future<int> result = mount.channel.start_probe(file, reader);
-    const int error_number = co_await result;
-    if (error_number != 0) co_return request.reply_status(error_number);
-    attributes.size = reader->kernel_size;
+    const std::optional<std::uint64_t> size = probe.read_kernel_size();
+    if (!size) return request.reply_status(EIO);
+    attributes.size = *size;
   }
   const struct stat status = convert_attributes(attributes);
   fuse_reply_attr(request.release(), &status, /*attr_timeout=*/0);

@@ -43,7 +43,7 @@ void record_inode_lock(MountState& mount, const InodePointer& file);
 void record_setattr_end(MountState& mount, const InodePointer& file);
 
 // These answer the getattr and the removexattr of a probe.
-Task<> answer_probe(FuseRequest& request, const Probe& probe, InodeNumber inode);
+void answer_probe(FuseRequest& request, const Probe& probe, InodeNumber inode);
 Task<> answer_barrier(FuseRequest request, InodeNumber inode);
 
 }  // namespace fhv::file

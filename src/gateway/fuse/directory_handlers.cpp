@@ -50,7 +50,7 @@ Task<FileResult<void>> check_rename_source(const FuseRequest& request, EntryName
 
 Task<> look_up_entry(FuseRequest request, InodeNumber directory, std::string name) {
   MountState& mount = request.mount;
-  const std::shared_ptr<const Probe> probe = mount.channel.find_probe(request.get_thread());
+  const Probe* probe = mount.channel.find_probe(request.get_thread());
   if (directory == KernelChannel::kReservedDirectory) {
     if (probe == nullptr) co_return request.reply_status(ENOENT);
     co_return reply_entry(request, mount.inodes.get_inode(probe->attributes.inode), {});

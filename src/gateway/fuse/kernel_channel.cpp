@@ -87,9 +87,9 @@ void KernelChannel::cache_reserved_directory(InodePointer root) {
                                                std::vector{location_.reserved_name}));
 }
 
-std::shared_ptr<const Probe> KernelChannel::find_probe(pid_t thread) const {
+const Probe* KernelChannel::find_probe(pid_t thread) const {
   for (const auto& [id, job] : jobs_) {
-    if (thread != 0 && job.probe && job.probe->thread == thread) return job.probe;
+    if (thread != 0 && job.probe && job.probe->thread == thread) return job.probe.get();
   }
   return nullptr;
 }

@@ -46,7 +46,7 @@ class KernelChannel {
   // Its first call looks the reserved directory up, so that no later probe needs the root's lock for that.
   void cache_reserved_directory(InodePointer root);
   // Returns the probe that runs on `thread`, or null.
-  std::shared_ptr<const Probe> find_probe(pid_t thread) const;
+  const Probe* find_probe(pid_t thread) const;
 
   // While the result exists, probes reach the tree even if its mount point is covered or detached, and never make
   // `umount` fail. It also delays the end of an unmounted tree. Null without CAP_SYS_ADMIN.

@@ -8,6 +8,7 @@
 #include <sys/xattr.h>
 #include <unistd.h>
 
+#include <filesystem>
 #include <ranges>
 #include <set>
 #include <utility>
@@ -93,12 +94,14 @@ int fetch_until_applied(int descriptor, const Probe& probe) {
 int run_action(Probe& probe, int descriptor) {
   switch (probe.action) {
     case Probe::Action::apply_attributes:
-    case Probe::Action::apply_permissions:
       return fetch_until_applied(descriptor, probe);
-    case Probe::Action::read_size: {
-      const struct statx status = read_cached_status(descriptor);
-      probe.kernel_size = status.stx_size;
-      return status.stx_mask != 0 ? 0 : EIO;
+    case Probe::Action::apply_permissions: {
+      std::error_code error;
+      const std::string thread = std::filesystem::read_symlink("/proc/thread-self", error).filename();
+      if (error) return error.value();
+      probe.proc_thread = std::stoi(thread);
+      probe.target_descriptor = descriptor;
+      return fetch_until_applied(descriptor, probe);
     }
     case Probe::Action::check_raised_size:
       return read_cached_status(descriptor).stx_size >= probe.attributes.size ? 0 : EAGAIN;
@@ -133,6 +136,12 @@ dev_t find_file_system(const std::string& path) { return get_file_system(read_ca
 bool refers_to_inode(int directory, const std::string& path, dev_t file_system, InodeNumber inode) {
   const struct statx status = read_cached_status(directory, path);
   return get_file_system(status) == file_system && status.stx_ino == inode;
+}
+
+std::optional<std::uint64_t> Probe::read_kernel_size() const {
+  const struct statx status = read_cached_status(
+      AT_FDCWD, fmt::format("/proc/self/task/{}/fd/{}", proc_thread.load(), target_descriptor.load()));
+  return status.stx_ino == attributes.inode ? std::optional(status.stx_size) : std::nullopt;
 }
 
 int Probe::run(const MountLocation& location, int kept_descriptor) {

@@ -33,7 +33,6 @@ struct Probe {
     apply_attributes,
     // The same, but the reply must have the kernel's own size, so that the probe waits for no page.
     apply_permissions,
-    read_size,  // Sets `kernel_size`.
     // These fail with EAGAIN unless the kernel's size is at least, or at most, that of `attributes`.
     check_raised_size,
     check_lowered_size,
@@ -45,6 +44,9 @@ struct Probe {
 
   // Call it on a new thread, whose only descriptor afterwards is `kept_descriptor`. Returns 0 or an errno value.
   int run(const MountLocation& location, int kept_descriptor);
+  // Call it while apply_permissions awaits its reply. Unlike a second probe, it sends no lookup, which would make the
+  // kernel ignore that reply. Returns nullopt after an error.
+  std::optional<std::uint64_t> read_kernel_size() const;
 
   const Action action;
   const Attributes attributes;
@@ -52,7 +54,9 @@ struct Probe {
   const std::vector<std::string> path;  // Of a directory.
   int mount_clone = -1;                 // If valid, it replaces the mount point.
   std::atomic<pid_t> thread = 0;
-  std::atomic<std::uint64_t> kernel_size = 0;
+  // For read_kernel_size: the thread's id in /proc, which can belong to another PID namespace, and its descriptor.
+  std::atomic<pid_t> proc_thread = 0;
+  std::atomic<int> target_descriptor = -1;
   bool is_abandoned = false;  // Only for the event loop. Its requests must then fail.
 };
 
