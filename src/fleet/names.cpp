@@ -251,6 +251,18 @@ Task<Result<std::vector<std::string>>> list_unreported_volumes(Transport& transp
   co_return names;
 }
 
+Task<bool> complete_index_rebuild(Transport& transport, NodeTable nodes) {
+  const NameIndexStatus status = nodes.get_name_index_status();
+  if (status.promise <= status.chosen_epoch) co_return false;
+  for (const Instant deadline = get_time() + kRebuildTimeout; co_await fetch_readable_roster(transport, nodes);) {
+    const Result<NameRoster> updated = co_await update_name_index(transport, std::move(nodes));
+    if (updated || updated.error().code != ErrorCode::busy || get_time() >= deadline) co_return updated.has_value();
+    co_await sleep_for(draw_jitter(kMaxBackoff));
+    nodes = co_await query_nodes(transport, transport.list_nodes());
+  }
+  co_return false;
+}
+
 Task<Result<bool>> release_lost_name(Transport& transport, std::string name) {
   QueryNamesRequest request{.names = {name}};
   request.roster = co_await discover_roster(transport);

@@ -41,6 +41,11 @@ Task<> remove_unregistered_volumes(Transport& transport, FleetView& view);
 // a majority of the registrars answered it. It never rebuilds the index.
 Task<Result<std::vector<std::string>>> list_unreported_volumes(Transport& transport, const FleetView& view);
 
+// Awaits a rebuild of the name index that `nodes` show, or repeats one that was interrupted, since the index is
+// unreadable until then. Yields true if it did. It does nothing without a quorum of the registrars, since a rebuild
+// from a scan would register the copies that have missed their deletion.
+Task<bool> complete_index_rebuild(Transport& transport, NodeTable nodes);
+
 // Frees `name` if it is registered for a volume of which no node has a record. Yields whether it was. Fails with
 // `unreachable` if a node that is not retired may have one. It calls reserve_name if the volume can have been a disk.
 Task<Result<bool>> release_lost_name(Transport& transport, std::string name);

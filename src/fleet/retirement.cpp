@@ -11,6 +11,7 @@
 #include "fleet/erasure.h"
 #include "fleet/intent.h"
 #include "fleet/name_index_builder.h"
+#include "fleet/names.h"
 #include "fleet/reachability.h"
 #include "fleet/scan.h"
 #include "io/partial_effect.h"
@@ -345,6 +346,7 @@ Task<Result<Retirement>> prepare_retirement(Transport& transport, std::vector<st
                                             RetirementAssertions assertions) {
   const std::set<std::string> names(node_names.begin(), node_names.end());
   FleetView view = co_await scan_all_records(transport);
+  if (co_await complete_index_rebuild(transport, view.nodes)) view = co_await scan_all_records(transport);
   const NameRoster roster = co_await fetch_roster(transport, view.nodes);
   const std::set<std::string> vacant_names = view.nodes.list_vacant_names();
   std::vector<std::string> unidentified_names;

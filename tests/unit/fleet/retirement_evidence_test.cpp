@@ -45,6 +45,15 @@ class RetirementEvidence : public StaleInventoryFixture {
 
   void extend_name_index() { ASSERT_TRUE(caller->run_task(update_name_index(get_transport(), scan().nodes))); }
 
+  // Leaves the running nodes as a builder does that is killed after its first step.
+  void interrupt_rebuild() {
+    const NodeTable nodes = scan().nodes;
+    const RebuildNamesRequest request{.roster = {nodes.get_name_index_status().promise + 1}};
+    for (const NodeView& node : nodes) {
+      if (node.status) EXPECT_TRUE(caller->call_node(node.entry.name, request));
+    }
+  }
+
   Result<Retirement> retire_nodes(std::vector<std::string> names, RetirementAssertions assertions = {}) {
     Result<Retirement> retirement = caller->run_task(prepare_retirement(get_transport(), names, false, assertions));
     if (!retirement) return retirement;
@@ -308,6 +317,30 @@ TEST_F(RetirementEvidence, VolumeThatNoNodeReportsIsProtectedAndListed) {
   expect_refusal({"n0", "n1", "n2"}, {}, "--powered-off");
 
   EXPECT_EQ(retire_nodes({"n0", "n1", "n2"}, kPoweredOff).value().volumes.at(0).name, "v0");
+}
+
+TEST_F(RetirementEvidence, NameIndexRefutesACopyAfterAnInterruptedRebuild) {
+  leave_mirror_of_deleted_volume([&] {
+    grow_fleet(9);
+    extend_name_index();
+  });
+  interrupt_rebuild();
+  expect_refusal({"n0", "n2"}, kPoweredOff, "--deleted v0");
+}
+
+TEST_F(RetirementEvidence, InterruptedRebuildDoesNotPreventARetirement) {
+  grow_fleet(9);
+  extend_name_index();
+  stop_node(configuration.witness);
+  interrupt_rebuild();
+  const Result<Retirement> retirement = retire_nodes({"n2"});
+  EXPECT_TRUE(retirement) << retirement.error().message;
+}
+
+TEST_F(RetirementEvidence, InterruptedRebuildWithoutAQuorumIsNoEvidenceAgainstADeletion) {
+  leave_mirror_of_deleted_volume([&] { grow_fleet(9); });
+  interrupt_rebuild();
+  expect_refusal({"n0", "n2"}, {.are_nodes_powered_off = true, .is_inventory_current = true}, "--not-deleted");
 }
 
 TEST_F(RetirementEvidence, UnreadableNameIndexIsNoEvidenceAgainstAnUnreportedVolume) {
