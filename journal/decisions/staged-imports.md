@@ -23,17 +23,20 @@ A rollback discards them, removes what is new, and undoes the overwrites of a di
 rollback reads no snapshot and keeps the key ranges. Its totals share a record with the settings' epoch, which can change under the lock, so they are saved at the lock instead of staged.
 
 After an accepted loss, a bucket's shard also returns only to the lock. A return of that one shard to the base would drop the objects that splits have moved into it.
+A shard that such a loss returns into a finished import discards its staged changes before it serves, since nothing would find them later.
 
 ## Costs
 
-An increment of 3,000 objects of 4 KiB, three alternating runs on a shared machine with 32 cores and a load of 90:
+The import of a bucket's increment, in three alternating runs on a shared machine with 32 cores and a load of 90 to 100. The last row is `bench/standby bucket --nodes 3 --files 200000` with `CHANGED_SHARE = 0.99`.
 
 | increment | before | after |
 |---|---|---|
-| Replaces each object | 0.32, 0.30, 0.34 s | 0.36, 0.35, 0.38 s |
-| Adds as many | 0.28, 0.24, 0.25 s | 0.28, 0.25, 0.27 s |
+| Adds 3,000 objects of 4 KiB | 0.28, 0.24, 0.25 s | 0.28, 0.25, 0.27 s |
+| Replaces them | 0.32, 0.30, 0.34 s | 0.36, 0.35, 0.38 s |
+| Replaces 198,000 objects of 100 bytes | 2.7, 3.0, 4.8 s | 14.9, 9.2, 9.3 s |
 
-A replaced record is written twice, and a deletion takes the space of its key until the commit.
+A replaced record takes three changes of the index instead of one, and the volume refuses I/O for that long. A deletion takes the space of its key until the commit.
+Three concurrent loops of `ResolvePunches` per shard failed, since the root's owner sends its own requests in one slot. The two runs that ended took 11.9 and 18.6 s at a load of 110 and 165.
 
 ## What remains
 

@@ -11,6 +11,6 @@ So did a bucket that had split since the base, after any increment.
 
 **Fix:** An import [stages those changes](../../decisions/staged-imports.md) until its commit, and a bucket's rollback removes only what was added since the lock.
 
-**Cost:** An increment that replaces small objects takes about 15% longer. New reserved keys and wire fields. The first increment records the fleet's level of 0.6.
+**Cost:** An increment that replaces objects takes from 15% longer to three times as long, the latter for many tiny ones. New reserved keys and wire fields. The first increment records the fleet's level of 0.6.
 
 **Test:** `tests/integration/test_interrupted_backups.py`.

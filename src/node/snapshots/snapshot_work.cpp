@@ -141,7 +141,8 @@ Task<Result<Progress>> end_orphaned_restore(VolumeClient& shard, CutNumber numbe
   FHV_TRY_VALUE(co_return, root, co_await shard.open_shard(get_root_id(shard.get_configuration())));
   FHV_TRY_VALUE(co_return, catalog, co_await fetch_catalog(*root));
   if (catalog.state.restore) co_return Progress::waiting;
-  FHV_TRY(co_return, co_await execute_command(shard, EndRestore{number}));
+  FHV_TRY_VALUE(co_return, has_deferred_changes, co_await execute_command(shard, ResolvePunches{number}));
+  if (!has_deferred_changes) FHV_TRY(co_return, co_await execute_command(shard, EndRestore{number}));
   co_return Progress::advanced;
 }
 

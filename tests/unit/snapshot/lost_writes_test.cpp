@@ -150,6 +150,28 @@ TEST_F(SnapshotLoss, ShardThatReturnsIntoAFinishedRestoreServesAgain) {
   EXPECT_EQ(read_counters("disk"), Counters({3, 1, 3}));
 }
 
+TEST_F(SnapshotLoss, ShardThatReturnsIntoAFinishedImportKeepsNoStagedChange) {
+  ASSERT_NO_FATAL_FAILURE(create_disk_with_snapshot(/*is_sharded=*/true));
+  close_clients();
+  const SnapshotInfo base = list().snapshots.front();
+  const SnapshotInfo next{.name = "next", .id = SnapshotId{1}, .size_bytes = base.size_bytes};
+  const CutNumber number = send_to_shard(0, BeginImport{base.name, base.id, next, /*is_staged=*/true}).value();
+  for (const std::uint32_t index : {1, 2}) ASSERT_TRUE(send_to_shard(index, make_shard_restore(list(), index)));
+  ASSERT_TRUE(send_to_shard(0, AdvanceImport{number, ImportStage::writing}));
+  ASSERT_TRUE(send_to_shard(1, WriteImport{number, {{.type = Operation::Type::punch_extent, .length = kSectorSize}}}));
+  cluster->simulator.run_for(5s);
+  save_disks();
+  ASSERT_TRUE(send_to_shard(0, AdvanceImport{number, ImportStage::committed}));
+  cluster->simulator.run_for(5s);
+  ASSERT_EQ(read_counters("disk"), Counters({1, 0, 1}));
+  ASSERT_NO_FATAL_FAILURE(roll_back_shard(1));
+  EXPECT_EQ(read_counters("disk"), Counters({1, 1, 1}));
+  const Configuration shard = get_shard(1);
+  const std::string prefix = make_key(KeyType::staged_change);
+  Store& store = cluster->get_host(shard.owner.name).get_store();
+  EXPECT_TRUE(store.scan_keys(shard.volume, prefix, prefix + '\xff', 1).value().empty());
+}
+
 TEST_F(SnapshotLoss, ShardThatReturnsIntoARestoreOfADeletedSnapshotServesAgain) {
   ASSERT_NO_FATAL_FAILURE(create_disk_with_snapshot(/*is_sharded=*/true));
   write_all_counters(2);
