@@ -11,6 +11,8 @@ namespace fhv {
 // a queue together, so this follows the link's rate even while tenants keep the mean rate low. Performs no I/O.
 class BurstMeter {
  public:
+  explicit BurstMeter(Duration interval) : interval_(interval) {}
+
   void record_arrival(std::size_t byte_count, Instant time) {
     if (time >= period_end_) {
       previous_peak_bytes_ = std::exchange(peak_bytes_, 0);
@@ -18,21 +20,21 @@ class BurstMeter {
     }
     if (time >= interval_end_) {
       interval_bytes_ = 0;
-      interval_end_ = time + kInterval;
+      interval_end_ = time + interval_;
     }
     interval_bytes_ += byte_count;
     peak_bytes_ = std::max(peak_bytes_, interval_bytes_);
   }
 
-  // The bytes that the link has shown to deliver in about half a second. On a faster link, requests of that many bytes
-  // multiply it by kIntervalCount per round trip.
-  std::size_t get_queue_limit() const { return kIntervalCount * std::max(peak_bytes_, previous_peak_bytes_); }
+  std::size_t get_peak_bytes() const { return std::max(peak_bytes_, previous_peak_bytes_); }
+  double get_peak_rate() const {  // Bytes per second.
+    return static_cast<double>(get_peak_bytes()) / std::chrono::duration<double>(interval_).count();
+  }
 
  private:
-  static constexpr Duration kInterval = 125ms;
-  static constexpr std::size_t kIntervalCount = 4;
   static constexpr Duration kPeriod = 5s;  // A peak applies during its own period and the next one.
 
+  Duration interval_;
   std::size_t interval_bytes_ = 0;
   std::size_t peak_bytes_ = 0;
   std::size_t previous_peak_bytes_ = 0;

@@ -18,6 +18,7 @@ constexpr int kOverdueFactor = 3;
 constexpr Duration kBaseLifetime = 5s;
 // Without a probe's reply for this long, the fragments stand in for the probes: UDP may be blocked.
 constexpr Duration kProbeLifetime = 2s;
+constexpr double kMaxReservedSeconds = 0.5;  // Of the link's time.
 
 // A source is late beyond this part of the reply target. The bound lets one that has recovered be noticed.
 constexpr double kToleratedPart = 0.5;
@@ -79,9 +80,14 @@ void Fetcher::stop_requests(Fetch& fetch) {
   std::erase_if(fetches_, [&](const auto& other) { return other.get() == &fetch; });
 }
 
-// Every call to the host waits behind the reserved bytes, so they are bounded by the link's rate.
+// Every call to the host waits behind the reserved bytes. So they occupy the link for two short intervals, which lets
+// them double per round trip on a faster one, or for as long as other traffic does in a fragment's latency.
 std::size_t Fetcher::get_request_size(const Flow& flow) const {
-  return window_.get_request_size(flow.reserved_bytes, burst_meter_.get_queue_limit());
+  const double other_rate = std::max(long_bursts_.get_peak_rate() - static_cast<double>(window_.get_host_rate()), 0.0);
+  const double other_bytes = std::min(other_rate * std::chrono::duration<double>(typical_latency_).count(),
+                                      long_bursts_.get_peak_rate() * kMaxReservedSeconds);
+  const std::size_t limit = std::max(2 * short_bursts_.get_peak_bytes(), static_cast<std::size_t>(other_bytes));
+  return window_.get_request_size(flow.reserved_bytes, limit);
 }
 
 void Fetcher::request_fragments() {
@@ -216,7 +222,7 @@ void Fetcher::record_probe(Path& path, const TransitTimes& times) {
 
 void Fetcher::record_latency(Path& path, const PullWindow::Request& request, Duration latency, bool is_overdue) {
   const Instant now = get_time();
-  burst_meter_.record_arrival(request.byte_count, now);
+  for (BurstMeter* meter : {&short_bursts_, &long_bursts_}) meter->record_arrival(request.byte_count, now);
   if (now - short_queue_time_ > kBaseLifetime) {
     for (auto& [source_name, other] : paths_) other.probes = other.replies = {};
     least_round_trip_ = Duration::max();

@@ -72,7 +72,8 @@ class Fetcher {
 
   Transport& transport_;
   PullWindow& window_;
-  BurstMeter burst_meter_;
+  BurstMeter short_bursts_{25ms};
+  BurstMeter long_bursts_{125ms};  // On a slow link, one fragment takes longer than the short interval.
   std::map<std::string, Path> paths_;
   std::list<std::shared_ptr<Fetch>> fetches_;  // With bytes left to request, oldest first.
   Instant next_probe_time_;

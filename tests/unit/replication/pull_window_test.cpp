@@ -326,7 +326,7 @@ TEST_F(PullWindowTest, ReservedBytesDoNotDelayCallsOnASlowLink) {
   receivers_[0].start_flow(0);
   receivers_[0].flows[0]->reserved_bytes = 512 * kKiB;
   EXPECT_GT(measure_utilization(1min), 0.85);
-  EXPECT_LT(std::ranges::max(latencies_) / 1ms, 1000);
+  EXPECT_LT(std::ranges::max(latencies_) / 1ms, 250);
 }
 
 TEST(PullWindowAllowance, IsBoundedInTimeOnASlowLink) {
