@@ -63,6 +63,7 @@ The journal belongs to the client's address, which all its connections share.
 | An acknowledgement does not show that a reply was read | A reused cookie does, and so does a FIN after the last acknowledgement: a close with unread input sends a reset. `--proxied` trusts no FIN |
 | libnbd reuses no cookie and resends nothing, so its records would only fail the next client's writes | It has none if it has structured replies and no metadata context, which QEMU always selects |
 | The gateway can miss the end of a connection, whose records then look like those of a running client | They count as precedents. Only if that would fail the write does the gateway send keepalives. An acknowledgement after the new handshake clears them, and a reset or 10 s of silence keeps them |
+| A client that returns from another gateway finds its old records, whose ranges it has overwritten since | Its modifications name its address as their writer, at every gateway. With an id for each gateway, a rolling restart behind a balancer gave a sole writer `EIO` |
 | A fixed number of slots, which 64 idle connections fill | The file grows |
 | The clients of an address change | Records expire after 12 hours, and end when the disk no longer records the address as a writer |
 

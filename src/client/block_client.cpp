@@ -386,7 +386,7 @@ Task<Status> DiskClient::execute_modification(std::uint32_t index, Modification 
                                               std::optional<ModificationId> id) {
   FHV_TRY(co_return, co_await open_shard(index));
   Shard& shard = shards_[index];
-  command.writer = identity_.writer;
+  command.writer = identity_.is_tcp_client ? WriterId{identity_.peer.value} : identity_.writer;
   for (std::uint64_t attempt_index = 0;; ++attempt_index) {
     while (is_attaching_) co_await attach_finished_.wait();
     if (!is_writable()) co_return make_fenced_error();

@@ -17,6 +17,8 @@ struct WriterIdentity {
   // As in Writer.
   bool is_reader = false;
   bool states_export_id = false;
+  // A TCP client can reconnect to another gateway, so its modifications name `peer` as their writer.
+  bool is_tcp_client = false;
 };
 
 // Identifies a modification across the processes that execute it in turn, so that it takes effect at most once (R10).

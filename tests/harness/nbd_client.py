@@ -24,6 +24,17 @@ def connect_export(gateway, volume_name, is_structured=True):
     return handle
 
 
+def connect_as_other_machine(gateway, volume_name):
+    """Returns a handle whose source address differs from that of the other clients."""
+    client = socket.create_connection((gateway.host, gateway.port), source_address=("127.0.0.2", 0))
+    handle = nbd.NBD()
+    handle.set_strict_mode(0)
+    handle.add_meta_context(nbd.CONTEXT_BASE_ALLOCATION)
+    handle.set_export_name(volume_name)
+    handle.connect_socket(client.detach())
+    return handle
+
+
 def connect_raw_export(gateway, volume_name):
     """Returns a socket whose handshake is complete, and on which replies are simple."""
     return run_raw_handshake(socket.create_connection((gateway.host, gateway.port), 60), volume_name)

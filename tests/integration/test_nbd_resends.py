@@ -1,9 +1,11 @@
 """A write that QEMU resends after a lost connection takes effect at most once (R10)."""
 
 import contextlib
+import os
 import signal
 import socket
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import nbd
 import pytest
@@ -11,8 +13,8 @@ import pytest
 from harness import reserve_port, wait_until
 from harness.environment import read_metric_sum
 from harness.gateway import UnixGateway
-from harness.nbd_client import (DISCONNECT_REQUEST, connect_export, connect_unix_socket, encode_read_request,
-                                encode_write_request, get_export_uri, run_raw_handshake)
+from harness.nbd_client import (DISCONNECT_REQUEST, connect_as_other_machine, connect_export, connect_unix_socket,
+                                encode_read_request, encode_write_request, get_export_uri, run_raw_handshake)
 from harness.qemu_client import start_qemu_client
 
 BLOCK = 4096
@@ -90,7 +92,7 @@ def test_qemu_resend_never_overwrites_a_later_write(cluster, transport, outcome,
     metrics_address = f"127.0.0.1:{reserve_port()}"
     gateway = start_gateway(cluster, transport, "--retry-timeout", "60s", "--threads", "1", "--metrics-listen",
                             metrics_address)
-    other = connect_export(cluster.start_gateway("nbd", "--retry-timeout", "60s"), "disk")
+    other = connect_as_other_machine(cluster.start_gateway("nbd", "--retry-timeout", "60s"), "disk")
     other.pwrite(b"0" * BLOCK, 0)
 
     def send_verb(verb):
@@ -136,7 +138,7 @@ def test_qemu_resend_never_overwrites_a_later_write(cluster, transport, outcome,
 def test_resend_of_a_write_with_an_unread_reply_overwrites_nothing(cluster, transport, ending):
     cluster.create_volume("disk", size="16M")
     gateway = start_gateway(cluster, transport)
-    other = connect_export(cluster.start_gateway("nbd"), "disk")
+    other = connect_as_other_machine(cluster.start_gateway("nbd"), "disk")
     with connect_client(gateway) as client:
         assert send_concurrent_writes(client, [(0, b"old")]) == [0]
         other.pwrite(b"new", 0)
@@ -150,7 +152,7 @@ def test_resend_of_a_write_with_an_unread_reply_overwrites_nothing(cluster, tran
 def test_resend_of_an_overlapped_write_overwrites_only_its_own_client(cluster, transport, is_overwritten):
     cluster.create_volume("disk", size="16M")
     gateway = start_gateway(cluster, transport)
-    other = connect_export(cluster.start_gateway("nbd"), "disk")
+    other = connect_as_other_machine(cluster.start_gateway("nbd"), "disk")
     other.pwrite(b"000", 0)
     interrupt_writes(gateway, [(0, b"old"), (2, b"own"), (1, b"third")])
     if is_overwritten:
@@ -161,12 +163,39 @@ def test_resend_of_an_overlapped_write_overwrites_only_its_own_client(cluster, t
 
 
 @parametrize_transport
+def test_resend_that_its_client_overlaps_afterwards_succeeds(cluster, transport):
+    cluster.create_volume("disk", size="32M")
+    gateway = start_gateway(cluster, transport)
+    size = 24 << 20  # The second write ends while the gateway compares the first with the disk.
+    resend = (0, b"a" * size)
+    interrupt_writes(gateway, [resend])
+    with connect_client(gateway) as client:
+        assert send_concurrent_writes(client, [resend, (size - 1, b"bb")]) == [0, 0]
+    assert connect_export(cluster.start_gateway("nbd"), "disk").pread(3, size - 2) in (b"aab", b"abb")
+
+
+@parametrize_transport
+def test_write_that_equals_one_of_a_later_connection_succeeds(cluster, transport):
+    cluster.create_volume("disk", size="16M")
+    gateway = start_gateway(cluster, transport, "--threads", "1")
+    with connect_client(gateway) as client:
+        with connect_client(gateway) as later_client:
+            later_client.sendall(encode_write_request(1, 0, b"a"))
+            later_client.recv(1, socket.MSG_PEEK)
+            later_client.sendall(encode_write_request(2, 0, b"b"))
+            wait_until(lambda: len(later_client.recv(32, socket.MSG_PEEK)) == 32, "both replies", interval=0.001)
+        wait_until_requests_are_sent(gateway)
+        assert send_writes(client, b"a") == [0]
+    assert connect_export(cluster.start_gateway("nbd"), "disk").pread(1, 0) == b"a"
+
+
+@parametrize_transport
 @pytest.mark.parametrize("offset", [0, (32 << 20) - 1], ids=["one_shard", "two_shards"])
 @pytest.mark.parametrize("other_request", ["none", "adjacent_write", "write", "trim"])
 def test_resend_with_a_changed_buffer_overwrites_only_its_own_client(cluster, transport, offset, other_request):
     cluster.run("volume", "create", "disk", "--kind", "block", "--size", "96M", "--shard-size", "32M")
     gateway = start_gateway(cluster, transport)
-    other = connect_export(cluster.start_gateway("nbd"), "disk")
+    other = connect_as_other_machine(cluster.start_gateway("nbd"), "disk")
     interrupt_writes(gateway, [(offset, b"aa")])
     if other_request == "trim":
         other.trim(1, offset + 1)
@@ -183,7 +212,7 @@ def test_resend_with_a_changed_buffer_overwrites_only_its_own_client(cluster, tr
 def test_resend_is_recognized_while_its_lost_connections_seem_open(cluster, is_overwritten):
     cluster.create_volume("disk", size="16M")
     gateway = cluster.start_gateway("nbd")
-    other = connect_export(cluster.start_gateway("nbd"), "disk")
+    other = connect_as_other_machine(cluster.start_gateway("nbd"), "disk")
     for content in (b"a", b"b"):
         with connect_client(gateway) as client:
             assert send_concurrent_writes(client, [(0, content)]) == [0]
@@ -197,7 +226,7 @@ def test_resend_is_recognized_while_its_lost_connections_seem_open(cluster, is_o
 def test_connections_of_one_address_displace_no_record(cluster):
     cluster.create_volume("disk", size="16M")
     gateway = cluster.start_gateway("nbd")
-    other = connect_export(cluster.start_gateway("nbd"), "disk")
+    other = connect_as_other_machine(cluster.start_gateway("nbd"), "disk")
     offsets = range(0, 80 * 16, 16)
     with contextlib.ExitStack() as stack:
         for offset in offsets:
@@ -229,7 +258,7 @@ def test_new_write_over_tcp_replaces_that_of_another_client(cluster, evidence):
             gateway.start()
         if evidence == "reset":
             cluster.run("attachment", "reset", "disk")
-        other = connect_export(cluster.start_gateway("nbd"), "disk")
+        other = connect_as_other_machine(cluster.start_gateway("nbd"), "disk")
         other.pwrite(b"b", 0)
         content = b"c" if evidence == "end_of_resends" else b"a"
         with connect_client(gateway) as client:
@@ -238,10 +267,38 @@ def test_new_write_over_tcp_replaces_that_of_another_client(cluster, evidence):
             assert (send_writes(client, content), other.pread(1, 0)) == ([0], content)
 
 
+@pytest.mark.parametrize("content", [b"a", b"c"], ids=["equal_data", "other_data"])
+def test_sole_writer_returns_from_another_gateway(cluster, content):
+    cluster.create_volume("disk", size="16M")
+    gateway = cluster.start_gateway("nbd")
+    interrupt_writes(gateway, [(0, b"a")])
+    with connect_client(cluster.start_gateway("nbd")) as client:
+        assert send_writes(client, b"b") == [0]
+    with connect_client(gateway) as client:
+        assert (send_writes(client, content), connect_export(gateway, "disk").pread(1, 0)) == ([0], content)
+
+
+def test_probed_connection_keeps_its_keepalive_timer(cluster):
+    def has_long_keepalive_timer(client):
+        ports = f"{gateway.port:04X}", f"{client.getsockname()[1]:04X}"
+        rows = (line.split() for line in Path("/proc/net/tcp").read_text().splitlines())
+        timers = (row[5].split(":") for row in rows if (row[1][-4:], row[2][-4:]) == ports)
+        return any(kind == "02" and int(ticks, 16) > 10 * os.sysconf("SC_CLK_TCK") for kind, ticks in timers)
+
+    cluster.create_volume("disk", size="16M")
+    gateway = cluster.start_gateway("nbd")
+    with connect_client(gateway) as idle_client:
+        assert send_writes(idle_client, b"a") == [0]
+        connect_as_other_machine(cluster.start_gateway("nbd"), "disk").pwrite(b"b", 0)
+        with connect_client(gateway) as client:
+            assert send_writes(client, b"a") == [0]
+        wait_until(lambda: has_long_keepalive_timer(idle_client), "the keepalive timer of the idle connection")
+
+
 def test_write_of_libnbd_over_tcp_is_always_new(cluster):
     cluster.create_volume("disk", size="16M")
     gateway = cluster.start_gateway("nbd")
-    other = connect_export(cluster.start_gateway("nbd"), "disk")
+    other = connect_as_other_machine(cluster.start_gateway("nbd"), "disk")
     for _ in range(2):
         client = nbd.NBD()
         client.connect_uri(get_export_uri(gateway, "disk"))
@@ -256,7 +313,7 @@ def test_write_of_libnbd_over_tcp_is_always_new(cluster):
 def test_write_that_only_resembles_an_earlier_one_is_executed(cluster, ending):
     cluster.create_volume("disk", size="16M")
     gateway = UnixGateway(cluster).start()
-    other = connect_export(cluster.start_gateway("nbd"), "disk")
+    other = connect_as_other_machine(cluster.start_gateway("nbd"), "disk")
     with run_raw_handshake(connect_unix_socket(gateway), "disk") as client:
         assert send_writes(client, b"a") == [0]
         if ending == "crash":
@@ -278,7 +335,7 @@ def test_overlapping_writes_of_one_qemu_survive_a_restart(cluster, transport):
     metrics_address = f"127.0.0.1:{reserve_port()}"
     gateway = start_gateway(cluster, transport, "--retry-timeout", "60s", "--threads", "1", "--metrics-listen",
                             metrics_address)
-    other = connect_export(cluster.start_gateway("nbd", "--retry-timeout", "60s"), "disk")
+    other = connect_as_other_machine(cluster.start_gateway("nbd", "--retry-timeout", "60s"), "disk")
     other.pread(BLOCK, 0)
     with start_qemu_client(format_server_options(gateway)) as run_command:
         assert run_command("write 1M 4k")
@@ -299,7 +356,7 @@ def test_overlapping_writes_of_one_qemu_survive_a_restart(cluster, transport):
 def test_write_with_a_read_reply_is_new_after_the_gateway_has_ended_the_connection(cluster, ending):
     cluster.create_volume("disk", size="16M")
     gateway = UnixGateway(cluster).start()
-    other = connect_export(cluster.start_gateway("nbd"), "disk")
+    other = connect_as_other_machine(cluster.start_gateway("nbd"), "disk")
     with run_raw_handshake(connect_unix_socket(gateway), "disk") as client:
         assert send_writes(client, b"a") == [0]
         if ending == "stop":

@@ -3,7 +3,8 @@
 import socket
 
 from harness.gateway import UnixGateway
-from harness.nbd_client import connect_export, connect_raw_export, encode_write_request, run_raw_handshake
+from harness.nbd_client import (connect_as_other_machine, connect_export, connect_raw_export, encode_write_request,
+                                run_raw_handshake)
 from harness.qemu_client import start_qemu_client
 from known_bugs.expectations import expect_equal, parametrize_trigger
 
@@ -61,7 +62,7 @@ def test_late_write_behind_a_proxy_overwrites_nothing(cluster, has_trigger):
 def test_resend_at_another_gateway_overwrites_nothing(cluster, has_trigger):
     cluster.create_volume("disk", size="16M")
     gateway = cluster.start_gateway("nbd")
-    other = connect_export(cluster.start_gateway("nbd"), "disk")
+    other = connect_as_other_machine(cluster.start_gateway("nbd"), "disk")
     with connect_raw_export(gateway, "disk") as client:
         client.sendall(encode_write_request(1, 0, b"old"))
         client.recv(1, socket.MSG_PEEK)

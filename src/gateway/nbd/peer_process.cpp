@@ -74,6 +74,7 @@ Result<PeerIdentity> identify_peer(const Stream& stream) {
     identity.socket_path.assign(path, ::strnlen(path, sizeof path));
   } else {
     identity.boot_hash = derive_id(boot_id);
+    identity.ids.is_tcp_client = true;
   }
   identity.ids.peer = {derive_id(text)};
   identity.ids.writer = {

@@ -50,12 +50,13 @@ Instant read_acknowledgement_time(int descriptor) {
   return now - std::chrono::milliseconds(info.tcpi_last_ack_recv) - kMaxKernelTick;
 }
 
-void set_keepalive(int descriptor, bool is_enabled) {
-  const int flag = is_enabled ? 1 : 0, seconds = 1;
-  ::setsockopt(descriptor, SOL_SOCKET, SO_KEEPALIVE, &flag, sizeof flag);
-  // Only this order counts the time for which the socket has already been idle.
-  for (const int option : {TCP_KEEPINTVL, TCP_KEEPIDLE})
-    ::setsockopt(descriptor, IPPROTO_TCP, option, &seconds, sizeof seconds);
+// Returns the option's previous value.
+int exchange_tcp_option(int descriptor, int option, int value) {
+  int previous_value = 0;
+  socklen_t size = sizeof previous_value;
+  ::getsockopt(descriptor, IPPROTO_TCP, option, &previous_value, &size);
+  ::setsockopt(descriptor, IPPROTO_TCP, option, &value, sizeof value);
+  return previous_value;
 }
 
 }  // namespace
@@ -78,7 +79,7 @@ struct ResendJournal::Segment {
   std::array<Record, kSegmentSlotCount> records{};
 };
 
-// Makes the peer of an idle connection acknowledge or reset it within a second.
+// Makes the peer of an idle connection acknowledge or reset it within a second. Every connection has SO_KEEPALIVE.
 class ResendJournal::KeepaliveProbe {
  public:
   KeepaliveProbe(ResendJournal& journal, ConnectionId connection) : journal_(journal), connection_(connection) {
@@ -92,8 +93,10 @@ class ResendJournal::KeepaliveProbe {
     const std::lock_guard lock(journal_.mutex_);
     const auto entry = journal_.connections_.find(connection_);
     if (entry == journal_.connections_.end()) return;
-    std::size_t& count = entry->second.probe_count;
-    if (is_active ? count++ == 0 : --count == 0) set_keepalive(entry->second.descriptor, is_active);
+    Connection& state = entry->second;
+    if (is_active ? state.probe_count++ != 0 : --state.probe_count != 0) return;
+    state.other_interval_seconds = exchange_tcp_option(state.descriptor, TCP_KEEPINTVL, state.other_interval_seconds);
+    state.other_idle_seconds = exchange_tcp_option(state.descriptor, TCP_KEEPIDLE, state.other_idle_seconds);
   }
 
   ResendJournal& journal_;
@@ -187,15 +190,18 @@ block::AttemptRange ResendJournal::get_attempts(const UsedSlot& used) const {
 
 // A Unix socket ends on both sides at once. Over TCP, the gateway can miss the end of an earlier connection.
 void ResendJournal::find_precedents(ConnectionId connection, Entry& entry) const {
-  const Record& record = *std::ranges::find(used_slots_, entry.slot, &UsedSlot::slot)->record;
+  const UsedSlot& own = *std::ranges::find(used_slots_, entry.slot, &UsedSlot::slot);
+  const Record& record = *own.record;
+  // An address can also have overwritten its record's range through another gateway.
+  if (!record.is_overlapped && !(is_for_address_ && entry.repetition != Repetition::none)) return;
   const Instant start_time = connections_.at(connection).start_time;
   block::Precedents precedents;
+  if (entry.repetition != Repetition::none) precedents.attempts.push_back(get_attempts(own));
   entry.doubtful_connections.clear();
   for (const UsedSlot& used : std::views::reverse(used_slots_)) {
-    if (used.time >= start_time || !used.record->fingerprint.has_same_range(record.fingerprint)) continue;
-    if (used.connection == connection) {
-      if (used.slot == entry.slot && entry.repetition == Repetition::none) continue;
-    } else if (used.connection) {
+    if (&used == &own || used.time >= start_time || !used.record->fingerprint.has_same_range(record.fingerprint))
+      continue;
+    if (used.connection && used.connection != connection) {
       if (!is_for_address_ || connections_.at(used.connection).proof_time > start_time) continue;
       entry.doubtful_connections.push_back(used.connection);
     }
@@ -250,7 +256,7 @@ std::optional<ResendJournal::Entry> ResendJournal::record_request(ConnectionId c
   const block::AttemptRange attempts = get_attempts(*own);
   entry.slot = own->slot;
   entry.id = {{attempts.client, attempts.slot, attempts.first_number}, &own->record->last_number};
-  if (may_be_resend && own->record->is_overlapped) find_precedents(connection, entry);
+  if (may_be_resend) find_precedents(connection, entry);
   return entry;
 }
 

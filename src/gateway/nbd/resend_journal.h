@@ -42,7 +42,7 @@ class ResendJournal {
   // that no other has overlapped.
   std::optional<Entry> record_request(ConnectionId connection, const Request& request, bool may_be_resend);
   // Yields once each doubtful connection of `entry` has ended or has proved open, or after a timeout, and then updates
-  // the precedents.
+  // the precedents, also for the overlapping writes that have arrived since.
   Task<> resolve_doubts(ConnectionId connection, Entry& entry);
   // For a modification whose reply the client has read.
   void end_record(Slot slot);
@@ -61,6 +61,9 @@ class ResendJournal {
     Instant start_time;
     Instant proof_time;           // The client had not lost the connection by then.
     std::size_t probe_count = 0;  // Of the calls of resolve_doubts that need its keepalives.
+    // The keepalive settings that the socket does not have now: those of a probe, or during one its normal ones.
+    int other_interval_seconds = 1;
+    int other_idle_seconds = 1;
   };
   class KeepaliveProbe;
 

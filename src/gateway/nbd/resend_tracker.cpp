@@ -50,12 +50,14 @@ Task<Status> ResendTracker::execute_request(Request& request, std::optional<Rese
   modification.id = entry->id;
   modification.repetition = entry->repetition;
   modification.precedents = std::move(entry->precedents);
-  // A proxy acknowledges for a client that it has lost.
-  if (entry->doubtful_connections.empty() || is_proxied_) return execute_modification(disk_, std::move(modification));
+  if (is_proxied_) entry->doubtful_connections.clear();  // A proxy acknowledges for a client that it has lost.
+  if (entry->doubtful_connections.empty() && entry->repetition == Repetition::none)
+    return execute_modification(disk_, std::move(modification));
   return execute_with_doubts(std::move(modification), std::move(*entry));
 }
 
-// A proof can take a second, so only a modification that would otherwise fail waits for it.
+// A proof can take a second, so only a modification that would otherwise fail waits for it. Its failure can also
+// come from a later write of its own client.
 Task<Status> ResendTracker::execute_with_doubts(Modification modification, ResendJournal::Entry entry) {
   const Status status = co_await execute_modification(disk_, modification);
   if (status || status.error().code != ErrorCode::exists) co_return status;
