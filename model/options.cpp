@@ -102,6 +102,8 @@ const std::map<std::string, OptionField> kFields = {
     {"no_branch_summary", {&Options::no_branch_summary}},
     {"no_client_position", {&Options::no_client_position}},
     {"follows_higher_generation", {&Options::follows_higher_generation}},
+    {"forgotten_copy_follows", {&Options::forgotten_copy_follows}},
+    {"any_acceptance_releases", {&Options::any_acceptance_releases}},
     {"witness_follows_alone", {&Options::witness_follows_alone}},
     {"keeps_forked_copy", {&Options::keeps_forked_copy}},
     {"loss_is_one_write", {&Options::loss_is_one_write}},

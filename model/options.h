@@ -97,6 +97,8 @@ struct Options {
   int no_branch_summary = 0;
   int no_client_position = 0;
   int follows_higher_generation = 0;
+  int forgotten_copy_follows = 0;
+  int any_acceptance_releases = 0;
   int witness_follows_alone = 0;
   int keeps_forked_copy = 0;
   int loss_is_one_write = 0;

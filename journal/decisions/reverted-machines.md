@@ -1,6 +1,6 @@
 # What reverted machines can still hide
 
-The manual had four limits for machines that are reverted together. Two cannot be removed, and two are fixed in part.
+The manual had four limits for machines that are reverted together. Two cannot be removed, and two are fixed as far as any disk knows.
 `tests/known_bugs/test_reverted_machines.py` has the expected failures.
 
 ## Two reverted machines lose a write silently
@@ -53,11 +53,28 @@ differ in one generation, or if the later one lacks a branch point that no desce
 The first version ordered the branches by their clocks alone. It passed with real processes, and failed 20 of 42 simulated cases, because a simulated process starts with a clock that is up
 to half an hour slow. A reverted virtual machine can have such a clock too. So the boots now decide wherever they can, which includes any single disk that returns to a running fleet.
 
+### The operator decides
+
+That version still erased writes. It erased the forgotten ones by design, also in the commonest case, a disk with no forgotten generation (R19). It erased the revived ones if both branches
+served at once, if every member restarted with reverted clocks, and if the forgotten branch had lost the entry of the fork. Shards decided separately, and so mixed the histories.
+All of these come from choosing a winner, which no record can justify. Now boots and clocks only choose who stops, and [never what is erased](../bugs/old-disks/returning_disk_erases_other_history.md).
+
+| question | answer | rejected |
+|---|---|---|
+| Two written branches meet | The copy with the lower generation refuses, and reports. The other branch stops through `reported_loss`, which is durable, and which 0.5 decodes and obeys | Serving on, with the loser's copy set aside: it would serve although a node knows of lost writes (R18), and need a restore from that copy. A stop in memory, which a restart ends |
+| What counts as a write | Any change in the copy's index since the common sequence, except a few listed keys | A flag that commands set: a copy of an object, which the cluster writes itself, had lacked it |
+| How a loser learns of the decision | It stores the other branch's configuration before it reports, and follows a descendant that has accepted a loss since | Comparing the accepted generation with its own: numbers of two branches are unrelated, and the model loses a write (`any_acceptance_releases`). A field in the configuration, which 0.5 cannot decode |
+| Keeping the branch that has no majority | Its copy writes the successors itself, with consecutive numbers, up to 8 above the other branch. If that races with a ballot, the result is another fork, which stops again | A step down or a jump, as above |
+| A branch with many restarts | Every listed branch point keeps its history entry, at about 50 bytes each. Beyond 32, a copy that cannot prove its descent counts as written | More branch points, which only moves the limit. Asking the other members, which may be gone |
+| Shards | A shard's copy never follows a fork by itself. The revived history then stays whole, and `--keep` refuses to change only some shards | Stopping all shards, which needs all of them to answer. Asking whether any is written, which a write can outdate |
+
+Two wrong guesses showed in the simulated nodes. A branch's writes were counted from its own first generation, which missed those that it had made in the last common one: 40 of the cases erased the returning disk.
+And branch points were trusted to locate the fork although one side had summarized the earlier ones, which erased the revived write with 32 or more restarts.
+
 ### What remains
 
 | case | outcome | why |
 |---|---|---|
-| Both branches serve at once, on different nodes | One's writes are discarded when they meet, with an error in the log | Neither can know of the other, by the argument above, and two histories of a disk cannot be merged. Keeping both for an operator is possible, and was not built |
-| Every member restarts as the disk returns, and the clocks were reverted too | The higher generation is followed | The disks are the same whichever branch came first |
-| The forgotten branch is about 30 generations ahead, has a branch point with the revival's start sequence, and no longer has that generation's history entry | It is followed | Its configuration is also that of an honest successor. The entries of the last four branch points are kept for this. A random id in each branch point would close it, but a node of 0.5 could not decode that configuration |
-| Only some shards of a volume were written since the revival | Those keep the revived history, and the others follow the forgotten one | Each shard has its own members. A decision for the whole volume would need all shards to answer first, and was not attempted |
+| Both branches serve at once, on different nodes | Each serves until they meet, and a client can see shards of both | Neither can know of the other, by the argument above |
+| Only some shards' members are reverted, unnoticed | Those shards serve older data beside the others | It is the silent loss above |
+| A member runs 0.5 | It follows the higher generation, and as an owner it serves on | It has no check. The other nodes keep their copies |

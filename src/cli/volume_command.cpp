@@ -8,6 +8,7 @@
 #include "cli/fleet_output.h"
 #include "cli/units.h"
 #include "client/bucket_settings.h"
+#include "fleet/history_choice.h"
 #include "fleet/lost_shards.h"
 #include "fleet/volumes.h"
 #include "gateway/s3/shard_sweep.h"
@@ -53,6 +54,7 @@ Task<Status> run_show(const Arguments& arguments, Transport& transport) {
   }
   if (!volume.damage.empty()) rows.push_back({"damage", volume.damage});
   if (volume.lost_mutation_count > 0) rows.push_back({"lost writes", std::to_string(volume.lost_mutation_count)});
+  if (!volume.conflicting_nodes.empty()) rows.push_back({"other history on", join_names(volume.conflicting_nodes)});
   if (!properties.tenant.empty()) rows.push_back({"tenant", properties.tenant});
   if (volume.move) rows.push_back({"move", describe_move(*volume.move)});
   print_table({}, rows);
@@ -150,10 +152,18 @@ Task<std::string> describe_lost_locks(Transport& transport, const std::string& b
   co_return "If the lost writes enabled object lock, their locked versions are lost too";
 }
 
+Task<Result<VolumeStatus>> resume_volume(const Arguments& arguments, Transport& transport) {
+  const std::string name = arguments.get_text("NAME");
+  const bool allows_mix = arguments.has_value("--allow-mix");
+  if (arguments.has_value("--keep"))
+    co_return co_await keep_history(transport, name, arguments.get_list("--keep"), allows_mix, get_initiator());
+  if (allows_mix) co_return make_error(ErrorCode::invalid_argument, "--allow-mix needs --keep");
+  FHV_TRY(co_return, co_await restart_lost_shards(transport, name, get_initiator()));
+  co_return co_await accept_volume_loss(transport, name, get_initiator());
+}
+
 Task<Status> run_accept_loss(const Arguments& arguments, Transport& transport) {
-  FHV_TRY(co_return, co_await restart_lost_shards(transport, arguments.get_text("NAME"), get_initiator()));
-  const Result<VolumeStatus> status =
-      co_await accept_volume_loss(transport, arguments.get_text("NAME"), get_initiator());
+  const Result<VolumeStatus> status = co_await resume_volume(arguments, transport);
   // A command that has no loss left to accept still finishes the sweep of an interrupted one.
   const std::optional<VolumeStatus> record = status ? *status : get_refusal_status(status.error());
   if (!status && (!record || record->state != LocalState::attached)) co_return std::unexpected(status.error());
@@ -220,8 +230,16 @@ const CommandRegistration kLimit({
 
 const CommandRegistration kAcceptLoss({
     .name = "volume accept-loss",
-    .summary = "Resume a volume without the writes that both of its copies lost; irreversible",
-    .parameters = {kVolumeParameter},
+    .summary =
+        "Resume a volume without the writes that both of its copies lost, or those of another history; irreversible",
+    .parameters = {kVolumeParameter,
+                   {.name = "--keep",
+                    .help = "Of two histories, keep the one whose copy this node holds. Repeat it for further shards",
+                    .type = ValueType::node,
+                    .is_repeated = true},
+                   {.name = "--allow-mix",
+                    .help = "Also if other shards have no copy of that history, and so keep their present data",
+                    .type = ValueType::flag}},
     .run = run_with_transport<run_accept_loss>,
 });
 

@@ -103,8 +103,9 @@ VolumeView resolve_volume(const Configuration& latest, const std::vector<VolumeS
   VolumeView volume{.configuration = latest, .state = derive_state(answers)};
   volume.records.reserve(reports.size());
   for (const VolumeStatus& report : reports) {
-    volume.records.push_back(
-        {report.node, report.configuration.generation, report.state, report.has_data, report.allocated_bytes});
+    volume.records.push_back({report.node, report.configuration.generation, report.state, report.has_data,
+                              report.allocated_bytes, report.branch_state});
+    if (report.branch_state != BranchState::none) volume.conflicting_nodes.push_back(report.node.name);
     std::ranges::copy(report.interruptions, std::back_inserter(volume.interruptions));
     if (!report.is_authoritative) continue;
     volume.authoritative.push_back(report.node.name);

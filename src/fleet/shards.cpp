@@ -87,7 +87,9 @@ VolumeView ShardSet::merge_shards() const {
   if (shards_.size() == 1) return total;
   total.state = get_worst_state();
   std::set<std::string> needed_nodes(total.needed_nodes.begin(), total.needed_nodes.end());
+  std::set<std::string> conflicting_nodes(total.conflicting_nodes.begin(), total.conflicting_nodes.end());
   for (const VolumeView* shard : std::span(shards_).subspan(1)) {
+    conflicting_nodes.insert(shard->conflicting_nodes.begin(), shard->conflicting_nodes.end());
     total.allocated_bytes += shard->allocated_bytes;
     total.snapshot_bytes += shard->snapshot_bytes;
     total.lost_mutation_count += shard->lost_mutation_count;
@@ -97,6 +99,7 @@ VolumeView ShardSet::merge_shards() const {
       total.damage = fmt::format("shard {}: {}", get_shard_index(shard->configuration.properties), shard->damage);
   }
   total.needed_nodes.assign(needed_nodes.begin(), needed_nodes.end());
+  total.conflicting_nodes.assign(conflicting_nodes.begin(), conflicting_nodes.end());
   return total;
 }
 

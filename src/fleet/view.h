@@ -28,6 +28,7 @@ struct RecordSummary {
   LocalState state = LocalState::superseded;
   bool has_data = false;
   std::uint64_t allocated_bytes = 0;
+  BranchState branch_state = BranchState::none;
 };
 
 struct VolumeView {
@@ -42,10 +43,11 @@ struct VolumeView {
   bool is_witness_confirmed = false;      // The witness answered with this generation.
   bool has_disagreement = false;          // The nodes that answered differ, so a repeated query may change the result.
   std::uint64_t lost_mutation_count = 0;  // As the owner reports it.
-  std::vector<Interruption> interruptions;  // As its recent owners report them, by generation.
-  std::string damage;                       // As the owner reports it, or else the mirror.
-  std::string proposed_witness_name;        // As the owner reports it.
-  std::uint64_t snapshot_bytes = 0;         // From the same copy as allocated_bytes.
+  std::vector<Interruption> interruptions;     // As its recent owners report them, by generation.
+  std::string damage;                          // As the owner reports it, or else the mirror.
+  std::string proposed_witness_name;           // As the owner reports it.
+  std::uint64_t snapshot_bytes = 0;            // From the same copy as allocated_bytes.
+  std::vector<std::string> conflicting_nodes;  // They hold writes of another history, and await a decision (R46).
 };
 
 class NodeTable {

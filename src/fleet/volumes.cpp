@@ -6,6 +6,7 @@
 #include "base/try.h"
 #include "fleet/completeness.h"
 #include "fleet/hinted_volume.h"
+#include "fleet/history_choice.h"
 #include "fleet/intent.h"
 #include "fleet/names.h"
 #include "fleet/scan.h"
@@ -639,6 +640,7 @@ Task<Result<VolumeStatus>> accept_volume_loss(Transport& transport, std::string 
   const Result<LocatedVolume> located = co_await find_volume(transport, std::move(name));
   if (!located) co_return std::unexpected(located.error());
   const ShardSet set(located->view, located->get_volume());
+  FHV_TRY(co_return, check_default_history(set));
   std::vector<const VolumeView*> shards = set.get_shards();
   std::erase_if(shards, [](const VolumeView* shard) { return shard->lost_mutation_count == 0; });
   if (shards.empty()) {

@@ -58,6 +58,7 @@ VolumeStatus Volume::get_status(bool includes_history) const {
   if (!includes_history && !(owner_ && owner_->is_active()) && needs_recorder(current))
     status.configuration.start_sequence = 0;
   status.damage = damage_;
+  status.branch_state = branch_guard_.get_state();
   status.snapshot_bytes = get_copy().snapshot_bytes + get_copy().remote_bytes - get_copy().remote_head_bytes;
   status.interruptions = interruption_log_.get_entries();
   if (includes_history) status.aborted_moves = record_.aborted_moves;
@@ -68,6 +69,12 @@ VolumeStatus Volume::get_status(bool includes_history) const {
 
 std::unexpected<Error> Volume::refuse_in_state(std::string_view action) const {
   if (const std::optional<Gap>& lost_range = backfill_.get_lost_range()) {
+    if (!record_.rivals.empty()) {
+      return refuse(ErrorCode::wrong_state,
+                    "cannot {} volume '{}': it lacks the writes of another history; see `fhv volume show`, and choose "
+                    "one with `fhv volume accept-loss`",
+                    action, get_name());
+    }
     const bool awaits_disk = !is_complete() || has_unknown_loss(get_configuration());
     return refuse(ErrorCode::wrong_state,
                   "cannot {} volume '{}': both copies of {} writes are lost; {}run `fhv volume accept-loss`", action,

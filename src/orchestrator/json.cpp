@@ -91,6 +91,7 @@ Json format_figures(const VolumeView& volume, bool is_unknown) {
   document["witness_confirmed"] = volume.is_witness_confirmed;
   document["needed_nodes"] = volume.needed_nodes;
   document["lost_writes"] = volume.lost_mutation_count;
+  document["conflicting_nodes"] = volume.conflicting_nodes;
   document["damage"] = volume.damage.empty() ? Json() : Json(volume.damage);
   Json& interruptions = document["interruptions"] = Json::array();
   for (const auto& [generation, duration_us] : volume.interruptions) {

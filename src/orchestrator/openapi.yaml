@@ -822,6 +822,7 @@ components:
         witness_confirmed: {type: boolean}
         needed_nodes: {$ref: "#/components/schemas/Names"}
         lost_writes: {type: integer}
+        conflicting_nodes: {$ref: "#/components/schemas/Names"}
         damage: {type: [string, "null"]}
         interruptions:
           type: array

@@ -35,6 +35,10 @@ std::string describe_risk(const VolumeView& volume, const NodeTable& nodes) {
   const Configuration& configuration = volume.configuration;
   // A handoff passes through outdated and sealed records.
   const bool is_moving = volume.state == VolumeState::moving;
+  if (!volume.conflicting_nodes.empty()) {
+    return fmt::format("CONFLICT: another history has writes on {}; see `fhv volume accept-loss`",
+                       fmt::join(volume.conflicting_nodes, ", "));
+  }
   if (volume.lost_mutation_count > 0) {
     return fmt::format("STOPPED: both copies of {} writes are lost; see `fhv volume accept-loss`",
                        volume.lost_mutation_count);

@@ -15,6 +15,14 @@ bool may_omit_ended_moves(const Configuration& previous, const Configuration& ne
          (previous.ended_moves.empty() || std::ranges::count(next.ended_moves, previous.ended_moves.back()) == 0);
 }
 
+// The conflict ends with an operator's decision, or once `next` is the higher generation and has not been stopped.
+bool is_conflict_open(const Configuration& previous, const Configuration& next, const Configuration& rival) {
+  if (next.is_deleted || next.reported_loss.accepted_generation != previous.reported_loss.accepted_generation)
+    return false;
+  if (next.generation == rival.generation) return next.history != rival.history;
+  return next.generation < rival.generation || next.reported_loss.mutation_count > 0;
+}
+
 }  // namespace
 
 bool promise_ballot(Record& record, const Ballot& ballot) {
@@ -49,6 +57,9 @@ Record make_installed_record(const Record& previous, Configuration next, NodeId 
   Record record{.configuration = std::move(next)};
   record.is_detached = record.configuration.is_detached;
   record.detaching_move = record.configuration.detaching_move;
+  for (const Configuration& rival : previous.rivals) {
+    if (is_conflict_open(previous.configuration, record.configuration, rival)) record.rivals.push_back(rival);
+  }
   if (record.configuration.is_deleted || may_omit_ended_moves(previous.configuration, record.configuration))
     return record;
   for (const MoveId move : previous.started_moves) add_started_move(record, move);

@@ -194,7 +194,7 @@ struct Configuration {
   std::optional<Displacement> displacement;
   std::vector<MoveId> ended_moves;  // The most recent completed or aborted moves, which never restart.
   // Oldest first, ending with this generation. Of its kHistoryLimit entries, two are kept for each copy and backfill
-  // source.
+  // source, and for the last four branch points. Each earlier branch point has a further entry.
   std::vector<HistoryEntry> history;
   // The mutations up to this one are known to have been on both copies. Those from there to start_sequence may have
   // been, if `unreported_copy` is set: it was unresponsive when the other copy reported them (R18).

@@ -68,6 +68,9 @@ struct Record {
   std::optional<DetachingMove> detaching_move;
   // The latest moves that an owner has admitted, and that are not known to have ended. It outlasts generations.
   std::vector<MoveId> started_moves;
+  // At most one: the latest known configuration of another branch that this one conflicts with (R46). A loss that an
+  // operator accepts in a descendant of it is the decision for that branch.
+  std::vector<Configuration> rivals;
 };
 
 // A generation has at most one detach, so its reports agree, except that version 0.1.0 omits `move`.

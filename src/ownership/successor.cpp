@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 #include <set>
+#include <tuple>
 #include <utility>
 
 #include "ownership/unknown_loss.h"
@@ -28,7 +29,10 @@ void add_backfill_source(Configuration& successor, const Member& source) {
 // listed it without its knowledge.
 void trim_history(Configuration& successor) {
   std::vector<HistoryEntry>& history = successor.history;
-  if (history.size() <= kHistoryLimit) return;
+  const auto points = successor.branch_points | std::views::drop(1) | std::views::reverse;
+  const auto older_points = points | std::views::drop(kKeptBranchEntryCount);
+  const std::size_t limit = kHistoryLimit + older_points.size();
+  if (history.size() <= limit) return;
   std::vector<Member> holders = successor.backfill_sources;
   holders.insert(holders.end(), {successor.owner, successor.mirror});
   std::set<Generation> kept_generations{history.back().generation};
@@ -41,10 +45,10 @@ void trim_history(Configuration& successor) {
     if (next != history.rend()) kept_generations.insert({next->generation - 1, next->generation});
   }
   // Two branches can have equal branch points, and then only these entries tell them apart (R46).
-  for (const BranchPoint& point :
-       successor.branch_points | std::views::drop(1) | std::views::reverse | std::views::take(kKeptBranchEntryCount))
+  for (const BranchPoint& point : points | std::views::take(kKeptBranchEntryCount))
     kept_generations.insert({point.generation - 1, point.generation});
-  for (auto entry = history.begin(); history.size() > kHistoryLimit && entry != history.end();) {
+  for (const BranchPoint& point : older_points) kept_generations.insert(point.generation);
+  for (auto entry = history.begin(); history.size() > limit && entry != history.end();) {
     entry = kept_generations.contains(entry->generation) ? entry + 1 : history.erase(entry);
   }
 }
@@ -183,8 +187,8 @@ void finish_successor(Configuration& successor, const Provenance& provenance) {
                                .mirror = successor.mirror.name,
                                .witness = successor.witness.name,
                                .move = provenance.move});
-  trim_history(successor);
   trim_branch_points(successor);
+  trim_history(successor);
   keep_last(successor.ended_moves, kHistoryLimit);
   keep_last(successor.discarded_ranges, kHistoryLimit);
 }
@@ -261,6 +265,23 @@ Configuration make_lost_volume_deletion(const Record& record, std::string initia
   deletion.is_deleted = true;
   finish_successor(deletion, {Cause::deletion, std::move(initiator), unix_ms});
   return deletion;
+}
+
+Configuration make_chosen_branch(const Record& record, Sequence last_sequence, const std::array<Member, 3>& members,
+                                 Generation generation, const Provenance& provenance) {
+  Record chosen = record;
+  do {
+    Configuration successor = inherit_configuration(chosen, last_sequence);
+    if (chosen.configuration.generation == record.configuration.generation) add_branch_point(successor);
+    std::tie(successor.owner, successor.mirror, successor.witness) = std::tuple_cat(members);
+    successor.backfill_sources.clear();
+    successor.displacement.reset();
+    successor.reported_loss = {.accepted_generation = successor.generation};
+    finish_successor(successor, provenance);
+    chosen.configuration = std::move(successor);
+    chosen.aborted_moves.clear();
+  } while (chosen.configuration.generation < generation);
+  return chosen.configuration;
 }
 
 int count_failovers(const Configuration& configuration, const std::string& node_name, std::uint64_t since_unix_ms) {

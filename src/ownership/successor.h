@@ -2,6 +2,8 @@
 
 // Computes the configurations that a copy proposes. These functions perform no I/O and read no clock.
 
+#include <array>
+
 #include "ownership/record.h"
 
 namespace fhv {
@@ -59,6 +61,12 @@ std::optional<Configuration> draft_recovery_successor(const Record& record, Reco
 
 // Only copies propose, so a volume whose copies are both retired can have no other successor than this deletion.
 Configuration make_lost_volume_deletion(const Record& record, std::string initiator, std::uint64_t unix_ms);
+
+// Returns the descendant of `record` that an operator's choice of its branch yields (R46). It has at least the number
+// `generation`, and an entry for each number on the way. Of `members`, the first is the owner, which holds every
+// mutation up to `last_sequence`, and the second is the mirror.
+Configuration make_chosen_branch(const Record& record, Sequence last_sequence, const std::array<Member, 3>& members,
+                                 Generation generation, const Provenance& provenance);
 
 // Counts the failovers since `since_unix_ms` that removed the copy of the node `node_name`.
 int count_failovers(const Configuration& configuration, const std::string& node_name, std::uint64_t since_unix_ms);

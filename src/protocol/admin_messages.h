@@ -130,6 +130,7 @@ enum class Verb : std::uint8_t {
   accept_loss,       // Resumes without the mutations that VolumeStatus::lost_mutation_count reports.
   end_displacement,  // The displaced node will not take its role back, so the backfill starts. Refused in other moves.
   skip_member,       // Sent to a restarted member, which ends its catch-up without the member `node_name` (R33).
+  keep_branch,       // Sent to a copy whose branch conflicts with another, which it then replaces (R46).
 };
 
 // What the caller of an erase has done about a bucket's retentions in compliance mode.

@@ -41,6 +41,12 @@ enum class Action : std::uint8_t {
   abort,  // From the owner to the mirror.
 };
 
+// From a copy that refuses the other side's configuration, since that lacks writes which it holds (R46).
+struct BranchConflict {
+  Configuration configuration;
+  std::uint64_t mutation_count = 0;
+};
+
 struct ExchangeReply {
   Member node;
   std::optional<Configuration> later_configuration;  // If present, the action was not performed.
@@ -64,6 +70,7 @@ struct ExchangeReply {
   FeatureLevel feature_level = FeatureLevel::base;  // Absent up to version 0.5.
   std::vector<LostPosition> lost_positions;         // For prepare: what its disk lacks since the member's listed boot.
   bool covers_lost_log = false;                     // For prepare: the node's LostLog in the configuration.
+  std::vector<BranchConflict> conflicts;  // For catch_up: at most one. The reply then reports nothing else of the node.
 };
 
 // Every step of the ownership protocol. Whichever side has the earlier generation learns the other's. Everything that
@@ -84,6 +91,7 @@ struct ExchangeRequest {
   std::vector<MoveId> started_moves;            // As in Record.
   // Without it, a receiver of version 0.4 takes its lost sectors from the sender before it answers.
   bool sends_release_requests = false;
+  std::vector<BranchConflict> conflicts;  // For notify: at most one. `configuration` is then the receiver's.
 };
 
 // From an owner to its mirror, which notifies the node `recorder_name` of `configuration` in the owner's name (R21).

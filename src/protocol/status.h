@@ -42,6 +42,13 @@ struct Interruption {
   std::uint64_t duration_us = 0;
 };
 
+// A node's part in a conflict between two branches of a volume's history (R46).
+enum class BranchState : std::uint8_t {
+  none,
+  forgotten,  // It refuses the other branch, and has restarted on one that began earlier by the clocks.
+  revived,    // It refuses the other branch, and runs on its own, or that began later by the clocks.
+};
+
 struct VolumeStatus {
   Configuration configuration;  // Without `history` and `ended_moves`, except where a request says otherwise.
   Member node;                  // The reporting node in its current boot.
@@ -63,6 +70,7 @@ struct VolumeStatus {
   std::vector<MoveId> started_moves;  // As in Record. Set only together with the history.
   std::string proposed_witness_name;  // Reported by the owner, while its operation may give that node the role.
   std::uint64_t snapshot_bytes = 0;   // What only snapshots hold, here or in remote extents.
+  BranchState branch_state = BranchState::none;
 };
 
 // A keeper confirms a disk only in the epoch in which it was chosen, and each of its drains starts a later one (R28).

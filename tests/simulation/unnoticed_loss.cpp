@@ -1,5 +1,6 @@
 #include "simulation/unnoticed_loss.h"
 
+#include "fleet/history_choice.h"
 #include "fleet/volumes.h"
 #include "simulation/cell_access.h"
 #include "support/function_filter.h"
@@ -71,6 +72,9 @@ class UnnoticedLoss {
     copies[0]->crash(false);
     copies[0]->replace_disk(diverged_disk);
     cluster_.start_hosts();
+    const bool is_loss_unknown = !accepted && !has_other_holder;
+    if (!discard_other_history(expected) && is_loss_unknown)
+      return report_.record_violation("returning writes are erased: {}", format_configuration(history_.get_latest()));
     if (caller_->run_task(read_cells()) != expected)
       return report_.record_violation("diverged disk is read: {}", format_configuration(history_.get_latest()));
     if (wait_for_equal_copies()) report_.increment_counter("returns_of_diverged_disks");
@@ -84,15 +88,34 @@ class UnnoticedLoss {
     co_return volume&& co_await access_cells(**volume, {.cell_size = scenario_.cell_size});
   }
 
+  // Returns true if the volume has stopped because of a returning disk (R46). Until then it may serve only `expected`.
+  bool discard_other_history(const std::optional<CellValues>& expected) {
+    const std::optional<CellValues> values = caller_->run_task(read_cells(/*may_stop=*/true));
+    if (values && values != expected)
+      report_.record_violation("diverged disk is read: {}", format_configuration(history_.get_latest()));
+    random_.run_for(1min);
+    Transport& transport = caller_->get_transport();
+    const Result<LocatedVolume> located = caller_->run_task(inspect_volume(transport, get_name()));
+    if (!located || located->get_volume().conflicting_nodes.empty()) return false;
+    report_.increment_counter("conflicts_of_histories");
+    if (caller_->run_task(accept_volume_loss(transport, get_name(), "operator"))) return true;
+    const Result<VolumeStatus> kept = caller_->run_task(
+        keep_history(transport, get_name(), {history_.get_latest().owner.name}, /*allows_mix=*/false, "operator"));
+    if (!kept) report_.record_violation("no history can be chosen: {}", kept.error().message);
+    return true;
+  }
+
   // Without `client`, uses a new one, which knows of no earlier write.
-  Task<std::optional<CellValues>> run_requests(std::vector<CellRequest> requests, std::shared_ptr<Client> client = {}) {
+  Task<std::optional<CellValues>> run_requests(std::vector<CellRequest> requests, std::shared_ptr<Client> client = {},
+                                               bool may_stop = false) {
     if (!client) client = create_client(caller_->get_transport(), {kRetryTimeout});
     const auto volume = co_await client->open_volume_by_id(history_.get_latest().volume);
     CellValues values;
     for (const CellRequest& request : requests) {
       Result<CellValues> result = volume ? co_await access_cells(**volume, request) : std::unexpected(volume.error());
       if (!result) {
-        report_.record_violation("I/O does not resume after an unnoticed loss: {}", result.error().message);
+        if (!may_stop)
+          report_.record_violation("I/O does not resume after an unnoticed loss: {}", result.error().message);
         co_return std::nullopt;
       }
       values.push_back(result->front());
@@ -111,11 +134,11 @@ class UnnoticedLoss {
     return run_requests(std::move(requests), std::move(client));
   }
 
-  Task<std::optional<CellValues>> read_cells() {
+  Task<std::optional<CellValues>> read_cells(bool may_stop = false) {
     std::vector<CellRequest> requests(scenario_.cell_count);
     for (std::size_t cell = 0; cell < requests.size(); ++cell)
       requests[cell] = {.first_cell = cell, .cell_size = scenario_.cell_size};
-    return run_requests(std::move(requests));
+    return run_requests(std::move(requests), {}, may_stop);
   }
 
   bool change_generations(std::size_t count) {

@@ -1,6 +1,6 @@
 # A disk with a forgotten, higher generation erased the writes since a revival
 
-**Status:** fixed, with the [limits of the design](../../decisions/reverted-machines.md#what-remains).
+**Status:** fixed, and completed by [the operator's choice](returning_disk_erases_other_history.md).
 
 **Found by:** a model's reading of the manual's limits, and then a test with real processes.
 

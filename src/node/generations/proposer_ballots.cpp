@@ -239,6 +239,9 @@ Task<std::optional<Configuration>> Proposer::choose_successor(const Round& round
     }
   }
 
+  std::uint64_t& lost_count = successor->reported_loss.mutation_count;
+  lost_count = std::max(lost_count, volume_.get_branch_guard().get_lacked_mutation_count());
+
   Provenance provenance{Cause::failover, node_.self.name, get_unix_milliseconds()};
   if (successor->is_deleted) {
     provenance.cause = Cause::deletion;

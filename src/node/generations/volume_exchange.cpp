@@ -29,8 +29,12 @@ bool starts_at_once(const Configuration& configuration) {
 }
 
 std::unexpected<Error> make_branch_error(const Volume& volume, const std::string& peer_name) {
-  return make_error(ErrorCode::wrong_state, "node {} has a forgotten history of volume '{}'", peer_name,
-                    volume.get_name());
+  return make_error(ErrorCode::wrong_state, "node {} has another history of volume '{}'", peer_name, volume.get_name());
+}
+
+// Like an old disk, a node of another branch has forgotten whatever it has promised or logged in this one.
+ExchangeReply make_other_branch_report(const Member& node, FeatureLevel feature_level) {
+  return {.node = node, .is_relearned = true, .disk_state = DiskState::rolled_back, .feature_level = feature_level};
 }
 
 }  // namespace
@@ -52,14 +56,11 @@ Task<Result<ExchangeReply>> VolumeExchange::exchange(Member peer, ExchangeReques
   FHV_TRY(co_return, node_.check_peer(peer));
   if (!received && received.error().code == ErrorCode::permission_denied) node_.ban_fetcher.fetch_from(peer.name);
   if (received) observe_live_peer(node_, received->node);
+  if (received) volume_.get_branch_guard().handle_conflicts(received->conflicts);
   if (!received || !received->later_configuration) co_return received;
   co_await volume_.learn(std::move(*received->later_configuration));
   if (request.action != Action::catch_up) co_return make_branch_error(volume_, peer.name);
-  // Like an old disk, the peer has forgotten whatever it has promised or logged in this branch.
-  ExchangeReply report{.node = received->node, .feature_level = received->feature_level};
-  report.is_relearned = true;
-  report.disk_state = DiskState::rolled_back;
-  co_return report;
+  co_return make_other_branch_report(received->node, received->feature_level);
 }
 
 Task<Result<ExchangeReply>> VolumeExchange::notify_peer(const Member& peer) {
@@ -146,12 +147,20 @@ Task<> VolumeExchange::copy_deletion_record() {
 Task<Result<ExchangeReply>> VolumeExchange::handle_exchange(ExchangeRequest request) {
   observe_live_peer(node_, request.sender);
   volume_.install(request.configuration);
-  if (volume_.get_branch_guard().refuse_configuration(request.configuration))
-    co_return make_branch_error(volume_, request.sender.name);
+  BranchGuard& guard = volume_.get_branch_guard();
+  if (guard.refuse_configuration(request.configuration)) {
+    ExchangeReply report = make_other_branch_report(node_.self, kFeatureLevel);
+    report.conflicts = guard.list_conflicts();
+    if (request.action != Action::catch_up || report.conflicts.empty())
+      co_return make_branch_error(volume_, request.sender.name);
+    co_await node_.store.sync();
+    co_return report;
+  }
   ExchangeReply reply{.node = node_.self, .feature_level = kFeatureLevel};
   if (request.configuration.generation < volume_.get_configuration().generation) {
     reply.later_configuration = volume_.get_configuration();
   } else {
+    guard.handle_conflicts(request.conflicts);
     if (request.aborted_move) volume_.get_destination().end_move(request.aborted_move);
     reply.is_granted = perform_action(request);
     if (volume_.get_role() != Role::none) volume_.learn_started_moves(request.started_moves);

@@ -264,6 +264,7 @@ Status prepare_source(HandlerContext& context, const Target& target, Sequence th
   // Until it has caught up, the later generation of a restarted member can be of a forgotten branch (R46).
   const Proposer* proposer = (*volume)->get_proposer();
   if (proposer != nullptr && !proposer->can_vote()) FHV_TRY(return, (*volume)->check_generation(target.generation));
+  if ((*volume)->get_branch_guard().may_differ_from(target.generation)) return (*volume)->refuse_in_state("pull from");
   // Such a copy hides the data that its later mutations overwrote, so the history must include those first (R18).
   const Configuration& configuration = (*volume)->get_configuration();
   if (configuration.stopped_since != 0 && (*volume)->get_copy().applied > configuration.start_sequence)

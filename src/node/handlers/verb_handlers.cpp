@@ -18,6 +18,7 @@ namespace {
 
 // A verb's caller gets `timeout` after this. The verb itself has no deadline.
 constexpr Duration kVerbTimeout = 25s;
+constexpr Duration kChoicePollInterval = 20ms;
 constexpr Duration kSettleTimeout = 2s;
 constexpr Duration kPeerTimeout = 2s;
 constexpr CallOptions kForwardedVerbCall{.timeout = kVerbTimeout + 2 * kSettleTimeout};
@@ -250,6 +251,28 @@ Task<Result<VolumeStatus>> restart_lost_shard(Volume& volume, const VerbRequest&
   co_return volume.get_status();
 }
 
+Task<Result<VolumeStatus>> keep_branch(Volume& volume, const VerbRequest& request) {
+  const Future<Status> result;
+  volume.spawn([](Task<Status> choice, Future<Status> refused) -> Task<> {
+    refused.set_value(co_await choice);
+  }(volume.get_branch_guard().keep_branch(request.initiator), result));
+  for (const Instant deadline = get_time() + kVerbTimeout; volume.check_generation(request.target.generation);) {
+    if (co_await result.wait_for(kChoicePollInterval)) co_return std::unexpected(result.get_value().error());
+    if (get_time() < deadline) continue;
+    co_return volume.refuse(ErrorCode::timeout, "the choice for volume '{}' is still undecided", volume.get_name());
+  }
+  const Configuration& configuration = volume.get_configuration();
+  if (configuration.reported_loss.accepted_generation <= request.target.generation ||
+      configuration.owner != volume.get_node().self) {
+    co_return volume.refuse(ErrorCode::stale_generation,
+                            "generation {} of volume '{}' has ended, so repeat the command", request.target.generation,
+                            volume.get_name());
+  }
+  co_await volume.get_node().store.sync();
+  co_await wait_until_settled(volume, request.verb);
+  co_return volume.get_status();
+}
+
 Task<Result<VolumeStatus>> skip_member(Volume& volume, const VerbRequest& request) {
   const Configuration& configuration = volume.get_configuration();
   const std::array members{configuration.owner, configuration.mirror, configuration.witness};
@@ -307,6 +330,7 @@ Task<Result<VolumeStatus>> handle_verb(HandlerContext& context, VerbRequest requ
   if (!found) co_return std::unexpected(found.error());
   Volume& volume = **found;
   if (request.verb == Verb::failover) co_return co_await run_failover(volume, request);
+  if (request.verb == Verb::keep_branch) co_return co_await keep_branch(volume, request);
   if (request.verb == Verb::skip_member) co_return co_await skip_member(volume, request);
   if (request.verb == Verb::accept_loss) {
     const Configuration& configuration = volume.get_configuration();

@@ -1,6 +1,7 @@
 // A volume whose two copies lose acknowledged writes stops until an operator accepts the loss (R18).
 
 #include "client/shared_positions.h"
+#include "fleet/history_choice.h"
 #include "lost_disk_fixture.h"
 #include "node/roles/position_signer.h"
 #include "orchestrator/summary.h"
@@ -71,6 +72,16 @@ class LostWrites : public LostDiskFixture {
     for (SimulatedHost& host : cluster->hosts) host.crash(true);
     cluster->start_hosts();
     expect_refusal(lost_count);
+  }
+
+  // The first mirror has returned with writes that the history lacks, and keeps them until their loss is accepted
+  // (R46).
+  void discard_writes_of_mirror() {
+    cluster->simulator.run_for(120s);
+    EXPECT_FALSE(read_block(0));
+    EXPECT_EQ(scan().volumes.at(configuration.volume).conflicting_nodes, std::vector{configuration.mirror.name});
+    const std::string owner_name = scan().volumes.at(configuration.volume).configuration.owner.name;
+    ASSERT_TRUE(caller->run_task(keep_history(get_transport(), "v0", {owner_name}, /*allows_mix=*/false, "test")));
   }
 
   void expect_resumption(std::string_view expected_fills) {
@@ -168,6 +179,7 @@ class UnnoticedLoss : public LostWrites {
 
   void expect_rebuild(StoreImage diverged_disk) {
     restart_with_disk(configuration.mirror, std::move(diverged_disk));
+    discard_writes_of_mirror();
     expect_content({"a\0\0ddd", 6});
   }
 };
@@ -227,6 +239,7 @@ TEST_F(LostWrites, TailFromAGenerationThatAllMembersForgotIsRemoved) {
   write_block(2, 'c');
   for (const std::uint64_t iops_limit : {2000, 2001, 2002}) change_generation(iops_limit);
   restart_with_disk(configuration.mirror, diverged_disk);
+  discard_writes_of_mirror();
   expect_content({"a\0c", 3});
 }
 

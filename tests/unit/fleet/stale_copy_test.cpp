@@ -41,6 +41,13 @@ class StaleCopy : public DamageFixture {
     return diverged_disk;
   }
 
+  // Its writes stop the volume until their loss is accepted (R46).
+  void return_diverged_disk(StoreImage disk) {
+    restart_with_disk(configuration.mirror, std::move(disk));
+    cluster->simulator.run_for(1min);
+    ASSERT_TRUE(caller->run_task(accept_volume_loss(get_transport(), "v0", "test")));
+  }
+
   void roll_back_copies(std::map<std::string, StoreImage>& disks) {
     for (const Member& copy : {configuration.owner, configuration.mirror}) stop_node(copy);
     for (const Member& copy : {configuration.owner, configuration.mirror}) restart_with_disk(copy, disks[copy.name]);
@@ -115,7 +122,7 @@ TEST_F(StaleCopy, OwnerThatMissedTombstonesKeepsABlockThatItsBackfillSourceHasLo
 TEST_F(StaleCopy, DivergedCopySuppliesABlockFromBeforeTheBranchPoint) {
   StoreImage diverged_disk = diverge_mirror_disk('X');
   damage_both_copies(kDamagedBlock);
-  restart_with_disk(configuration.mirror, std::move(diverged_disk));
+  return_diverged_disk(std::move(diverged_disk));
   expect_recovery();
 }
 
@@ -129,7 +136,7 @@ TEST_F(StaleCopy, DivergedCopyDoesNotSupplyABlockWhoseStampWasReused) {
   };
   ASSERT_EQ(get_stamp(diverged_disk), get_stamp(copy_disks()[configuration.owner.name]));
   damage_both_copies(5);
-  restart_with_disk(configuration.mirror, std::move(diverged_disk));
+  return_diverged_disk(std::move(diverged_disk));
   cluster->simulator.run_for(5min);
   const Result<IoReply> reply = read_blocks(5, 1);
   ASSERT_FALSE(reply);

@@ -1,5 +1,8 @@
 // Every machine is reverted, the volume is revived, and disks of the forgotten branch return (R46).
 
+#include <fmt/ranges.h>
+
+#include "fleet/history_choice.h"
 #include "fleet/volumes.h"
 #include "volume_fixture.h"
 
@@ -75,9 +78,50 @@ class ForgottenBranch : public VolumeFixture {
     set_wall_clocks();
   }
 
+  Result<VolumeStatus> accept_loss() { return caller->run_task(accept_volume_loss(get_transport(), "v0", "test")); }
+  Result<VolumeStatus> keep_history_of(const std::string& name) {
+    return caller->run_task(keep_history(get_transport(), "v0", {name}, /*allows_mix=*/false, "test"));
+  }
+
+  // The volume serves nothing, and the nodes `names` keep the writes of another history.
+  void expect_conflict(const std::vector<std::string>& names) {
+    run_for(1min);
+    EXPECT_EQ(read_sector(), std::nullopt);
+    const VolumeView view = get_view();
+    EXPECT_TRUE(std::ranges::is_permutation(view.conflicting_nodes, names))
+        << fmt::to_string(fmt::join(view.conflicting_nodes, " "));
+    run_for(1min);
+    EXPECT_EQ(get_configuration().generation, view.configuration.generation);
+  }
+
+  // Only the forgotten witness n2 holds no write, and so needs no decision.
+  void discard_history_of(const std::string& name) {
+    if (name == "n2") return;
+    expect_conflict({name});
+    const Result<VolumeStatus> accepted = accept_loss();
+    ASSERT_TRUE(accepted) << accepted.error().message;
+  }
+
+  // After a power loss, the keepers on the returning disk can show both revived copies to be old. Those then choose no
+  // successor (R28), and remain the lower generation.
+  void keep_revived_history_against(const std::string& returning_name) {
+    const std::string revived_name = returning_name == "n0" ? "n1" : "n0";
+    run_for(1min);
+    const bool has_overtaken = get_view().lost_mutation_count > 0 && get_configuration().owner.name == revived_name;
+    expect_conflict({has_overtaken ? returning_name : revived_name});
+    expect_choice(revived_name, 'r');
+  }
+
+  void expect_choice(const std::string& name, char byte) {
+    const Result<VolumeStatus> kept = keep_history_of(name);
+    ASSERT_TRUE(kept) << kept.error().message;
+    expect_equal_copies_with(byte);
+  }
+
   void expect_equal_copies_with(char byte) {
     run_for(3min);
     EXPECT_EQ(read_sector(), byte);
+    EXPECT_TRUE(get_view().conflicting_nodes.empty());
     const Configuration configuration = get_configuration();
     const Result<VerifyReply> reply = caller->run_task(verify_volume(get_transport(), configuration));
     ASSERT_TRUE(reply) << reply.error().message;
@@ -121,6 +165,7 @@ TEST_P(ReturningDisk, KeepsTheWritesSinceTheRevival) {
   forget_generations(generation_count);
   write_sector('r');
   return_disk(returning_name);
+  discard_history_of(returning_name);
   expect_equal_copies_with('r');
   EXPECT_GT(get_configuration().generation, forgotten_generation);
 }
@@ -129,6 +174,7 @@ TEST_P(ReturningDisk, KeepsThemAcrossAPowerLoss) {
   forget_generations(generation_count);
   write_sector('r');
   restart_hosts({{returning_name, forgotten_images.at(returning_name)}});
+  discard_history_of(returning_name);
   expect_equal_copies_with('r');
 }
 
@@ -137,6 +183,7 @@ TEST_P(ReturningDisk, KeepsThemIfTheWitnessHasNotHeardOfThem) {
   filter.is_rejected = [](const ReceivedCall& call) { return is_commit_report(call); };
   write_sector('r');
   return_disk(returning_name);
+  discard_history_of(returning_name);
   expect_equal_copies_with('r');
 }
 
@@ -145,11 +192,163 @@ TEST_P(ReturningDisk, KeepsThemIfTheClocksWereRevertedToo) {
   forget_generations(generation_count);
   write_sector('r');
   return_disk(returning_name);
+  if (returning_name == "n2") return expect_equal_copies_with('r');
+  expect_conflict({returning_name});
+  EXPECT_FALSE(accept_loss());  // The returning disk seems to be the later one.
+  expect_choice(get_configuration().owner.name, 'r');
+}
+
+TEST_P(ReturningDisk, KeepsThemIfTheClocksWereRevertedAndEveryMemberRestarts) {
+  clock_error_after_revert = -1h;
+  forget_generations(generation_count);
+  write_sector('r');
+  restart_hosts({{returning_name, forgotten_images.at(returning_name)}});
+  run_for(1min);
+  if (returning_name != "n2") return keep_revived_history_against(returning_name);
+  if (get_view().lost_mutation_count > 0) {
+    ASSERT_TRUE(accept_loss());
+  }
   expect_equal_copies_with('r');
 }
 
 INSTANTIATE_TEST_SUITE_P(, ReturningDisk,
                          testing::Combine(testing::Values("n0", "n1", "n2"), testing::Values(1, 2, 5, 80)));
+
+// The parameters are as for ReturningDisk. Without a forgotten generation, the revived branch descends from its record.
+class TwoHistories : public ReturningDisk {
+ protected:
+  void SetUp() override {
+    ReturningDisk::SetUp();
+    forget_generations(generation_count);
+    write_sector('r');
+    return_disk(returning_name);
+    expect_conflict({returning_name});
+  }
+};
+
+TEST_P(TwoHistories, OperatorCanKeepTheForgottenOne) { expect_choice(returning_name, 'f'); }
+
+TEST_P(TwoHistories, StopOutlastsAPowerLoss) {
+  restart_hosts();
+  expect_conflict({returning_name});
+  discard_history_of(returning_name);
+  expect_equal_copies_with('r');
+}
+
+TEST_P(TwoHistories, StopOutlastsTheNodeWithTheOtherHistory) {
+  stop_node(returning_name);
+  expect_conflict({});
+  ASSERT_TRUE(accept_loss());
+  EXPECT_EQ(read_sector(), 'r');
+  start_node(returning_name);
+  expect_equal_copies_with('r');
+}
+
+TEST_P(TwoHistories, CopyThatWasDownFollowsTheChoice) {
+  const std::string revived_name = get_configuration().owner.name;
+  stop_node(revived_name);
+  ASSERT_TRUE(keep_history_of(returning_name));
+  run_for(30s);
+  EXPECT_EQ(read_sector(), 'f');
+  start_node(revived_name);
+  expect_equal_copies_with('f');
+}
+
+TEST_P(TwoHistories, ChoiceOutlastsAPowerLoss) {
+  ASSERT_TRUE(keep_history_of(returning_name));
+  restart_hosts();
+  expect_equal_copies_with('f');
+}
+
+TEST_P(TwoHistories, ChoiceNeedsANodeWithACopy) {
+  EXPECT_FALSE(keep_history_of("n5"));
+  expect_conflict({returning_name});
+}
+
+INSTANTIATE_TEST_SUITE_P(, TwoHistories, testing::Combine(testing::Values("n0", "n1"), testing::Values(0, 1, 5, 80)));
+
+// The parameter is the number of power losses in the forgotten branch, each before a write.
+class ManyRestarts : public ForgottenBranch, public testing::WithParamInterface<std::size_t> {
+ protected:
+  void SetUp() override {
+    ForgottenBranch::SetUp();
+    const Images old_images = take_images();
+    for (std::size_t index = 0; index < GetParam(); ++index) {
+      restart_hosts();
+      write_sector('f');
+    }
+    advance_generations(40);
+    run_for(2s);
+    forgotten_images = take_images();
+    restart_hosts(old_images);
+    write_sector('r');
+  }
+};
+
+TEST_P(ManyRestarts, EraseNoWriteOfTheRevivedBranch) {
+  return_disk("n0");
+  discard_history_of("n0");
+  expect_equal_copies_with('r');
+}
+
+TEST_P(ManyRestarts, EraseNoneIfEveryMemberRestarts) {
+  restart_hosts({{"n0", forgotten_images.at("n0")}});
+  keep_revived_history_against("n0");
+}
+
+INSTANTIATE_TEST_SUITE_P(, ManyRestarts, testing::Values(5, kHistoryLimit - 1, kHistoryLimit, kHistoryLimit + 1, 130));
+
+// The forgotten branch has moved to n3, n4 and n5, which run throughout. The parameter is the node to keep.
+class TwoServingBranches : public ForgottenBranch, public testing::WithParamInterface<std::string> {};
+
+TEST_P(TwoServingBranches, BothStopAndEitherCanBeKept) {
+  const Images old_images = take_images();
+  move_copy("n0", "n3");
+  move_copy("n1", "n4");
+  const Target target{volume_id, get_node("n3").id, get_configuration().generation};
+  ASSERT_TRUE(caller->call_node("n3", VerbRequest{.target = target, .verb = Verb::replace_witness, .node_name = "n5"}));
+  write_sector('f');
+  run_for(1min);
+  const std::set<std::string> forgotten_names{"n3", "n4", "n5"};
+  for (const std::string& name : forgotten_names) cluster->get_host(name).get_process().freeze(/*stops_clock=*/false);
+  for (const char* name : {"n0", "n1", "n2"}) {
+    cluster->get_host(name).crash(true);
+    cluster->get_host(name).replace_disk(old_images.at(name));
+  }
+  cluster->start_hosts();
+  set_wall_clocks();
+  run_for(1min);
+  write_sector('r');
+  for (const std::string& name : forgotten_names) cluster->get_host(name).get_process().resume();
+  const std::unique_ptr<SimulatedCaller> orchestrator = start_orchestrator("orchestrator");
+  run_for(3min);
+  const std::vector<std::string> conflicting_names = get_view().conflicting_nodes;
+  ASSERT_FALSE(conflicting_names.empty());
+  expect_conflict(conflicting_names);
+  EXPECT_FALSE(accept_loss());
+  expect_choice(GetParam(), forgotten_names.contains(GetParam()) ? 'f' : 'r');
+}
+
+INSTANTIATE_TEST_SUITE_P(, TwoServingBranches, testing::Values("n0", "n1", "n3", "n4"));
+
+TEST_F(ForgottenBranch, UnwrittenDiskIsRebuiltWithoutADecision) {
+  const Images old_images = take_images();
+  record_writer();
+  advance_generations(5);
+  run_for(2s);
+  forgotten_images = take_images();
+  restart_hosts(old_images);
+  write_sector('r');
+  return_disk("n0");
+  expect_equal_copies_with('r');
+}
+
+TEST_F(ForgottenBranch, WritesOfALowerGenerationSurviveAnUnwrittenRevival) {
+  forget_generations(0);
+  return_disk("n0");
+  expect_conflict({"n0"});
+  expect_choice("n0", 'f');
+}
 
 TEST_F(ForgottenBranch, ReturnsItsWritesIfNothingWasWrittenSinceTheRevival) {
   forget_generations(5);
@@ -170,6 +369,7 @@ TEST_F(ForgottenBranch, YieldsToAWriteBetweenTwoConnections) {
   write_sector('r');
   record_writer();
   return_disk("n0");
+  discard_history_of("n0");
   expect_equal_copies_with('r');
 }
 
@@ -196,6 +396,7 @@ TEST_P(TrimmedHistory, KeepsTheWritesSinceTheRevival) {
   forget_generations(GetParam());
   write_sector('r');
   return_disk("n0");
+  discard_history_of("n0");
   expect_equal_copies_with('r');
 }
 
@@ -205,6 +406,7 @@ TEST_F(ForgottenBranch, YieldsAlthoughBothBranchesHaveTheSameBranchPoint) {
   forget_generations(5, /*starts_with_restart=*/true);
   write_sector('r');
   return_disk("n0");
+  discard_history_of("n0");
   expect_equal_copies_with('r');
 }
 
@@ -212,6 +414,7 @@ TEST_F(ForgottenBranch, YieldsWithTheSameBranchPointAndATrimmedHistory) {
   forget_generations(80, /*starts_with_restart=*/true);
   write_sector('r');
   return_disk("n0");
+  discard_history_of("n0");
   expect_equal_copies_with('r');
 }
 
@@ -226,6 +429,7 @@ TEST_F(ForgottenBranch, LowerGenerationIsRebuiltAfterManyRestarts) {
   }
   advance_generations(1);
   return_disk("n0");
+  discard_history_of("n0");
   expect_equal_copies_with('r');
 }
 
@@ -234,6 +438,7 @@ TEST_F(ForgottenBranch, LowerGenerationIsRebuiltAlthoughBothBranchesHaveTheSameB
   write_sector('r');
   advance_generations(3);
   return_disk("n0");
+  discard_history_of("n0");
   expect_equal_copies_with('r');
 }
 
@@ -248,7 +453,8 @@ TEST_F(ForgottenBranch, YieldsIfBothItsCopiesReturnOnOtherNodes) {
   write_sector('r');
   for (const char* name : {"n3", "n4"}) return_disk(name);
   const std::unique_ptr<SimulatedCaller> orchestrator = start_orchestrator("orchestrator");
-  expect_equal_copies_with('r');
+  expect_conflict({"n3", "n4"});
+  expect_choice("n0", 'r');
 }
 
 TEST_F(ForgottenBranch, ItsDeletionDoesNotEraseTheRevivedVolume) {
@@ -263,7 +469,7 @@ TEST_F(ForgottenBranch, ItsDeletionDoesNotEraseTheRevivedVolume) {
   expect_equal_copies_with('r');
 }
 
-// The remaining copy has no majority. It keeps its data until one of the revived branch's disks is back.
+// The remaining copy has no majority, and keeps its data.
 TEST_F(ForgottenBranch, TwoReturningDisksStopTheVolumeAndEraseNothing) {
   forget_generations(5);
   write_sector('r');
@@ -271,7 +477,23 @@ TEST_F(ForgottenBranch, TwoReturningDisksStopTheVolumeAndEraseNothing) {
   restart_hosts({{"n0", forgotten_images.at("n0")}, {"n2", forgotten_images.at("n2")}});
   EXPECT_EQ(read_sector(), std::nullopt);
   restart_hosts({{"n2", revived_images.at("n2")}});
-  expect_equal_copies_with('r');
+  run_for(1min);
+  EXPECT_EQ(read_sector(), std::nullopt);
+  expect_choice("n1", 'r');
+}
+
+TEST_F(ForgottenBranch, WitnessReportsTheWritesOfTwoReplacedDisks) {
+  forget_generations(5);
+  write_sector('r');
+  run_for(1s);
+  filter.is_rejected = is_keeper_request;
+  for (const char* name : {"n0", "n1"}) stop_node(name);
+  for (const char* name : {"n0", "n1"}) cluster->get_host(name).replace_disk(forgotten_images.at(name));
+  cluster->start_hosts();
+  set_wall_clocks();
+  expect_conflict({"n2"});
+  filter.is_rejected = [](const ReceivedCall&) { return false; };
+  expect_choice("n0", 'f');
 }
 
 TEST_F(ForgottenBranch, OldDataDisksOfAllMembersKeepADeletion) {
