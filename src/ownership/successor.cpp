@@ -277,6 +277,9 @@ Configuration make_chosen_branch(const Record& record, Sequence last_sequence, c
     successor.backfill_sources.clear();
     successor.displacement.reset();
     successor.reported_loss = {.accepted_generation = successor.generation};
+    // This has the other copies rebuilt, also on nodes of version 0.5, which do not compare histories.
+    if (successor.generation >= generation)
+      successor.discarded_ranges.push_back({successor.generation, last_sequence, last_sequence, true});
     finish_successor(successor, provenance);
     chosen.configuration = std::move(successor);
     chosen.aborted_moves.clear();
