@@ -51,7 +51,7 @@ Status check_default_history(const ShardSet& set) {
 
 Task<Result<VolumeStatus>> keep_history(Transport& transport, std::string name, std::vector<std::string> node_names,
                                         bool allows_mix, std::string initiator) {
-  FHV_TRY_VALUE(co_return, located, co_await inspect_volume(transport, name));
+  FHV_TRY_VALUE(co_return, located, co_await find_volume(transport, name, node_names.front()));
   const ShardSet set(located.view, located.get_volume());
   std::vector<std::pair<std::string, VerbRequest>> choices;
   const VolumeView *replaced_shard = nullptr, *unreplaced_shard = nullptr;

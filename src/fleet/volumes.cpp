@@ -381,6 +381,11 @@ Task<Result<std::vector<Configuration>>> list_volumes(Transport& transport) {
 
 Task<Result<LocatedVolume>> find_volume(Transport& transport, std::string name, std::string required_node) {
   FHV_TRY_VALUE(co_return, view, co_await scan_name(transport, name, {.required_nodes = {required_node}}));
+  // The node whose writes have stopped a volume need not be a member any more (R46).
+  if (std::ranges::any_of(view.volumes, [](const auto& entry) { return entry.second.lost_mutation_count > 0; })) {
+    FHV_TRY_VALUE(co_return, complete_view, co_await scan_name(transport, name, {.waits_for_all = true}));
+    view = std::move(complete_view);
+  }
   // An outdated record of a deleted volume can share the name, and is then `unknown`.
   const VolumeView* root = std::ranges::min(
       list_named_roots(view, name), {}, [](const VolumeView* volume) { return volume->state == VolumeState::unknown; });
