@@ -202,6 +202,7 @@ Some entries name commits that followed b8a1312f (0.5.0) and are not in the hist
 - [What the simulation found](decisions/simulation-findings.md)
 - [Checking the promises on real processes](decisions/fault-checking.md)
 - [Checks that 0.5.0 had relaxed](decisions/restored-checks.md)
+- [A rack's loss during a drain on 100 hosts, after the last fixes](decisions/final-fleet-run.md)
 - [The audit of 0.5.0](decisions/audit-0.5.md)
 - [Verdicts on the limits that 0.5.0 admitted](decisions/admitted-limits.md)
 - [Closing the losses of 0.4.0 by their own scripts](decisions/reproduction-scripts.md)
