@@ -71,7 +71,9 @@ def test_running_clone_is_invisible_and_keeps_its_name_and_its_snapshot(clone):
 def test_clone_of_a_killed_command_disappears(clone):
     clone.command.kill()
     clone.finish_command()
-    wait_until(lambda: clone.list_allocated_bytes() == [SIZE, SIZE], "the transfers to end")
+    # A disk also stores a few bytes that name its last writer.
+    wait_until(lambda: [size // 512 * 512 for size in clone.list_allocated_bytes()] == [SIZE, SIZE],
+               "the transfers to end")
     clone.assert_absent()
     clone.cluster.run(*clone.arguments)
     clone.assert_complete()
