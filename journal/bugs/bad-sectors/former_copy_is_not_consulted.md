@@ -14,4 +14,4 @@
 
 **Cost:** Such a read fails up to 1 s later.
 
-**Test:** `DegradedRead.UnreleasedCopyOfAFormerMemberSuppliesTheBlock`.
+**Test:** `UnreleasedCopy.SuppliesTheBlock`.

@@ -18,7 +18,10 @@ a link of 100 KiB/s, with one of six faults, at one of three times. 28 of the 54
 
 A return whose subscription fails now also pauses, since it cannot end and would keep one of the node's 16 running transfers.
 
-**Cost:** `MoveStatus` has a further field. A restarted move copies the whole volume, after waiting at least as long as that takes.
+On real processes, with 24 disks that return over 2 Mbit/s after a maintenance, a drain took 45 s and now takes 9 s. With that node frozen, it had not ended after 150 s, and now takes 10 s.
+
+**Cost:** Seven alternating runs of `bench/drain` with 8 links of 100 Mbit/s, on a busy machine, took 1.10 to 1.21 times their limit before, and 1.09 to 1.16 after.
+`MoveStatus` has a further field. A restarted move copies the whole volume, after waiting at least as long as that takes.
 
 **Not fixed:** Why the returning host was unreachable on 100 hosts is not known. The fix has not run on separate hosts.
 

@@ -87,25 +87,39 @@ TEST_F(DegradedRead, SupersededWitnessIsConsultedInLaterGenerations) {
   expect_readable_block();
 }
 
-TEST_F(DegradedRead, UnreleasedCopyOfAFormerMemberSuppliesTheBlock) {
-  report_filter.is_rejected = [](const ReceivedCall& call) {
-    return call.method == std::to_underlying(Method::release_copy);
-  };
-  cluster->network.set_call_filter(&report_filter);
-  replace_mirror();
-  cluster->simulator.run_for(2min);
-  const Configuration replaced = get_view().configuration;
-  const SimulatedHost& witness = *std::ranges::find_if(cluster->hosts, [&](const SimulatedHost& host) {
-    return find_role(replaced, host.get_member()->id) == Role::none;
-  });
-  const VerbRequest request{
-      .target = get_owner_target(replaced), .verb = Verb::replace_witness, .node_name = witness.get_name()};
-  ASSERT_TRUE(caller->call_node(replaced.owner.name, request));
-  cluster->simulator.run_for(1min);
-  ASSERT_TRUE(get_view().configuration.backfill_sources.empty());
-  damage_block(replaced.owner, kBlockCount - 1);
-  damage_block(replaced.mirror, kBlockCount - 1);
-  expect_readable_block();
+// Only the first mirror, which is no member any more, still has the last block.
+class UnreleasedCopy : public DegradedRead {
+ protected:
+  void SetUp() override {
+    DegradedRead::SetUp();
+    report_filter.is_rejected = [](const ReceivedCall& call) {
+      return call.method == std::to_underlying(Method::release_copy);
+    };
+    cluster->network.set_call_filter(&report_filter);
+    replace_mirror();
+    cluster->simulator.run_for(2min);
+    const Configuration replaced = get_view().configuration;
+    const SimulatedHost& witness = *std::ranges::find_if(cluster->hosts, [&](const SimulatedHost& host) {
+      return find_role(replaced, host.get_member()->id) == Role::none;
+    });
+    const VerbRequest request{
+        .target = get_owner_target(replaced), .verb = Verb::replace_witness, .node_name = witness.get_name()};
+    ASSERT_TRUE(caller->call_node(replaced.owner.name, request));
+    cluster->simulator.run_for(1min);
+    ASSERT_TRUE(get_view().configuration.backfill_sources.empty());
+    damage_block(replaced.owner, kBlockCount - 1);
+    damage_block(replaced.mirror, kBlockCount - 1);
+  }
+};
+
+TEST_F(UnreleasedCopy, SuppliesTheBlock) { expect_readable_block(); }
+
+// tests/known_bugs runs it.
+TEST_F(UnreleasedCopy, DISABLED_IsAwaitedWhileItsNodeIsDown) {
+  stop_node(configuration.mirror);
+  const Result<IoReply> reply = read_blocks(kBlockCount - 1, 1);
+  const bool is_expected = !reply && is_retryable(reply.error());
+  EXPECT_TRUE(is_expected);
 }
 
 TEST_F(DegradedRead, FailureIsFinalOnceTheWitnessHasDeletedItsCopy) {

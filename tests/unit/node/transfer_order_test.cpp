@@ -266,8 +266,8 @@ TEST_F(Rebuild, FormerOwnerTakesOverFromASlowNodeThatMerges) {
 // tests/known_bugs runs the disabled tests.
 TEST_F(Rebuild, DISABLED_ServesSoonAfterTheOwnerIsLost) {
   crash_owner_during_backfill();
-  const bool is_served = has_expected_data();
-  EXPECT_TRUE(is_served);
+  const bool is_expected = has_expected_data();
+  EXPECT_TRUE(is_expected);
 }
 
 TEST_F(TransferOrder, FailoverDoesNotWaitForASlowOutsider) {
@@ -279,8 +279,8 @@ TEST_F(TransferOrder, FailoverDoesNotWaitForASlowOutsider) {
 TEST_F(TransferOrder, DISABLED_FailoverDoesNotWaitForASlowWitness) {
   cluster->network.set_cpu_costs("n2", {.message = 200ms});
   stop_node("n0");
-  const bool is_served = has_expected_data();
-  EXPECT_TRUE(is_served);
+  const bool is_expected = has_expected_data();
+  EXPECT_TRUE(is_expected);
 }
 
 TEST_F(Rebuild, MergeContinuesIfTheFormerOwnerFailsAgain) {

@@ -255,6 +255,15 @@ TEST_F(SlowHost, RecurringShortageOfCpuTimeIsMarkedAtMostTwice) {
   EXPECT_EQ(count_copies("n1"), initial_copy_count);
 }
 
+// tests/known_bugs runs it.
+TEST_F(SlowHost, DISABLED_RecurringShortageOfCpuTimeIsMarkedOnce) {
+  starve_process(10s);
+  run_for(90s);
+  starve_process(10s);
+  const bool is_expected = get_status("n1").intent.slowness.relapse_count == 0;
+  EXPECT_TRUE(is_expected);
+}
+
 TEST_F(SlowHost, NothingIsMarkedSoonAfterAnOutageOfSeveralHosts) {
   for (const char* name : {"n3", "n4"}) cluster->get_host(name).get_process().freeze(/*stops_clock=*/false);
   run_for(6s);
