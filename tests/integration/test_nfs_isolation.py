@@ -114,15 +114,15 @@ def test_resends_for_a_limited_tree_do_not_block_another_on_the_next_connection(
 @pytest.mark.root
 @pytest.mark.parametrize("is_shared", [True, False])
 def test_reads_of_down_shards_block_no_other_call_of_their_tree(create_cluster, is_shared):
+    """No shard has enough of the reads to fill the connection, but all together do."""
     cluster, spare_nodes, read_count = create_cluster(5), ["n3", "n4"], 400
     cluster.run("node", "cordon", *spare_nodes)
     tree, other_tree = ShardedTree(cluster, "tree"), create_tree(cluster)
-    content = tree.write_offloaded_file("file", 8 * MIB)
+    content = tree.write_offloaded_file("file", 64 * MIB)
     cluster.run("node", "uncordon", *spare_nodes)
     tree.move_data_shards(*spare_nodes)
     client = NfsClient(cluster.start_gateway("nfs", "--retry-timeout", "10m"))
-    if is_shared:
-        client.mount(other_tree)
+    other_tree_calls = [(nfs.GETATTR, client.mount(other_tree))] if is_shared else []
     root = client.mount("tree")
     file = nfs.decode_opaque(client.call(nfs.LOOKUP, root, b"file")[1])
     offsets = {client.next_xid + index: index * len(content) // read_count for index in range(read_count)}
@@ -140,7 +140,7 @@ def test_reads_of_down_shards_block_no_other_call_of_their_tree(create_cluster, 
     try:
         for offset in offsets.values():
             client.send_call(nfs.READ, file, 0, offset, 4)
-        for call in (nfs.MKDIR, root, b"directory", *nfs.NO_ATTRIBUTES), (nfs.GETATTR, root):
+        for call in *other_tree_calls, (nfs.MKDIR, root, b"directory", *nfs.NO_ATTRIBUTES), (nfs.GETATTR, root):
             client.send_call(*call)
             while (status := receive_read_or_other_result()) is None:
                 pass

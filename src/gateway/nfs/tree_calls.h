@@ -64,17 +64,19 @@ class TreeCalls {
            entry->second.last_end_time + kUnresponsiveTime <= get_time();
   }
   std::size_t count_stalled_calls() const {
-    std::size_t count = 0;
+    std::size_t count = count_stalled_reads();
     for (const auto& [tree, calls] : trees_)
       count += is_stalled(tree) || is_unresponsive(tree) ? calls.start_times.size() : 0;
-    for (const auto& [shard, calls] : shards_) count += is_shard_stalled(calls) ? calls.start_times.size() : 0;
     return count;
   }
 
   // Returns the Entry of a read that needs `shard`, or null if it is to be refused.
   std::shared_ptr<void> admit_shard_read(Shard shard) {
     Calls& calls = shards_[shard];
-    return is_shard_stalled(calls) ? nullptr : std::make_shared<Entry>(calls, /*is_mutation=*/false);
+    const bool may_be_down = !calls.start_times.empty() && calls.last_end_time + kStallTime <= get_time();
+    const std::size_t max_stalled_count = may_be_down ? kMaxStalledReadsPerShard : kMaxStalledReadCount;
+    if (is_shard_stalled(calls) || count_stalled_reads() > max_stalled_count) return nullptr;
+    return std::make_shared<Entry>(calls, /*is_mutation=*/false);
   }
 
   Task<> wait_for_mutations(VolumeId tree) {
@@ -87,6 +89,11 @@ class TreeCalls {
  private:
   static constexpr std::size_t kMinStalledCallCount = 16;
   static constexpr Duration kUnresponsiveTime = 5s;
+  // One shard can take a connection's ordinary slots before it counts as stalled. With more stalled reads, several are
+  // down, and each other one gets a single read until it has answered.
+  static constexpr std::size_t kMaxStalledReadsPerShard = 64;
+  // With more, no shard gets a read. The ordinary slots can add 64, which leaves slots and memory for other calls.
+  static constexpr std::size_t kMaxStalledReadCount = 160;
 
   static bool has_waited(const Calls& calls, Duration duration) {
     return calls.start_times.size() >= kMinStalledCallCount && calls.start_times.front() + duration <= get_time();
@@ -103,6 +110,12 @@ class TreeCalls {
     std::size_t read_count = 0;
     for (const auto& [shard, shard_calls] : shards_) read_count += shard_calls.start_times.size();
     return read_count >= kMinStalledCallCount;
+  }
+
+  std::size_t count_stalled_reads() const {
+    std::size_t count = 0;
+    for (const auto& [shard, calls] : shards_) count += is_shard_stalled(calls) ? calls.start_times.size() : 0;
+    return count;
   }
 
   std::map<VolumeId, Calls> trees_;
