@@ -205,6 +205,13 @@ def test_diverged_disk_is_rebuilt_after_more_generations_than_the_history_holds(
     machines.kill("n1")
     machines.disks["n1"].copy_image(diverged_image, machines.disks["n1"].image)
     machines.start("n1")
+    # The disk keeps its writes, and stops each volume, until their loss is accepted (R46).
+    wait_for_loss_reports(workload)
+    wait_until(lambda: all(volume["conflicting_nodes"] == ["n1"] for volume in workload.scan_volumes().values()))
+    for client in clients:
+        repeat_until_success(workload.cluster, "volume", "accept-loss", client.volume)
+        if client.kind == "bucket":
+            repeat_until_success(workload.cluster, "key", "resume", workload.access_keys[client.volume]["access_key"])
     workload.assert_promises()
 
 

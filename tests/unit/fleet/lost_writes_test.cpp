@@ -80,6 +80,8 @@ class LostWrites : public LostDiskFixture {
     cluster->simulator.run_for(120s);
     EXPECT_FALSE(read_block(0));
     EXPECT_EQ(scan().volumes.at(configuration.volume).conflicting_nodes, std::vector{configuration.mirror.name});
+    // A choice rebuilds the other copies regardless of R19, so it is made only if the clocks require it.
+    if (accept_loss()) return;
     const std::string owner_name = scan().volumes.at(configuration.volume).configuration.owner.name;
     ASSERT_TRUE(caller->run_task(keep_history(get_transport(), "v0", {owner_name}, /*allows_mix=*/false, "test")));
   }
