@@ -46,3 +46,17 @@ and not repaired: nothing says which one is right.
 
 The position was in memory, with a random first volume, so a node that restarted within a period never reached the end of
 a large volume. It is now stored 256 times per period, together with the time at which the next pass starts.
+
+## Bytes without evidence
+
+Two copies can differ although neither contradicts a checksum: the extent has none, or the bytes changed before one node hashed them. This analysis is from the code, and nothing was built.
+
+| case | what a move does | whether it can be fixed |
+|---|---|---|
+| The bytes changed before the owner sent them | Both copies have them | No. No node has seen other bytes. Only a checksum from the application would show it |
+| The copy that leaves has the changed bytes | The seed takes them, so the copies differ as before, and `fhv verify` and the scrub report it | No. Swapping which copy was changed gives the same two disks, and no third exists. Refusing the move would block a drain, and tell nothing more |
+| The copy that stays has them | The seed takes the right ones, and the copies differ as before | Nothing is lost |
+| The same, and the copy that leaves is slow or down | The seed equals the copy that stays, and the only right bytes are deleted | Only by reading the slow copy. Doing so for all data [took 283 s instead of 1.3 s](../bugs/bad-sectors/k11.md), with one healthy copy meanwhile |
+
+The last case is open. A narrower remedy is not refuted: ask the slow copy only for the chunks that have an extent without a checksum. That costs nothing for data that 0.6 has written, and keeps the
+283 s for older data. Its test needs checksums in the simulated store, which has none, so that every chunk of `MovedData.ComparisonDoesNotWaitForASlowDiskOfTheCopyThatLeaves` would count as old.

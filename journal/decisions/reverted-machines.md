@@ -77,4 +77,5 @@ And branch points were trusted to locate the fork although one side had summariz
 |---|---|---|
 | Both branches serve at once, on different nodes | Each serves until they meet, and a client can see shards of both | Neither can know of the other, by the argument above |
 | Only some shards' members are reverted, unnoticed | Those shards serve older data beside the others | It is the silent loss above |
+| The forgotten history has deleted the volume, every member restarts as its disk returns, and the clocks were reverted | The deletion is followed | The disks equal those of an operator's deletion after which two old disks return |
 | A member runs 0.5 | It follows the higher generation, and as an owner it serves on | It has no check. The other nodes keep their copies |

@@ -166,7 +166,8 @@ Task<Status> run_accept_loss(const Arguments& arguments, Transport& transport) {
   const Result<VolumeStatus> status = co_await resume_volume(arguments, transport);
   // A command that has no loss left to accept still finishes the sweep of an interrupted one.
   const std::optional<VolumeStatus> record = status ? *status : get_refusal_status(status.error());
-  if (!status && (!record || record->state != LocalState::attached)) co_return std::unexpected(status.error());
+  if (!status && (!record || record->state != LocalState::attached || arguments.has_value("--keep")))
+    co_return std::unexpected(status.error());
   if (status && !arguments.is_json) print_line("Resumed " + describe_configuration(status->configuration));
   if (status && !arguments.is_json && status->configuration.properties.kind == VolumeKind::bucket)
     print_line(
@@ -182,7 +183,8 @@ Task<Status> run_accept_loss(const Arguments& arguments, Transport& transport) {
   if (!lock_warning.empty()) document["lock_warning"] = lock_warning;
   if (freed_count) document["freed_blob_count"] = *freed_count;
   if (arguments.is_json) print_json(document);
-  if (freed_count && !arguments.is_json)
+  if (!status && !arguments.is_json) print_line("No loss is left to accept");
+  if (freed_count.value_or(0) > 0 && !arguments.is_json)
     print_line(fmt::format("Freed {} unreferenced blobs in its shards", *freed_count));
   co_return Status();
 }

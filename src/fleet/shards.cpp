@@ -24,6 +24,21 @@ bool is_degraded_root_claim(const NodeTable& nodes, const VolumeView& volume) {
          std::ranges::any_of(std::array{&claim.owner, &claim.mirror, &claim.witness}, is_missing);
 }
 
+// No client writes to a shard before its adoption. So a root that omits a written shard has been reverted (R22).
+bool is_written(const FleetView& view, VolumeId shard) {
+  const auto found = view.volumes.find(shard);
+  if (found == view.volumes.end() || found->second.configuration.generation == 0) return false;
+  return std::ranges::any_of(found->second.records, &RecordSummary::has_data);
+}
+
+// A deletion needs the vote of a copy, so both copies can still serve only if they have forgotten it (R46).
+bool is_deletion_contested(const VolumeView& root) {
+  const auto is_serving_copy = [](const RecordSummary& record) {
+    return record.has_data && record.state == LocalState::attached;
+  };
+  return !root.conflicting_nodes.empty() || std::ranges::count_if(root.records, is_serving_copy) >= 2;
+}
+
 std::vector<ShardSet> collect_shard_sets(const FleetView& view, bool includes_degraded_claims) {
   std::vector<ShardSet> sets;
   std::map<VolumeId, std::vector<const VolumeView*>> shards_by_unreported_root;
@@ -113,7 +128,11 @@ std::vector<ShardSet> list_shard_sets_and_degraded_claims(const FleetView& view)
 
 Adoption find_adoption(const FleetView& view, const Configuration& shard) {
   const auto root = view.volumes.find(get_root_id(shard));
-  return root == view.volumes.end() ? Adoption::pending : get_adoption(shard, root->second.configuration);
+  if (root == view.volumes.end()) return Adoption::pending;
+  const Adoption adoption = get_adoption(shard, root->second.configuration);
+  const bool is_deletion_final = root->second.configuration.is_deleted && !is_deletion_contested(root->second);
+  return adoption == Adoption::orphaned && !is_deletion_final && is_written(view, shard.volume) ? Adoption::pending
+                                                                                                : adoption;
 }
 
 std::vector<VolumeId> list_missing_relatives(const FleetView& view) {
@@ -142,7 +161,7 @@ std::optional<VerbRequest> find_shard_correction(const FleetView& view, const Vo
     const auto [earlier_ms, later_ms] = std::minmax(unix_ms, configuration.properties.created_unix_ms);
     const bool is_abandoned =
         later_ms - earlier_ms >= kAbandonedShardAgeMs || abandoned_ids.contains(configuration.volume);
-    if (root.generation == 0 || !is_abandoned) return std::nullopt;
+    if (root.generation == 0 || !is_abandoned || is_written(view, configuration.volume)) return std::nullopt;
     return VerbRequest{.target = get_owner_target(root), .verb = Verb::update, .properties = root.properties};
   }
   VerbRequest request{.target = get_owner_target(configuration), .verb = Verb::erase};

@@ -310,6 +310,7 @@ def test_accepted_loss_of_the_root_frees_the_blobs_of_the_lost_writes(separated_
         assert "repeat the command" in cluster.run("volume", "accept-loss", bucket.name, expected_status=1).stderr
     assert bucket.get_data_shard_bytes() >= expected_bytes + OBJECT_SIZE
     assert cluster.run_json("volume", "accept-loss", bucket.name)["freed_blob_count"] == 1
+    assert cluster.run("volume", "accept-loss", bucket.name).stdout == "No loss is left to accept\n"
     assert bucket.get_data_shard_bytes() < expected_bytes + MAX_INDEX_BYTES
     cluster.run("key", "resume", bucket.key["access_key"])
     bucket.endpoint.gateway.start()

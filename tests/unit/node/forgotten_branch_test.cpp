@@ -132,6 +132,24 @@ class ForgottenBranch : public VolumeFixture {
                       .configuration.history.back() == get_history().back());
   }
 
+  // Doubles the disk twice, with new shards on n3, n4 and n5, and writes to the first of those. Returns its id.
+  VolumeId add_written_shard() {
+    for (const char* name : {"n0", "n1", "n2"}) set_node_intent(name, {.is_cordoned = true});
+    const std::uint64_t size = get_configuration().properties.size_bytes;
+    EXPECT_TRUE(
+        caller->run_task(update_volume(get_transport(), "v0", {.size_bytes = 4 * size, .shard_size = size}, "test")));
+    for (const char* name : {"n0", "n1", "n2"}) set_node_intent(name, {.is_cordoned = false});
+    const VolumeId shard_id = get_shard_id(volume_id, get_configuration().properties, 1);
+    EXPECT_TRUE(caller->run_task(execute_command(block::Write{}, 's', shard_id)));
+    run_for(2s);
+    return shard_id;
+  }
+
+  bool has_live_record(VolumeId id) {
+    const FleetView view = scan();
+    return view.volumes.contains(id) && is_live(view.volumes.at(id));
+  }
+
   Duration clock_error{}, clock_error_after_revert{};
   Generation forgotten_generation = 0;
   Images forgotten_images;
@@ -142,9 +160,10 @@ class ForgottenBranch : public VolumeFixture {
   }
 
   // Its client is new, and so presents no position.
-  Task<std::optional<char>> execute_command(block::Command command, std::optional<char> byte = std::nullopt) {
+  Task<std::optional<char>> execute_command(block::Command command, std::optional<char> byte = std::nullopt,
+                                            VolumeId shard_id = {}) {
     const std::shared_ptr<Client> client = create_client(get_transport(), {30s});
-    auto volume = co_await client->open_volume("v0");
+    auto volume = co_await (shard_id ? client->open_volume_by_id(shard_id) : client->open_volume("v0"));
     if (!volume) co_return std::nullopt;
     const bool is_mutation = !std::holds_alternative<block::Read>(command);
     const Bytes data = byte ? Bytes::copy_from(std::string(kSectorSize, *byte)) : Bytes();
@@ -494,6 +513,37 @@ TEST_F(ForgottenBranch, WitnessReportsTheWritesOfTwoReplacedDisks) {
   expect_conflict({"n2"});
   filter.is_rejected = [](const ReceivedCall&) { return false; };
   expect_choice("n0", 'f');
+}
+
+TEST_F(ForgottenBranch, WrittenShardOutlastsARootThatHasForgottenIt) {
+  Images images = take_images();
+  const VolumeId shard_id = add_written_shard();
+  for (const char* name : {"n3", "n4", "n5"}) images.erase(name);
+  restart_hosts(images);
+  const std::unique_ptr<SimulatedCaller> orchestrator = start_orchestrator("orchestrator");
+  run_for(5min);
+  advance_generations(get_view().lost_mutation_count > 0 ? 0 : 5);
+  run_for(5min);
+  EXPECT_TRUE(has_live_record(shard_id));
+
+  ASSERT_TRUE(caller->run_task(delete_volume(get_transport(), "v0", "test", {}, DeletionMode::forced)));
+  run_for(5min);
+  EXPECT_FALSE(has_live_record(shard_id));
+}
+
+TEST_F(ForgottenBranch, ItsDeletionDoesNotEraseAShardOfTheRevivedVolume) {
+  const VolumeId shard_id = add_written_shard();
+  const Images old_images = take_images();
+  advance_generations(80);
+  ASSERT_TRUE(caller->run_task(delete_volume(get_transport(), "v0", "test", {}, DeletionMode::forced)));
+  run_for(2s);
+  forgotten_images = take_images();
+  restart_hosts(old_images);
+  write_sector('r');
+  return_disk("n2");
+  const std::unique_ptr<SimulatedCaller> orchestrator = start_orchestrator("orchestrator");
+  expect_equal_copies_with('r');
+  EXPECT_TRUE(has_live_record(shard_id));
 }
 
 TEST_F(ForgottenBranch, OldDataDisksOfAllMembersKeepADeletion) {
