@@ -9,16 +9,18 @@ import functools
 import mmap
 import os
 import random
+import shutil
 import signal
 import struct
 import time
 
 import pytest
 
+from harness import wait_until
 from harness.files import create_tree, move_owner, send_verb
 from harness.mounts import (FALLOC_FL_KEEP_SIZE, FALLOC_FL_PUNCH_HOLE, FALLOC_FL_ZERO_RANGE, WITHOUT_HANDLES,
                             call_fallocate, map_beyond_end, mount_in_pid_namespace, needs_shared_mappings,
-                            read_with_sendfile, unmap_view)
+                            read_with_sendfile, start_process, unmap_view)
 from harness.repeated_calls import RepeatedCalls
 
 pytestmark = [pytest.mark.root, needs_shared_mappings]
@@ -175,11 +177,27 @@ class RandomCaller:
 class Faults:
     """Each method causes one fault, and ends it."""
 
-    def __init__(self, cluster, tree_names, seed):
-        self.cluster, self.tree_names, self.random = cluster, tree_names, random.Random(seed)
+    def __init__(self, cluster, tree_names, host_paths, seed):
+        self.cluster, self.tree_names, self.host_paths = cluster, tree_names, host_paths
+        self.random = random.Random(seed)
 
     def wait_briefly(self):
         time.sleep(self.random.uniform(0.2, 2))
+
+    def kill_callers(self):
+        def make_calls(paths, seed):
+            caller = RandomCaller(paths, 0, seed, read_write_share=0.3, may_lose_stores=True)
+            caller.increment_counter = caller.resize_file
+            for _ in caller.generate_calls():
+                pass
+
+        for _ in range(10):
+            process_id = start_process(
+                functools.partial(make_calls, self.random.choice(self.host_paths), self.random.random()))
+            time.sleep(self.random.uniform(0.05, 0.3))
+            os.kill(process_id, signal.SIGKILL)
+            _, status = wait_until(lambda: (result := os.waitpid(process_id, os.WNOHANG))[0] and result, "the exit")
+            assert os.waitstatus_to_exitcode(status) == -signal.SIGKILL
 
     def move_tree(self):
         move_owner(self.cluster, self.random.choice(self.tree_names))
@@ -214,7 +232,8 @@ class Faults:
         self.cluster.start_all()
 
     def fill_nodes(self):
-        volume = self.cluster.wait_until_healthy(self.random.choice(self.tree_names))
+        tree_name = self.random.choice(self.tree_names)
+        volume = self.cluster.wait_until_healthy(tree_name)
         name = create_tree(self.cluster, owner=volume["owner"], mirror=volume["mirror"])
         mount = self.cluster.start_mount(name)
         with open(mount.path / "filler", "wb", 0) as filler:
@@ -225,6 +244,8 @@ class Faults:
         self.wait_briefly()
         mount.kill()
         self.cluster.run("volume", "delete", name, "--force")
+        path = next(mount.path for mount in self.cluster.mounts if mount.volume_name == tree_name)
+        wait_until(lambda: shutil.disk_usage(path).free > 64 << 20, "the space to return")
 
 
 def read_agreed_content(paths):
@@ -248,7 +269,7 @@ def run_random_calls(stack, cluster, seed, round_count, fault_names=(), may_lose
     host_paths = [[first / "a", first / "b", second / "c"] for first, second in hosts]
     for path in host_paths[0]:
         path.write_bytes(bytes(MIN_SIZE))
-    faults = Faults(cluster, tree_names, seed)
+    faults = Faults(cluster, tree_names, host_paths, seed)
 
     def generate_calls(paths, index, read_write_share):
         return RandomCaller(paths, index, seed, read_write_share, may_lose_stores).generate_calls()
@@ -286,8 +307,8 @@ def test_random_calls_return_after_short_faults(cluster):
 @pytest.mark.large
 @pytest.mark.parametrize("faults", ["none", "lossless", "all"])
 def test_many_random_calls_return(create_cluster, faults):
-    print("seed:", seed := int(os.environ.get("FHV_SEED", random.randrange(1 << 32))))
-    fault_names = [] if faults == "none" else [*SHORT_FAULTS, "restart_copies"]
+    print("seed:", seed := random.randrange(1 << 32))
+    fault_names = [] if faults == "none" else [*SHORT_FAULTS, "restart_copies", "kill_callers"]
     fault_names += ["evict_mount", "fill_nodes"] * 2 if faults == "all" else []
     cluster = create_cluster(4, arguments=["--capacity", "128M"])
     with contextlib.ExitStack() as stack:

@@ -1,6 +1,7 @@
 """What Linux's FUSE client makes impossible (docs/reference/files.md)."""
 
 import concurrent.futures
+import contextlib
 import fcntl
 import mmap
 import os
@@ -14,8 +15,9 @@ import pytest
 
 from harness import wait_until
 from harness.environment import read_process_state
-from harness.files import create_tree, send_verb
-from harness.mounts import mount_in_pid_namespace, needs_shared_mappings
+from harness.files import RETRY_OPTIONS, create_tree, send_verb
+from harness.gateway import freeze_gateway
+from harness.mounts import mount_in_pid_namespace, needs_shared_mappings, open_on_mounts
 from known_bugs.expectations import expect_equal, parametrize_trigger
 
 pytestmark = pytest.mark.root
@@ -86,6 +88,22 @@ def test_request_is_refused_while_the_tree_is_detached(cluster, has_trigger):
         output = reader.communicate(timeout=60)[0]
     assert b"BlockingIOError" in output or output == b"b'data'\n"
     expect_equal(b"BlockingIOError" in output, True)
+
+
+@needs_shared_mappings
+@parametrize_trigger("the kernel does not say which bytes of a page were stored")
+def test_store_of_an_evicted_mount_survives_another_mounts_write(cluster, has_trigger):
+    name = create_tree(cluster)
+    mount = cluster.start_mount(name, "--session-timeout", "3s", *RETRY_OPTIONS)
+    with open_on_mounts([mount.path, cluster.mount(name)], b"ab") as (mapper, other), mmap.mmap(mapper, 0) as mapping:
+        mapping[:1] = b"A"
+        with freeze_gateway(mount) if has_trigger else contextlib.nullcontext():
+            os.pwrite(other, b"B", 1)
+        with contextlib.suppress(OSError):
+            mapping.flush()
+        mapping.flush()
+        content = os.pread(other, 2, 0)
+    expect_equal(content, b"AB")
 
 
 @needs_shared_mappings
