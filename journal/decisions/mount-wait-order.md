@@ -38,3 +38,20 @@ acquisition skip the owner's queue was rejected by reading: its next acquisition
 
 Twelve processes on three hosts use three files of two trees. Its first four long runs all hung, in two cycles that the reading had passed over as too unlikely:
 [a probe for a chmod](../bugs/fuse/chmod_probe_waits_for_page.md), and [an eviction during a probe](../bugs/fuse/eviction_during_probe_deadlocks.md).
+A host without file handles or inspectable callers joined the test after an older test had hung on such a mount. A [third cycle](../bugs/fuse/delayed_probe_deadlocks_truncation.md) showed
+only after about 3 million calls, in runs of 1 to 5 minutes that add up to three hours.
+
+## Cost
+
+Calls per second of one thread, as the median (range) of six alternating runs of 1 s. The nodes used a tmpfs, and the 32-core machine had a load average above 100, so only
+large differences would show.
+
+| job | before | after |
+|---|---|---|
+| Write of 4 KiB | 4,153 (2,584–7,418) | 4,440 (2,432–9,564) |
+| `ftruncate` | 2,292 (1,444–5,447) | 2,639 (1,154–5,122) |
+| Copy of 4 KiB | 1,722 (847–2,518) | 1,966 (686–3,302) |
+| Page faults on 8 MiB | 33 (9–41) | 33 (25–56) |
+| One write on each of two mounts | 106 (97–238) | 163 (99–271) |
+| One mapped store on each of two mounts | 79 (64–105) | 109 (90–143) |
+| `fchmod` of a file that another mount has open | 356 (210–654) | 378 (227–686) |

@@ -11,6 +11,7 @@ import signal
 import subprocess
 import sys
 import time
+from pathlib import Path
 
 import pytest
 
@@ -85,6 +86,50 @@ def test_file_grows_beside_stores_to_its_last_page(cluster):
         for generate_calls in access_last_page, access_last_page, grow_file:
             calls.start_calls(generate_calls.__name__, generate_calls)
         calls.wait_for_calls(300)
+
+
+def test_truncation_ends_beside_a_delayed_probe_and_stores_to_its_last_page(cluster):
+    """The stores lock that page again before the probe for the other mount's truncation gets it."""
+    local, other = mount_new_tree(cluster, 2)
+    (other.path / "file").write_bytes(bytes(3000))
+    cpus = {random.choice(list(os.sched_getaffinity(0)))}
+
+    def delay_thread(thread_id):
+        os.sched_setaffinity(thread_id, cpus)
+        os.sched_setscheduler(thread_id, os.SCHED_IDLE, os.sched_param(0))
+        deadline = time.monotonic() + 0.05
+        while time.monotonic() < deadline:
+            pass
+        os.sched_setscheduler(thread_id, os.SCHED_OTHER, os.sched_param(0))
+
+    def delay_probes():
+        os.sched_setaffinity(0, cpus)
+        while True:
+            with contextlib.suppress(OSError):
+                for path in Path(f"/proc/{local.process.pid}/task").iterdir():
+                    if "truncate_inode_pages" in (path / "stack").read_text():
+                        delay_thread(int(path.name))
+            yield
+
+    def access_page(stores):
+        view = map_beyond_end(descriptor := os.open(local.path / "file", os.O_RDWR), 1, is_writable=True)
+        return repeat_with_pauses(lambda: view.__setitem__(0, 1) if stores else os.pread(descriptor, 1, 0))
+
+    def truncate_file(mount, sizes):
+        descriptor = os.open(mount.path / "file", os.O_RDWR)
+        while True:
+            for size in sizes:
+                os.ftruncate(descriptor, size)
+            yield
+            time.sleep(random.random() * 0.05)
+
+    with RepeatedCalls(cluster) as calls:
+        calls.start_calls("the delay", delay_probes)
+        for stores in True, True, False:
+            calls.start_calls("an access", functools.partial(access_page, stores))
+        calls.start_calls("the local truncation", lambda: truncate_file(local, [1000]))
+        calls.start_calls("the other truncation", lambda: truncate_file(other, [3000, 1000]))
+        calls.wait_for_calls(60)
 
 
 @pytest.mark.parametrize("is_inspectable", [True, False])

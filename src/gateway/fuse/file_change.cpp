@@ -11,13 +11,11 @@ constexpr Duration kDeadlockCheckInterval = 1s;
 // Until the reply to a resize, the kernel ignores probes, and for a truncation it sends no writeback. Returns true if
 // the change lock or the probe for which the resize waits may depend on one of those.
 bool may_be_deadlocked(const CachedInode& file, GrantPurpose purpose) {
-  const auto may_be_dirty = [&](std::uint64_t start) {
-    return file.dirtying_handle_count > 0 && intersects(file.cached_pages, get_page_range(start, kMaxFileSize));
-  };
-  if (file.stale_probe_size && may_be_dirty(*file.stale_probe_size)) return true;
-  if (file.is_probe_answered && file.size.upper_bound > file.latest.size && may_be_dirty(file.latest.size)) return true;
+  const bool may_have_stores = file.dirtying_handle_count > 0;
+  // The probe can still need the last page after a check has confirmed its size, and that page has been supplied.
+  if (file.is_probe_answered && may_have_stores) return true;
   if (purpose != GrantPurpose::change || !file.grant.is_change_locked) return false;
-  return (file.is_releasing && may_be_dirty(0)) ||
+  return (file.is_releasing && may_have_stores && !file.cached_pages.empty()) ||
          (file.waiting_read_count > 0 && file.size.upper_bound > file.latest.size);
 }
 
