@@ -152,7 +152,10 @@ bool is_witness_overdue(const Planner& planner, const VolumeView& volume) {
 bool end_needless_return(Planner& planner, const VolumeView& volume) {
   if (!volume.move || !is_return(volume.move->plan)) return false;
   constexpr std::string_view kReason = "whose return would delay a drain";
-  if (!volume.configuration.displacement) {
+  // An owner of 0.5 refuses the verb below during any move. An unreachable node starts no further return.
+  const bool is_verb_refused = volume.complete_copies.size() >= 2 && planner.get_attempts(volume).count > 0 &&
+                               !planner.get_input().view.nodes.get_status(volume.move->plan.destination_name);
+  if (!volume.configuration.displacement || is_verb_refused) {
     planner.add_abort(volume, kReason);
   } else if (volume.complete_copies.size() >= 2) {
     // After an abort, the node would start the next return.

@@ -23,6 +23,9 @@ On real processes, with 24 disks that return over 2 Mbit/s after a maintenance, 
 **Cost:** Seven alternating runs of `bench/drain` with 8 links of 100 Mbit/s, on a busy machine, took 1.10 to 1.21 times their limit before, and 1.09 to 1.16 after.
 `MoveStatus` has a further field. A restarted move copies the whole volume, after waiting at least as long as that takes.
 
-**Not fixed:** Why the returning host was unreachable on 100 hosts is not known. The fix has not run on separate hosts.
+**Not fixed:** Why the returning host was unreachable on 100 hosts is not known. On [100 hosts](../../decisions/final-fleet-run.md), one drain ended beside 940 other moves.
+
+**Owners of 0.5** refuse to end a displacement during any move, so the first fix left their copies in place for as long as the returning node was down. A tester of the upgrade found that. The planner now aborts
+the return of an unreachable node after a refusal. The copies then move, but on real processes the command still reported them as blocked after 100 s, with that node as their witness. So does 0.5.0, after 170 s. That was not traced.
 
 **Tests:** `StuckReturns.*` and `DisconnectedReturns.*`.

@@ -65,6 +65,28 @@ TEST_F(StuckReturns, DrainEndsIfTheReturningHostStaysUnreachable) {
   expect_prompt_drain();
 }
 
+// As those of 0.5 do.
+TEST_F(StuckReturns, DrainEndsIfOwnersRefuseToEndADisplacementDuringAReturn) {
+  start_returns_after({.slow_cause = SlowCause::link}, {.slow_cause = SlowCause::none});
+  cluster->get_host("n1").get_process().freeze(/*stops_clock=*/false);
+  const FleetView view = scan();
+  std::set<VolumeId> returning_ids;
+  for (const auto& [id, volume] : view.volumes) {
+    if (volume.move) returning_ids.insert(id);
+  }
+  ASSERT_FALSE(returning_ids.empty());
+  FunctionFilter filter;
+  filter.is_rejected = [&](const ReceivedCall& call) {
+    if (call.method != std::to_underlying(VerbRequest::kMethod)) return false;
+    const VerbRequest request = decode<VerbRequest>(call.body).value();
+    if (request.verb == Verb::abort) returning_ids.erase(request.target.volume);
+    return request.verb == Verb::end_displacement && returning_ids.contains(request.target.volume);
+  };
+  cluster->network.set_call_filter(&filter);
+  expect_prompt_drain();
+  cluster->network.set_call_filter(nullptr);
+}
+
 TEST_F(StuckReturns, DrainEndsIfTheHostFailsAfterItsMaintenance) {
   start_returns_after({.is_in_maintenance = true}, {.is_in_maintenance = false});
   cluster->get_host("n1").get_process().freeze(/*stops_clock=*/false);
