@@ -96,7 +96,10 @@ class UnnoticedLoss {
     random_.run_for(1min);
     Transport& transport = caller_->get_transport();
     const Result<LocatedVolume> located = caller_->run_task(inspect_volume(transport, get_name()));
-    if (!located || located->get_volume().conflicting_nodes.empty()) return false;
+    if (!located || located->get_volume().conflicting_nodes.empty()) {
+      if (!values) report_.record_violation("I/O does not resume after an unnoticed loss, without a conflict");
+      return false;
+    }
     report_.increment_counter("conflicts_of_histories");
     if (caller_->run_task(accept_volume_loss(transport, get_name(), "operator"))) return true;
     const Result<VolumeStatus> kept = caller_->run_task(
